@@ -1,0 +1,222 @@
+//! Consecutive records of one epoch under one checksum: the unit of syncing, shipping and commit.
+//!
+//! The bytes are the same in memory, on the wire and on disk. Numbers are little-endian.
+//!
+//! | bytes | holds |
+//! | --- | --- |
+//! | 4 | checksum of the rest of the header |
+//! | 4 | length of the body |
+//! | 8 | checksum of the body |
+//! | 4 | number of records |
+//! | 4 | the [`Point`] |
+//! | 5 × 8 | the end's position, epoch, time, keys and expiring keys |
+//! | the body | each record after its length |
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, varint};
+
+/// What every node does at the end of a batch. Being in the log, it happens at the same position
+/// everywhere, which is what makes digests comparable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Point {
+    /// Nothing.
+    #[default]
+    Plain = 0,
+    /// Take a checkpoint, and digest what changed since the last one.
+    Checkpoint = 1,
+    /// The same, and then digest the whole state.
+    Verify = 2,
+}
+
+/// Why bytes are not a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    /// There are too few or too many of them.
+    #[error("a batch is not as long as its header says")]
+    Length,
+    /// The header fails its checksum or makes no sense.
+    #[error("a batch's header is damaged")]
+    Header,
+    /// The records fail their checksum.
+    #[error("a batch's records are damaged")]
+    Body,
+}
+
+/// What can be known of a batch without reading its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchHeader {
+    /// The state of the log after the last record.
+    pub end: Mark,
+    /// What to do there.
+    pub point: Point,
+    /// At least one.
+    pub records: u32,
+    body_len: u32,
+    body_checksum: u64,
+}
+
+impl BatchHeader {
+    /// The encoded size in bytes.
+    pub const SIZE: usize = 64;
+
+    /// Reads and checks the header at the front of `bytes`.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BatchError> {
+        let mut rest = bytes.get(..Self::SIZE).ok_or(BatchError::Length)?;
+        if rest.get_u32_le() != xxh3_64(rest) as u32 {
+            return Err(BatchError::Header);
+        }
+        let (body_len, body_checksum) = (rest.get_u32_le(), rest.get_u64_le());
+        let records = rest.get_u32_le();
+        let point = match rest.get_u32_le() {
+            0 => Point::Plain,
+            1 => Point::Checkpoint,
+            2 => Point::Verify,
+            _ => return Err(BatchError::Header),
+        };
+        let end = Mark {
+            position: Position(rest.get_u64_le()),
+            epoch: Epoch(rest.get_u64_le()),
+            time_ms: rest.get_u64_le(),
+            totals: Totals { keys: rest.get_i64_le(), expiring: rest.get_i64_le() },
+        };
+        let header = Self { end, point, records, body_len, body_checksum };
+        let sensible = (1..=end.position.0).contains(&u64::from(records))
+            && header.batch_size() <= Batch::MAX_SIZE;
+        sensible.then_some(header).ok_or(BatchError::Header)
+    }
+
+    fn encode(&self, out: &mut [u8]) {
+        let (checksum, fields) = out[..Self::SIZE].split_at_mut(4);
+        let mut rest = &mut *fields;
+        rest.put_u32_le(self.body_len);
+        rest.put_u64_le(self.body_checksum);
+        rest.put_u32_le(self.records);
+        rest.put_u32_le(self.point as u32);
+        rest.put_u64_le(self.end.position.0);
+        rest.put_u64_le(self.end.epoch.0);
+        rest.put_u64_le(self.end.time_ms);
+        rest.put_i64_le(self.end.totals.keys);
+        rest.put_i64_le(self.end.totals.expiring);
+        checksum.copy_from_slice(&(xxh3_64(fields) as u32).to_le_bytes());
+    }
+
+    /// The position of the first record.
+    pub fn first(&self) -> Position {
+        Position(self.end.position.0 - u64::from(self.records) + 1)
+    }
+
+    /// The size of the whole batch in bytes, with this header.
+    pub fn batch_size(&self) -> usize {
+        Self::SIZE + self.body_len as usize
+    }
+}
+
+/// A whole batch whose checksums hold. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    header: BatchHeader,
+    bytes: Bytes,
+}
+
+impl Batch {
+    /// A batch takes no more records once it is this large, so that replay has pieces to share out.
+    pub const FULL_SIZE: usize = 256 << 10;
+    /// No batch is larger: a nearly full one, and then the largest record.
+    pub const MAX_SIZE: usize = Self::FULL_SIZE + MAX_RECORD_BYTES + 16;
+
+    /// Checks that `bytes` are exactly one batch.
+    pub fn decode(bytes: Bytes) -> Result<Self, BatchError> {
+        let header = BatchHeader::decode(&bytes)?;
+        if bytes.len() != header.batch_size() {
+            return Err(BatchError::Length);
+        }
+        if xxh3_64(&bytes[BatchHeader::SIZE..]) != header.body_checksum {
+            return Err(BatchError::Body);
+        }
+        Ok(Self { header, bytes })
+    }
+
+    /// Makes a batch of `records`, the last of which is at `end`.
+    pub fn new<'a>(records: impl IntoIterator<Item = Record<'a>>, end: Mark, point: Point) -> Self {
+        let mut open = OpenBatch::default();
+        records.into_iter().for_each(|record| open.push(record, end));
+        open.seal(point)
+    }
+
+    /// The header.
+    pub fn header(&self) -> &BatchHeader {
+        &self.header
+    }
+
+    /// The state of the log after the last record.
+    pub fn end(&self) -> Mark {
+        self.header.end
+    }
+
+    /// The encoded batch, with its header.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Each record with its position. Panics as [`Record::writes`] does.
+    pub fn records(&self) -> impl Iterator<Item = (Position, Record<'_>)> {
+        let mut rest = &self.bytes[BatchHeader::SIZE..];
+        (self.header.first().0..=self.header.end.position.0).map(move |position| {
+            let record = varint::take_bytes(&mut rest).expect("a checksummed batch is well formed");
+            (Position(position), Record(record))
+        })
+    }
+}
+
+/// A batch that is still taking records.
+#[derive(Debug)]
+pub(crate) struct OpenBatch {
+    /// Room for the header, then the body.
+    bytes: Vec<u8>,
+    records: u32,
+    end: Mark,
+}
+
+impl Default for OpenBatch {
+    fn default() -> Self {
+        Self::with_capacity(0)
+    }
+}
+
+impl OpenBatch {
+    pub(crate) fn with_capacity(capacity: usize) -> Self {
+        let mut bytes = Vec::with_capacity(capacity);
+        bytes.resize(BatchHeader::SIZE, 0);
+        Self { bytes, records: 0, end: Mark::default() }
+    }
+
+    pub(crate) fn push(&mut self, record: Record<'_>, end: Mark) {
+        varint::put_bytes(&mut self.bytes, record.0);
+        self.records += 1;
+        self.end = end;
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(crate) fn records(&self) -> u32 {
+        self.records
+    }
+
+    pub(crate) fn seal(mut self, point: Point) -> Batch {
+        assert!(self.records > 0, "a batch has at least one record");
+        let body = &self.bytes[BatchHeader::SIZE..];
+        let header = BatchHeader {
+            end: self.end,
+            point,
+            records: self.records,
+            body_len: body.len() as u32,
+            body_checksum: xxh3_64(body),
+        };
+        header.encode(&mut self.bytes);
+        Batch { header, bytes: self.bytes.into() }
+    }
+}

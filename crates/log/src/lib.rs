@@ -1,0 +1,17 @@
+//! The log: one order for every write in the cluster.
+//!
+//! A *record* is one transaction's final values, as a list of [`Write`]s. Nobody who reads the
+//! log ever runs a command. Records travel and rest in [`Batch`]es, whose ends are chosen once, by
+//! the primary's [`Sequencer`], and are then the same on every node. Everything that happens
+//! serially (checksums, syncs, shipping, commit) costs per batch, not per record.
+
+mod batch;
+mod position;
+mod record;
+mod sequencer;
+pub mod varint;
+
+pub use batch::{Batch, BatchError, BatchHeader, Point};
+pub use position::{Epoch, Mark, Position, Totals};
+pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};
+pub use sequencer::{Draft, Refusal, Sequencer, Slot};

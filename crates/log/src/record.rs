@@ -1,0 +1,131 @@
+//! One transaction's writes.
+//!
+//! Each write is a tag byte, then its key unless that is the previous write's, then its field and
+//! value if it has them. Keys, fields and values each start with their length.
+
+use crate::varint::{put_bytes, take_bytes};
+
+/// The most that one record may hold.
+pub const MAX_RECORD_BYTES: usize = 64 << 20;
+
+const PUT: u8 = 0;
+const DELETE: u8 = 1;
+const CLEAR_MEMBERS: u8 = 2;
+const CLEAR_ALL: u8 = 3;
+const SAME_KEY: u8 = 0x80;
+
+/// One change to the store.
+///
+/// An *object* is a `(key, field)` pair. The empty field is the key's *header*; the others are
+/// its *members*. A record writes an object at most once, and its clears remove only what earlier
+/// records wrote, so the order of writes within a record does not matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write<'a> {
+    /// Gives an object its final value.
+    Object {
+        /// The key that the object belongs to.
+        key: &'a [u8],
+        /// Which of the key's objects it is.
+        field: &'a [u8],
+        /// `None` deletes it.
+        value: Option<&'a [u8]>,
+    },
+    /// Deletes every member of a key, however many there are, and leaves its header.
+    ClearMembers {
+        /// The key.
+        key: &'a [u8],
+    },
+    /// Deletes every object.
+    ClearAll,
+}
+
+/// Encodes one record.
+#[derive(Debug, Default)]
+pub struct RecordBuilder {
+    bytes: Vec<u8>,
+    /// Where in `bytes` the last key lies.
+    last_key: Option<std::ops::Range<usize>>,
+}
+
+impl RecordBuilder {
+    /// Adds a write.
+    pub fn push(&mut self, write: Write<'_>) {
+        match write {
+            Write::Object { key, field, value } => {
+                self.push_tag_and_key(if value.is_some() { PUT } else { DELETE }, key);
+                put_bytes(&mut self.bytes, field);
+                if let Some(value) = value {
+                    put_bytes(&mut self.bytes, value);
+                }
+            }
+            Write::ClearMembers { key } => self.push_tag_and_key(CLEAR_MEMBERS, key),
+            Write::ClearAll => self.bytes.push(CLEAR_ALL),
+        }
+    }
+
+    fn push_tag_and_key(&mut self, tag: u8, key: &[u8]) {
+        if self.last_key.clone().is_some_and(|last| &self.bytes[last] == key) {
+            self.bytes.push(tag | SAME_KEY);
+        } else {
+            self.bytes.push(tag);
+            put_bytes(&mut self.bytes, key);
+            self.last_key = Some(self.bytes.len() - key.len()..self.bytes.len());
+        }
+    }
+
+    /// The record so far.
+    pub fn record(&self) -> Record<'_> {
+        Record(&self.bytes)
+    }
+
+    /// Starts again, keeping the allocation.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.last_key = None;
+    }
+}
+
+/// An encoded record. The default one has no writes, and serves to move time or the epoch on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Record<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Record<'a> {
+    /// The encoded size in bytes.
+    pub fn size(self) -> usize {
+        self.0.len()
+    }
+
+    /// The record's writes.
+    ///
+    /// # Panics
+    ///
+    /// If the record is malformed. Its batch's checksum held, so that is a bug on the primary, and
+    /// a stopped node is better than one that skips a write.
+    pub fn writes(self) -> impl Iterator<Item = Write<'a>> {
+        let mut rest = self.0;
+        let mut key: &[u8] = &[];
+        std::iter::from_fn(move || {
+            let tag = *rest.split_off_first()?;
+            Some(take_write(tag, &mut key, &mut rest).expect("a checksummed record is well formed"))
+        })
+    }
+}
+
+#[inline]
+fn take_write<'a>(tag: u8, key: &mut &'a [u8], rest: &mut &'a [u8]) -> Option<Write<'a>> {
+    if tag == CLEAR_ALL {
+        return Some(Write::ClearAll);
+    }
+    if tag & SAME_KEY == 0 {
+        *key = take_bytes(rest)?;
+    }
+    let key = *key;
+    match tag & !SAME_KEY {
+        PUT => {
+            Some(Write::Object { key, field: take_bytes(rest)?, value: Some(take_bytes(rest)?) })
+        }
+        DELETE => Some(Write::Object { key, field: take_bytes(rest)?, value: None }),
+        CLEAR_MEMBERS => Some(Write::ClearMembers { key }),
+        _ => None,
+    }
+}

@@ -1,0 +1,156 @@
+//! Gives the primary's records their positions, and gathers them into batches.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::batch::OpenBatch;
+use crate::{Batch, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
+
+/// A finished transaction that asks for a position.
+#[derive(Clone, Copy, Debug)]
+pub struct Draft<'a> {
+    /// What it wrote.
+    pub record: Record<'a>,
+    /// What that does to the store's counts.
+    pub change: Totals,
+    /// The time by which it judged expiry.
+    pub time_ms: u64,
+    /// The earliest deadline that it took to lie in the future.
+    pub valid_before_ms: u64,
+}
+
+impl Draft<'_> {
+    /// A record with no writes, which only moves the log's time on.
+    pub fn tick(time_ms: u64) -> Self {
+        let (record, change) = Default::default();
+        Self { record, change, time_ms, valid_before_ms: u64::MAX }
+    }
+}
+
+/// Where a record lies in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    /// Its position.
+    pub position: Position,
+    /// The first position of its batch. Nobody reads the store in the middle of a batch.
+    pub batch_first: Position,
+}
+
+/// Why a record was given no position. Nothing was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// This node has stopped being primary.
+    #[error("this node is no longer the primary")]
+    Closed,
+    /// The record is over [`MAX_RECORD_BYTES`].
+    #[error("a transaction may write at most 64 MiB")]
+    TooLarge,
+    /// A key that the transaction saw alive has expired by the log's time. Run it again.
+    #[error("a key expired while the transaction ran")]
+    Outdated,
+}
+
+/// The head of the log during one primary's epoch. Many threads append; one seals.
+///
+/// This is the write path's only serial stage that costs per record, so all that it does under
+/// its lock is to copy the record.
+#[derive(Debug)]
+pub struct Sequencer {
+    state: Mutex<State>,
+    has_records: Condvar,
+    /// A copy of `state.end.position`, for readers that would rather not take the lock.
+    assigned: AtomicU64,
+}
+
+#[derive(Debug)]
+struct State {
+    end: Mark,
+    /// Batches that filled up before the sealer came for them, oldest first.
+    full: Vec<OpenBatch>,
+    open: OpenBatch,
+    closed: bool,
+}
+
+impl Sequencer {
+    /// Continues, in `epoch`, the log that ends at `end`.
+    pub fn new(end: Mark, epoch: Epoch) -> Self {
+        let end = Mark { epoch, ..end };
+        let state = State { end, full: Vec::new(), open: OpenBatch::default(), closed: false };
+        Self {
+            state: Mutex::new(state),
+            has_records: Condvar::new(),
+            assigned: AtomicU64::new(end.position.0),
+        }
+    }
+
+    /// Gives `draft` the next position.
+    pub fn append(&self, draft: Draft<'_>) -> Result<Slot, Refusal> {
+        if draft.record.size() > MAX_RECORD_BYTES {
+            return Err(Refusal::TooLarge);
+        }
+        let mut state = self.state.lock();
+        let State { end, full, open, closed } = &mut *state;
+        if *closed {
+            return Err(Refusal::Closed);
+        }
+        if end.time_ms >= draft.valid_before_ms {
+            return Err(Refusal::Outdated);
+        }
+        if open.size() >= Batch::FULL_SIZE {
+            full.push(std::mem::take(open));
+        }
+        end.position = end.position.next();
+        end.time_ms = end.time_ms.max(draft.time_ms);
+        end.totals = end.totals + draft.change;
+        let earlier = u64::from(open.records());
+        let slot = Slot { position: end.position, batch_first: Position(end.position.0 - earlier) };
+        open.push(draft.record, *end);
+        self.assigned.store(slot.position.0, Ordering::Release);
+        drop(state);
+        if earlier == 0 {
+            self.has_records.notify_one();
+        }
+        Ok(slot)
+    }
+
+    /// The last position given out, whether or not it is sealed.
+    pub fn assigned(&self) -> Position {
+        Position(self.assigned.load(Ordering::Acquire))
+    }
+
+    /// The state of the log after the last position given out.
+    pub fn end(&self) -> Mark {
+        self.state.lock().end
+    }
+
+    /// Waits up to `timeout` until there is something to seal, and says whether there is.
+    pub fn wait_for_records(&self, timeout: Duration) -> bool {
+        let mut state = self.state.lock();
+        let idle = |state: &mut State| state.open.records() == 0 && !state.closed;
+        self.has_records.wait_while_for(&mut state, idle, timeout);
+        state.open.records() > 0
+    }
+
+    /// Takes every record appended so far, in batches, the last of which ends in `point`.
+    pub fn seal(&self, point: Point) -> Vec<Batch> {
+        let mut state = self.state.lock();
+        if state.open.records() == 0 {
+            return Vec::new();
+        }
+        let full = std::mem::take(&mut state.full);
+        // The next batch will be about as large, and growing it would happen under the lock.
+        let next = OpenBatch::with_capacity(state.open.size().min(Batch::FULL_SIZE) * 5 / 4);
+        let last = std::mem::replace(&mut state.open, next);
+        drop(state);
+        let full = full.into_iter().map(|batch| batch.seal(Point::Plain));
+        full.chain([last.seal(point)]).collect()
+    }
+
+    /// Refuses all further records. Those already appended can still be sealed.
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.has_records.notify_all();
+    }
+}

@@ -1,0 +1,93 @@
+//! What a command sees of the data: the one interface between `commands` and `store`.
+//!
+//! Each key holds an ordered map from *fields* to values, all plain bytes. The empty field,
+//! [`HEADER`], is special: a key exists exactly when it has one. The other fields are the key's
+//! *members*. What the bytes mean is up to the commands.
+
+mod map;
+
+use std::ops::{Bound, ControlFlow};
+
+pub use abreast_log::Totals;
+pub use map::MapView;
+
+/// The field that says what a key is.
+pub const HEADER: &[u8] = &[];
+
+/// The view cannot go on here: it would have to wait for the disk, say, on a thread that must
+/// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interrupted;
+
+/// Which end of a range a scan starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Lowest field first.
+    Forward,
+    /// Highest field first.
+    Backward,
+}
+
+/// A range of fields, lower bound first. It is empty if the bounds are the wrong way round.
+pub type FieldRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// Is given each field and value that a scan finds, and says whether to go on.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// The data at one position of the log, and the writes made through this view on top of it.
+///
+/// A view that can write holds locks on the keys that its commands declared, and may touch no
+/// others. [`keys`](Self::keys), [`totals`](Self::totals) and [`clear_all`](Self::clear_all)
+/// need the whole keyspace to have been declared.
+pub trait View {
+    /// The time, in milliseconds since 1970. It stands still for the life of the view.
+    fn now_ms(&self) -> u64;
+
+    /// Whether `deadline_ms <= now_ms()`. Judge a stored key's expiry only by this: a transaction
+    /// notes the answer, and is run again if it is no longer true when it takes its position.
+    fn has_passed(&mut self, deadline_ms: u64) -> bool;
+
+    /// Replaces the contents of `value` with an object's, and says whether there is one.
+    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted>;
+
+    /// Visits the members of `key` within `range`, in order. The header is not a member.
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted>;
+
+    /// Adds about `count` keys that have a header to `keys`, from `cursor` on, and returns the
+    /// next cursor, or 0 at the end. Keys are spread evenly over all of `u64`, so any number is a
+    /// cursor, and it means the same on every node.
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted>;
+
+    /// The counts that [`add_to_totals`](Self::add_to_totals) keeps.
+    fn totals(&self) -> Totals;
+
+    /// Whether the methods below may be called. They panic on a view that only reads.
+    fn is_writable(&self) -> bool;
+
+    /// Sets an object.
+    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]);
+
+    /// Deletes an object.
+    fn delete(&mut self, key: &[u8], field: &[u8]);
+
+    /// Deletes all of a key's members, at a cost that does not depend on their number, and leaves
+    /// its header. It leaves a range tombstone on disk, so delete a few members one by one.
+    fn clear_members(&mut self, key: &[u8]);
+
+    /// Deletes everything, and sets the totals to zero.
+    fn clear_all(&mut self);
+
+    /// Records that keys, or their deadlines, came or went.
+    fn add_to_totals(&mut self, change: Totals);
+}

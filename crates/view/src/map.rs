@@ -1,0 +1,125 @@
+//! A view too simple to be wrong, for tests to compare with.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::RangeBounds;
+
+use abreast_log::{Record, Write};
+
+use crate::{Direction, FieldRange, HEADER, Interrupted, Totals, View, Visitor};
+
+/// All the data, in one ordered map.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MapView {
+    /// Each key's fields and their values. No key is here without any.
+    pub objects: BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// What [`View::now_ms`] answers.
+    pub now_ms: u64,
+    /// What [`View::totals`] answers.
+    pub totals: Totals,
+}
+
+impl MapView {
+    /// Replays one record.
+    pub fn apply(&mut self, record: Record<'_>) {
+        for write in record.writes() {
+            match write {
+                Write::ClearMembers { key } => self.clear_members(key),
+                Write::ClearAll => self.clear_all(),
+                Write::Object { .. } => {}
+            }
+        }
+        for write in record.writes() {
+            match write {
+                Write::Object { key, field, value: Some(value) } => self.put(key, field, value),
+                Write::Object { key, field, value: None } => self.delete(key, field),
+                Write::ClearMembers { .. } | Write::ClearAll => {}
+            }
+        }
+    }
+
+    fn edit(&mut self, key: &[u8], change: impl FnOnce(&mut BTreeMap<Vec<u8>, Vec<u8>>)) {
+        let fields = self.objects.entry(key.to_vec()).or_default();
+        change(fields);
+        if fields.is_empty() {
+            self.objects.remove(key);
+        }
+    }
+}
+
+impl View for MapView {
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.now_ms
+    }
+
+    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        let found = self.objects.get(key).and_then(|fields| fields.get(field));
+        Ok(found.inspect(|found| value.clone_from(found)).is_some())
+    }
+
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        let mut members = (self.objects.get(key).into_iter().flatten()).filter(|(field, _)| {
+            *field != HEADER && RangeBounds::<[u8]>::contains(&range, &field[..])
+        });
+        let _ = match direction {
+            Direction::Forward => members.try_for_each(|(field, value)| visit(field, value)),
+            Direction::Backward => members.rev().try_for_each(|(field, value)| visit(field, value)),
+        };
+        Ok(())
+    }
+
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let ahead: BTreeMap<u64, &Vec<u8>> = (self.objects.iter())
+            .filter(|(_, fields)| fields.contains_key(HEADER))
+            .map(|(key, _)| (hasher.hash_one(key), key))
+            .filter(|(hash, _)| *hash >= cursor)
+            .collect();
+        keys.extend(ahead.values().take(count).map(|key| key.to_vec()));
+        Ok(ahead.keys().nth(count).copied().unwrap_or(0))
+    }
+
+    fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    fn is_writable(&self) -> bool {
+        true
+    }
+
+    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+        self.edit(key, |fields| drop(fields.insert(field.to_vec(), value.to_vec())));
+    }
+
+    fn delete(&mut self, key: &[u8], field: &[u8]) {
+        self.edit(key, |fields| drop(fields.remove(field)));
+    }
+
+    fn clear_members(&mut self, key: &[u8]) {
+        self.edit(key, |fields| fields.retain(|field, _| field == HEADER));
+    }
+
+    fn clear_all(&mut self) {
+        self.objects.clear();
+        self.totals = Totals::default();
+    }
+
+    fn add_to_totals(&mut self, change: Totals) {
+        self.totals = self.totals + change;
+    }
+}
