@@ -138,6 +138,16 @@ impl Batch {
         Ok(Self { header, bytes })
     }
 
+    /// Checks that `bytes` are whole batches, one after another.
+    pub fn decode_all(mut bytes: Bytes) -> Result<Vec<Self>, BatchError> {
+        let mut batches = Vec::new();
+        while !bytes.is_empty() {
+            let size = BatchHeader::decode(&bytes)?.batch_size();
+            batches.push(Self::decode(bytes.split_to(size.min(bytes.len())))?);
+        }
+        Ok(batches)
+    }
+
     /// Makes a batch of `records`, the last of which is at `end`.
     pub fn new<'a>(records: impl IntoIterator<Item = Record<'a>>, end: Mark, point: Point) -> Self {
         let mut open = OpenBatch::default();
@@ -153,6 +163,11 @@ impl Batch {
     /// The state of the log after the last record.
     pub fn end(&self) -> Mark {
         self.header.end
+    }
+
+    /// Whether this batch can come next in a log that ends at `end`.
+    pub fn follows(&self, end: Mark) -> bool {
+        self.header.first() == end.position.next() && self.header.end.epoch >= end.epoch
     }
 
     /// The encoded batch, with its header.

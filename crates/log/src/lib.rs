@@ -6,12 +6,14 @@
 //! serially (checksums, syncs, shipping, commit) costs per batch, not per record.
 
 mod batch;
+mod disk;
 mod position;
 mod record;
 mod sequencer;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
+pub use disk::{DiskError, History, Log, Writer, sync_dir};
 pub use position::{Epoch, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};
 pub use sequencer::{Draft, Refusal, Sequencer, Slot};

@@ -1,0 +1,87 @@
+//! The value under the key `/abreast/CLUSTER`. Its version is the key's revision.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use etcd_client::{Client, Compare, CompareOp, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse};
+use tokio::sync::Mutex;
+
+use crate::{Failure, Swap, Version, Versioned};
+
+/// How long a read waits for one endpoint, if there are others to try.
+const PATIENCE: Duration = Duration::from_millis(600);
+
+pub(crate) struct Etcd {
+    endpoints: Vec<String>,
+    key: String,
+    /// Counts connections made, to take the endpoints in turn.
+    turn: AtomicUsize,
+    /// The connection that answered last. A call takes it, and puts it back only if it answers
+    /// again, so that whatever goes wrong, the next call tries the next endpoint afresh.
+    working: Mutex<Option<KvClient>>,
+}
+
+impl std::fmt::Debug for Etcd {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Etcd").field("key", &self.key).finish_non_exhaustive()
+    }
+}
+
+impl Etcd {
+    pub(crate) fn new(endpoints: &[String], cluster: &str) -> Self {
+        let (turn, working) = Default::default();
+        Self { endpoints: endpoints.to_vec(), key: format!("/abreast/{cluster}"), turn, working }
+    }
+
+    pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
+        for _ in 1..self.endpoints.len() {
+            if let Ok(Ok(value)) = tokio::time::timeout(PATIENCE, self.read_once()).await {
+                return Ok(value);
+            }
+        }
+        self.read_once().await
+    }
+
+    async fn read_once(&self) -> Result<Option<Versioned>, Failure> {
+        let mut client = self.take_client().await?;
+        let response = client.get(&*self.key, None).await?;
+        *self.working.lock().await = Some(client);
+        Ok(response.kvs().first().map(versioned))
+    }
+
+    /// Is sent once only: a second try that found the first one's value would report a conflict.
+    pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
+        if self.working.lock().await.is_none() {
+            self.read().await?; // Finds an endpoint that answers.
+        }
+        let key = &*self.key;
+        let txn = Txn::new()
+            .when([Compare::mod_revision(key, CompareOp::Equal, expected.0.try_into()?)])
+            .and_then([TxnOp::put(key, value, None)])
+            .or_else([TxnOp::get(key, None)]);
+        let mut client = self.take_client().await?;
+        let response = client.txn(txn).await?;
+        *self.working.lock().await = Some(client);
+        match (response.op_responses().first(), response.header()) {
+            (Some(TxnOpResponse::Put(_)), Some(header)) => {
+                Ok(Swap::Done(Version(header.revision().try_into()?)))
+            }
+            (Some(TxnOpResponse::Get(found)), _) => {
+                Ok(Swap::Conflict(found.kvs().first().map(versioned)))
+            }
+            _ => Err("etcd's answer does not fit the request".into()),
+        }
+    }
+
+    async fn take_client(&self) -> Result<KvClient, Failure> {
+        if let Some(client) = self.working.lock().await.take() {
+            return Ok(client);
+        }
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len();
+        Ok(Client::connect([&self.endpoints[turn]], None).await?.kv_client())
+    }
+}
+
+fn versioned(pair: &KeyValue) -> Versioned {
+    Versioned { version: Version(pair.mod_revision().unsigned_abs()), value: pair.value().to_vec() }
+}

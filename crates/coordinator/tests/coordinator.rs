@@ -1,0 +1,108 @@
+//! One suite for both kinds of coordinator. It needs `etcd` on the path.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use abreast_coordinator::{Coordinator, Swap, Url, Version, Versioned};
+
+async fn suite(url: Url) {
+    let coordinator = Coordinator::new(url.clone());
+    assert_eq!(coordinator.read().await.unwrap(), None);
+    assert_eq!(coordinator.swap(Version(7), vec![1]).await.unwrap(), Swap::Conflict(None));
+
+    let Swap::Done(version) = coordinator.create(vec![]).await.unwrap() else { panic!("exists") };
+    let created = Some(Versioned { version, value: vec![] });
+    assert_eq!(coordinator.create(vec![1]).await.unwrap(), Swap::Conflict(created.clone()));
+    assert_eq!(coordinator.read().await.unwrap(), created);
+
+    // Racing clients each append a byte ten times. A lost update would leave too few.
+    let racers = (0..4).map(|racer| tokio::spawn(append_ten(Coordinator::new(url.clone()), racer)));
+    for racer in racers.collect::<Vec<_>>() {
+        racer.await.unwrap();
+    }
+    let mut value = coordinator.read().await.unwrap().unwrap().value;
+    value.sort_unstable();
+    assert_eq!(value, (0..40).map(|index| index / 10).collect::<Vec<u8>>());
+}
+
+/// Goes by what it reads, so that a swap with an unknown outcome does no harm.
+async fn append_ten(coordinator: Coordinator, byte: u8) {
+    loop {
+        let Ok(Some(Versioned { version, mut value })) = coordinator.read().await else { continue };
+        if value.iter().filter(|found| **found == byte).count() == 10 {
+            return;
+        }
+        value.push(byte);
+        if let Ok(Swap::Done(new)) = coordinator.swap(version, value).await {
+            assert!(new > version);
+        }
+    }
+}
+
+fn free_address() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+struct Etcd(Child);
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_file() {
+    let dir = tempfile::tempdir().unwrap();
+    suite(format!("file://{}/cluster", dir.path().display()).parse().unwrap()).await;
+}
+
+#[tokio::test]
+async fn etcd_behind_a_dead_endpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let (client, peer) = (free_address(), format!("http://{}", free_address()));
+    let etcd = Command::new("etcd")
+        .arg("--data-dir")
+        .arg(dir.path().join("etcd"))
+        .args(["--listen-client-urls", &format!("http://{client}")])
+        .args(["--advertise-client-urls", &format!("http://{client}")])
+        .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
+        .args(["--initial-cluster", &format!("default={peer}")])
+        .stderr(Stdio::null())
+        .spawn();
+    let etcd = Etcd(etcd.expect("etcd is installed"));
+    let url: Url = format!("etcd://127.0.0.1:1,{client}/test").parse().unwrap();
+    let coordinator = Coordinator::new(url.clone());
+    let started = async {
+        while coordinator.read().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), started).await.expect("etcd starts");
+    suite(url).await;
+    drop(etcd);
+    assert!(coordinator.read().await.is_err());
+}
+
+#[tokio::test]
+async fn a_silent_coordinator_times_out() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("etcd://{}/test", silent.local_addr().unwrap());
+    assert!(Coordinator::new(url.parse().unwrap()).create(vec![]).await.is_err());
+
+    let dir = tempfile::tempdir().unwrap();
+    let lock = std::fs::File::create(dir.path().join("cluster.lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(Coordinator::new(Url::File(dir.path().join("cluster"))).create(vec![]).await.is_err());
+}
+
+#[test]
+fn urls() {
+    for good in ["file:///a/b", "etcd://a:1/c", "etcd://a:1,[::1]:2/c"] {
+        assert_eq!(good.parse::<Url>().unwrap().to_string(), good);
+    }
+    for bad in ["", "file://a", "file:///a/", "etcd://a:1", "etcd://a:1/", "etcd://a/c", "a:1/c"] {
+        assert!(bad.parse::<Url>().is_err(), "{bad}");
+    }
+}

@@ -1,0 +1,92 @@
+//! The bytes of a segment's header and of its groups. `docs/formats.md` has the tables.
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::file::BLOCK;
+use crate::{Batch, BatchHeader, Epoch, Mark, Position, Totals};
+
+const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
+pub(super) const VERSION: u32 = 1;
+const GROUP_HEADER_SIZE: usize = 32;
+
+/// The first block of a segment.
+pub(super) struct SegmentHeader {
+    pub(super) version: u32,
+    pub(super) salt: u64,
+    pub(super) start: Mark,
+}
+
+impl SegmentHeader {
+    pub(super) fn encode(&self, block: &mut [u8]) {
+        let (checksum, fields) = block[..BLOCK].split_at_mut(8);
+        let mut rest = &mut *fields;
+        rest.put_u64_le(MAGIC);
+        rest.put_u32_le(self.version);
+        rest.put_u64_le(self.salt);
+        rest.put_u64_le(self.start.position.0);
+        rest.put_u64_le(self.start.epoch.0);
+        rest.put_u64_le(self.start.time_ms);
+        rest.put_i64_le(self.start.totals.keys);
+        rest.put_i64_le(self.start.totals.expiring);
+        rest.fill(0);
+        checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut rest = bytes.get(..BLOCK)?;
+        if rest.get_u64_le() != xxh3_64(rest) || rest.get_u64_le() != MAGIC {
+            return None;
+        }
+        let (version, salt) = (rest.get_u32_le(), rest.get_u64_le());
+        let start = Mark {
+            position: Position(rest.get_u64_le()),
+            epoch: Epoch(rest.get_u64_le()),
+            time_ms: rest.get_u64_le(),
+            totals: Totals { keys: rest.get_i64_le(), expiring: rest.get_i64_le() },
+        };
+        Some(Self { version, salt, start })
+    }
+}
+
+/// How many bytes a group of `batches` takes, with its header and padding.
+pub(super) fn group_size(batches: &[Batch]) -> usize {
+    (GROUP_HEADER_SIZE + body_size(batches)).next_multiple_of(BLOCK)
+}
+
+fn body_size(batches: &[Batch]) -> usize {
+    batches.iter().map(|batch| batch.bytes().len()).sum()
+}
+
+/// Ties batches to their group, so that a torn write cannot pass off older ones as its own.
+/// A batch's header covers its records, so they need not be hashed again.
+fn fingerprint(batches: &[Batch]) -> u64 {
+    batches.iter().fold(0, |sum, b| xxh3_64_with_seed(&b.bytes()[..BatchHeader::SIZE], sum))
+}
+
+/// Puts the group at the front of `out`, and zeroes the rest.
+pub(super) fn encode_group(batches: &[Batch], salt: u64, offset: u64, out: &mut [u8]) {
+    let mut rest = &mut out[8..];
+    rest.put_u64_le(offset);
+    rest.put_u64_le(body_size(batches) as u64);
+    rest.put_u64_le(fingerprint(batches));
+    batches.iter().for_each(|batch| rest.put_slice(batch.bytes()));
+    rest.fill(0);
+    let checksum = xxh3_64_with_seed(&out[8..GROUP_HEADER_SIZE], salt);
+    out[..8].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The body's size and fingerprint, if a group was begun here in this use of the file.
+pub(super) fn decode_group_header(bytes: &[u8], salt: u64, offset: u64) -> Option<(usize, u64)> {
+    let mut rest = bytes.get(..GROUP_HEADER_SIZE)?;
+    let sound = rest.get_u64_le() == xxh3_64_with_seed(rest, salt) && rest.get_u64_le() == offset;
+    sound.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))
+}
+
+/// The batches of the group at the front of `bytes`, and its size, if it is whole.
+pub(super) fn decode_group(bytes: &Bytes, salt: u64, offset: u64) -> Option<(Vec<Batch>, usize)> {
+    let (body_size, expected) = decode_group_header(bytes, salt, offset)?;
+    let end = GROUP_HEADER_SIZE.checked_add(body_size).filter(|end| *end <= bytes.len())?;
+    let batches = Batch::decode_all(bytes.slice(GROUP_HEADER_SIZE..end)).ok()?;
+    (fingerprint(&batches) == expected).then(|| (batches, end.next_multiple_of(BLOCK)))
+}

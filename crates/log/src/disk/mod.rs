@@ -1,0 +1,229 @@
+//! The log on disk: one [`Writer`], and any number of threads that read and trim through a [`Log`].
+//!
+//! The log is a row of *segment* files. Each holds *groups*: the batches of one write and one
+//! sync, padded to a whole block. Three rules carry the crash argument (`docs/formats.md`):
+//!
+//! - **A synced block is never written again,** so a power cut cannot tear what was acknowledged.
+//! - **A group is synced before the next is begun.** So only the last can be torn, and a bad group
+//!   with a good one behind it is damage, which is reported instead of cut.
+//! - **Each use of a file has its own random salt,** which seeds its groups' checksums. Files are
+//!   reused, because overwriting syncs several times faster than appending, and the salt makes
+//!   whatever they held before unreadable.
+//!
+//! A cut changes no file. It starts a new segment, and a segment ends where the next one starts.
+
+mod file;
+mod format;
+mod recover;
+mod writer;
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+
+use self::file::BlockFile;
+pub use self::file::sync_dir;
+pub use self::writer::Writer;
+use crate::{Batch, Epoch, Mark, Position};
+
+/// One call of [`Log::read`] takes no more groups once it has this many bytes.
+const READ_SIZE: u64 = 1 << 20;
+/// How many trimmed files are kept for reuse: about as much as is logged between two checkpoints.
+const MAX_SPARES: usize = 8;
+
+/// Why the log could not be opened, read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    /// The system refused. After a failed write or sync, the [`Writer`] refuses everything.
+    #[error("the log's disk failed: {0}")]
+    Io(#[from] io::Error),
+    /// Bytes that were once synced are no longer what was written.
+    #[error("{} is damaged at byte {offset}", path.display())]
+    Damaged {
+        /// The segment.
+        path: PathBuf,
+        /// Where the first bad group starts.
+        offset: u64,
+    },
+    /// A segment was written by another version of this program.
+    #[error("the log has format {0}, which this version cannot read")]
+    Version(u32),
+    /// The position is trimmed away, or is not the end of a batch in this log.
+    #[error("no batch of the log ends at position {0}")]
+    NotHeld(Position),
+}
+
+/// Which epochs wrote the log: enough to find where two logs part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct History {
+    /// The log holds what comes after this.
+    pub start: Mark,
+    /// The end of the last synced batch, or `start`.
+    pub end: Mark,
+    /// Each epoch with records after `start`, and the first of those records, oldest first.
+    pub epochs: Vec<(Epoch, Position)>,
+}
+
+impl History {
+    /// The epoch of the record at `position`, if that is from `start` to `end`.
+    pub fn epoch_at(&self, position: Position) -> Option<Epoch> {
+        let later = self.epochs.iter().rev().find(|(_, first)| *first <= position);
+        let held = (self.start.position..=self.end.position).contains(&position);
+        held.then(|| later.map_or(self.start.epoch, |(epoch, _)| *epoch))
+    }
+}
+
+/// The synced part of the log.
+#[derive(Debug)]
+pub struct Log {
+    dir: PathBuf,
+    /// Never empty. Each starts where the one before ends. Not held across I/O.
+    segments: Mutex<VecDeque<Segment>>,
+    /// Files to reuse. Their new names are synced, so none can come back as a segment.
+    spares: Mutex<Vec<PathBuf>>,
+    /// Held while segments are removed, so that a trim and a cut do not meet.
+    removing: Mutex<()>,
+}
+
+#[derive(Debug)]
+struct Segment {
+    file: Arc<BlockFile>,
+    salt: u64,
+    start: Mark,
+    /// After a cut this may lie inside the last group, whose other batches are then ignored.
+    end: Mark,
+    /// The last position of each group, and the offset just after the group.
+    groups: Vec<(Position, u64)>,
+    /// Each epoch in this segment, and its first position here.
+    epochs: Vec<(Epoch, Position)>,
+}
+
+impl Segment {
+    fn new(file: BlockFile, salt: u64, start: Mark) -> Self {
+        Self { file: file.into(), salt, start, end: start, groups: Vec::new(), epochs: Vec::new() }
+    }
+
+    fn offset_of_group(&self, index: usize) -> u64 {
+        index.checked_sub(1).map_or(file::BLOCK as u64, |before| self.groups[before].1)
+    }
+
+    /// The offset after the last group.
+    fn size(&self) -> u64 {
+        self.offset_of_group(self.groups.len())
+    }
+
+    fn push_group(&mut self, batches: &[Batch], size: usize) {
+        for batch in batches {
+            self.end = batch.end();
+            if self.epochs.last().is_none_or(|(epoch, _)| *epoch != self.end.epoch) {
+                self.epochs.push((self.end.epoch, batch.header().first()));
+            }
+        }
+        self.groups.push((self.end.position, self.size() + size as u64));
+    }
+
+    fn end_at(&mut self, end: Mark) {
+        self.end = end;
+        self.groups.truncate(self.groups.partition_point(|(last, _)| *last < end.position) + 1);
+        self.epochs.retain(|(_, first)| *first <= end.position);
+    }
+}
+
+impl Log {
+    /// Where the log starts and ends, and which epochs wrote it.
+    pub fn history(&self) -> History {
+        let segments = self.segments.lock();
+        let mut epochs: Vec<_> = segments.iter().flat_map(|s| s.epochs.iter().copied()).collect();
+        epochs.dedup_by_key(|(epoch, _)| *epoch);
+        History { start: segments[0].start, end: segments[segments.len() - 1].end, epochs }
+    }
+
+    /// How many bytes of disk the segments that reach past `position` take.
+    pub fn bytes_after(&self, position: Position) -> u64 {
+        let segments = self.segments.lock();
+        segments.iter().filter(|s| s.end.position > position).map(Segment::size).sum()
+    }
+
+    /// About a mebibyte of the batches that follow `after`, or none if that is the end.
+    pub fn read(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
+        let mut batches = self.read_around(after)?;
+        batches.retain(|batch| batch.end().position > after);
+        match batches.first() {
+            Some(batch) if batch.header().first() != after.next() => Err(DiskError::NotHeld(after)),
+            _ => Ok(batches),
+        }
+    }
+
+    /// The batches of some whole groups, the first of which holds the record after `after`.
+    fn read_around(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
+        let segments = self.segments.lock();
+        if after < segments[0].start.position {
+            return Err(DiskError::NotHeld(after));
+        }
+        let Some(segment) = segments.iter().find(|s| s.end.position > after) else {
+            return Ok(Vec::new());
+        };
+        let first = segment.groups.partition_point(|(last, _)| *last <= after);
+        let from = segment.offset_of_group(first);
+        let enough = segment.groups[first..].iter().find(|(_, to)| to - from >= READ_SIZE);
+        let to = enough.map_or(segment.size(), |(_, to)| *to);
+        let (file, salt) = (Arc::clone(&segment.file), segment.salt);
+        let (start, end) = (segment.start, segment.end);
+        drop(segments);
+
+        let mut bytes = file.read(from, (to - from) as usize)?;
+        let mut batches = Vec::new();
+        let mut offset = from;
+        while offset < to {
+            let damaged = || DiskError::Damaged { path: segment_path(&self.dir, start), offset };
+            let (group, size) = format::decode_group(&bytes, salt, offset).ok_or_else(damaged)?;
+            batches.extend(group.into_iter().filter(|batch| batch.end().position <= end.position));
+            bytes = bytes.slice(size..);
+            offset += size as u64;
+        }
+        Ok(batches)
+    }
+
+    /// Gives up the oldest segments that hold nothing after `through`, and then more of them, up
+    /// to `at_most`, while the log is larger than `max_bytes`. May take a while.
+    pub fn trim(&self, through: Position, at_most: Position, max_bytes: u64) -> io::Result<()> {
+        let _removing = self.removing.lock();
+        loop {
+            let too_large = self.bytes_after(Position::ZERO) > max_bytes;
+            let limit = if too_large { at_most } else { through.min(at_most) };
+            let mut segments = self.segments.lock();
+            if segments.len() == 1 || segments[0].end.position > limit {
+                return Ok(());
+            }
+            let oldest = segments.pop_front().expect("there are two");
+            drop(segments);
+            self.retire(oldest)?;
+        }
+    }
+
+    /// Removes a segment's file for good, before any other is touched, so that there is no gap.
+    fn retire(&self, segment: Segment) -> io::Result<()> {
+        let path = segment_path(&self.dir, segment.start);
+        // Out of `segments` it gains no readers. One that it has must not see it overwritten.
+        if Arc::strong_count(&segment.file) > 1 || self.spares.lock().len() >= MAX_SPARES {
+            fs::remove_file(path)?;
+            return sync_dir(&self.dir);
+        }
+        let spare = spare_path(&self.dir, segment.salt);
+        fs::rename(path, &spare)?;
+        sync_dir(&self.dir)?;
+        self.spares.lock().push(spare);
+        Ok(())
+    }
+}
+
+fn segment_path(dir: &Path, start: Mark) -> PathBuf {
+    dir.join(format!("{:020}.log", start.position.next().0))
+}
+
+fn spare_path(dir: &Path, salt: u64) -> PathBuf {
+    dir.join(format!("{salt:016x}.spare"))
+}

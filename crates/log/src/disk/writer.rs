@@ -1,0 +1,192 @@
+//! Everything that changes the end of the log.
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use super::file::{BLOCK, BlockFile, aligned, sync_dir};
+use super::format::{SegmentHeader, VERSION, encode_group, group_size};
+use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
+use crate::{Batch, Mark, Position};
+
+/// A group takes no more batches once it is this large. It bounds the buffers of writer and readers.
+const GROUP_SIZE: usize = 4 << 20;
+/// A small group that makes its file longer brings zeros with it, up to this size, so that those
+/// after it overwrite. Large groups do without: they soon have used files to overwrite.
+const GROWTH: usize = 256 << 10;
+
+/// The one handle that appends to a log. Each call has synced its work when it returns.
+#[derive(Debug)]
+pub struct Writer {
+    log: Arc<Log>,
+    segment_bytes: u64,
+    /// The size of the last segment's file, which in a reused one is more than its groups take.
+    file_size: u64,
+    buffer: Vec<u8>,
+    /// After a failed sync the system may have dropped the data, and report success next time.
+    failed: bool,
+}
+
+impl Writer {
+    /// Opens the log in `dir`, or creates an empty one. A torn end is dropped.
+    /// A new segment is begun whenever the last has reached `segment_bytes`.
+    pub fn open(dir: &Path, segment_bytes: u64) -> Result<Self, DiskError> {
+        fs::create_dir_all(dir)?;
+        // The last process may have died between a rename and its sync.
+        sync_dir(dir)?;
+        let segments = recover::scan(dir)?;
+        let file_size = segments.back().map(|last| last.file.size()).transpose()?;
+        let log = Arc::new(Log {
+            dir: dir.to_owned(),
+            segments: segments.into(),
+            spares: recover::list(dir, "spare")?.into(),
+            removing: Default::default(),
+        });
+        let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
+        match file_size {
+            Some(size) => writer.file_size = size,
+            None => writer.begin_segment(Mark::default())?,
+        }
+        Ok(writer)
+    }
+
+    /// The handle for reading and trimming.
+    pub fn log(&self) -> &Arc<Log> {
+        &self.log
+    }
+
+    /// The end of the last batch.
+    pub fn end(&self) -> Mark {
+        self.with_last(|last| last.end)
+    }
+
+    /// Appends and syncs `batches`. Panics unless they continue the log.
+    pub fn append(&mut self, mut batches: &[Batch]) -> Result<(), DiskError> {
+        batches.iter().fold(self.end(), |end, batch| {
+            assert!(batch.follows(end), "{:?} does not follow {end:?}", batch.header());
+            batch.end()
+        });
+        self.change(|writer| {
+            while !batches.is_empty() {
+                let mut size = 0;
+                let fits = batches.iter().take_while(|batch| {
+                    let has_room = size < GROUP_SIZE;
+                    size += batch.bytes().len();
+                    has_room
+                });
+                let group;
+                (group, batches) = batches.split_at(fits.count());
+                writer.append_group(group)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Drops every record after `position`, which must be the end of a batch or the log's start.
+    pub fn cut(&mut self, position: Position) -> Result<(), DiskError> {
+        if position == self.end().position {
+            return Ok(());
+        }
+        let log = Arc::clone(&self.log);
+        let _removing = log.removing.lock();
+        let start = log.history().start;
+        let end = if position > start.position {
+            let around = log.read_around(Position(position.0 - 1))?;
+            around.iter().map(Batch::end).find(|end| end.position == position)
+        } else {
+            Some(start).filter(|start| start.position == position)
+        };
+        let end = end.ok_or(DiskError::NotHeld(position))?;
+        self.change(|writer| {
+            writer.remove_segments_from(position.next())?;
+            writer.begin_segment(end)
+        })
+    }
+
+    /// Drops everything. The log goes on after `start`.
+    pub fn reset(&mut self, start: Mark) -> Result<(), DiskError> {
+        let log = Arc::clone(&self.log);
+        let _removing = log.removing.lock();
+        self.change(|writer| {
+            let first = log.history().start;
+            writer.remove_segments_from(first.position.next())?;
+            // A crash from here on leaves no segment, which is read as the empty log.
+            fs::remove_file(segment_path(&log.dir, first))?;
+            sync_dir(&log.dir)?;
+            let segment = writer.create_segment(start)?;
+            *log.segments.lock() = [segment].into();
+            Ok(())
+        })
+    }
+
+    fn change(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), DiskError> {
+        if self.failed {
+            return Err(io::Error::other("an earlier write or sync failed").into());
+        }
+        let outcome = work(self);
+        self.failed = outcome.is_err();
+        Ok(outcome?)
+    }
+
+    fn with_last<T>(&self, work: impl FnOnce(&mut Segment) -> T) -> T {
+        work(self.log.segments.lock().back_mut().expect("a log has a segment"))
+    }
+
+    fn append_group(&mut self, batches: &[Batch]) -> io::Result<()> {
+        if self.with_last(|last| last.size() >= self.segment_bytes) {
+            self.begin_segment(self.end())?;
+        }
+        let (file, salt, offset) = self.with_last(|s| (Arc::clone(&s.file), s.salt, s.size()));
+        let size = group_size(batches);
+        let grows = offset + size as u64 > self.file_size;
+        let written = if grows && size <= GROWTH / 8 { GROWTH } else { size };
+        let blocks = aligned(&mut self.buffer, written);
+        encode_group(batches, salt, offset, blocks);
+        file.write_durably(offset, blocks)?;
+        self.file_size = self.file_size.max(offset + written as u64);
+        self.with_last(|last| last.push_group(batches, size));
+        if self.buffer.len() > 2 * GROUP_SIZE {
+            self.buffer = Vec::new();
+        }
+        Ok(())
+    }
+
+    /// Removes the segments that start at or after `position`. The newest goes first, so that a
+    /// crash leaves a prefix.
+    fn remove_segments_from(&mut self, position: Position) -> io::Result<()> {
+        while self.with_last(|last| last.start.position >= position) {
+            let last = self.log.segments.lock().pop_back().expect("a log has a segment");
+            self.log.retire(last)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the last segment at `start`, or replaces it if it starts there too.
+    fn begin_segment(&mut self, start: Mark) -> io::Result<()> {
+        let segment = self.create_segment(start)?;
+        let mut segments = self.log.segments.lock();
+        match segments.back_mut() {
+            Some(last) if last.start.position == start.position => drop(segments.pop_back()),
+            Some(last) => last.end_at(start),
+            None => {}
+        }
+        segments.push_back(segment);
+        Ok(())
+    }
+
+    /// A file gets a segment's name only once its header is synced.
+    fn create_segment(&mut self, start: Mark) -> io::Result<Segment> {
+        let dir = &self.log.dir;
+        let salt = RandomState::new().hash_one(start.position);
+        let spare = self.log.spares.lock().pop().unwrap_or_else(|| spare_path(dir, salt));
+        let file = BlockFile::open(&spare)?;
+        let block = aligned(&mut self.buffer, BLOCK);
+        SegmentHeader { version: VERSION, salt, start }.encode(block);
+        file.write_durably(0, block)?;
+        fs::rename(spare, segment_path(dir, start))?;
+        sync_dir(dir)?;
+        self.file_size = file.size()?;
+        Ok(Segment::new(file, salt, start))
+    }
+}
