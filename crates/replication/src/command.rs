@@ -1,0 +1,63 @@
+//! What an operator can ask for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// An operator's request to one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// To the primary: hand over, losing nothing. Ends when the successor has taken office.
+    Switchover {
+        /// The successor. By default, the backup that has replayed the most.
+        to: Option<Name>,
+    },
+    /// To any node: let a new one join.
+    AddMember {
+        /// Its name.
+        name: Name,
+        /// `HOST:PORT` for its peers.
+        peer_address: String,
+    },
+    /// To the primary: take a backup out of the cluster. The backup halts when it learns of it.
+    RemoveMember {
+        /// The backup.
+        name: Name,
+    },
+    /// To any node, while its [`Trouble`](crate::Trouble) offers this: go on with the best log that
+    /// can be reached, though acknowledged writes may be missing from it. The nodes that are away
+    /// must really be stopped.
+    AcceptLoss,
+}
+
+/// Why a [`Command`] was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    /// The node has not reached the coordinator yet, or has halted.
+    #[error("this node is not running")]
+    NotRunning,
+    /// A node runs one command at a time.
+    #[error("another command is under way")]
+    Busy,
+    /// Ask [`Node::primary`](crate::Node::primary) instead.
+    #[error("this node is not the primary")]
+    NotPrimary,
+    /// The name is unknown.
+    #[error("{0} is not a member")]
+    NotMember(Name),
+    /// The name is taken.
+    #[error("{0} is already a member")]
+    AlreadyMember(Name),
+    /// The primary cannot remove itself.
+    #[error("{0} is the primary: switch over first")]
+    IsPrimary(Name),
+    /// There is no backup that could take over, or that would be left.
+    #[error("no backup is healthy and caught up enough for that")]
+    NoBackup,
+    /// There is no loss to accept.
+    #[error("the cluster can go on without a loss")]
+    NotBlocked,
+    /// It ran out of time or was overtaken by a failover.
+    #[error("the command did not finish, and may or may not take effect: see the status")]
+    Unfinished,
+}

@@ -1,0 +1,125 @@
+//! The one value that the coordinator holds.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use abreast_log::Epoch;
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+use crate::LogId;
+
+/// A member's name. Made with `parse`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name(ArrayString<63>);
+
+/// A string that cannot be a [`Name`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a name is 1 to 63 letters, digits, dots, dashes and underscores")]
+pub struct NameError;
+
+impl Name {
+    /// The name as it was given.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Name {
+    type Err = NameError;
+
+    fn from_str(name: &str) -> Result<Self, NameError> {
+        let allowed = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+        if name.is_empty() || !name.chars().all(allowed) {
+            return Err(NameError);
+        }
+        ArrayString::from(name).map(Self).map_err(|_| NameError)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// One run of one process: the [`Config::version`] with which it announced its start. So no two
+/// processes share one, and the later has the higher.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Incarnation(pub u64);
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Unique in the cluster.
+    pub name: Name,
+    /// `HOST:PORT` for its peers.
+    pub peer_address: String,
+    /// `HOST:PORT` for clients, once it has started.
+    pub client_address: Option<String>,
+    /// The only process that counts under this name, once one has started.
+    pub incarnation: Option<Incarnation>,
+}
+
+impl Member {
+    /// A member that has never started.
+    pub fn new(name: Name, peer_address: String) -> Self {
+        Self { name, peer_address, client_address: None, incarnation: None }
+    }
+}
+
+/// What the cluster has agreed on. It changes only by compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    /// Drawn at random when the cluster is made. The driver keeps it beside the data, and refuses
+    /// to run on a directory that has another.
+    pub cluster: u64,
+    /// Goes up by one with every swap, so of two copies the higher is the newer.
+    pub version: u64,
+    /// Never goes down.
+    pub epoch: Epoch,
+    /// The only member that may lead `epoch`. It may still be campaigning, or be gone: to direct
+    /// clients, use [`Node::primary`](crate::Node::primary).
+    pub leader: Option<Name>,
+    /// The first record of the last leader that took office. Everyone in the sync set has had it.
+    pub floor: LogId,
+    /// The primary and the backups that may confirm a write. Every committed record is on two of
+    /// them. All are members.
+    pub sync_set: BTreeSet<Name>,
+    /// In the order in which they were added.
+    pub members: Vec<Member>,
+}
+
+impl Config {
+    /// The value that creates a cluster. The first member will be its first primary.
+    ///
+    /// # Panics
+    /// If there are no members, or two have one name.
+    pub fn new(cluster: u64, members: Vec<Member>) -> Self {
+        let names: BTreeSet<Name> = members.iter().map(|member| member.name).collect();
+        assert_eq!(names.len(), members.len(), "names are unique");
+        Self {
+            cluster,
+            version: 0,
+            epoch: Epoch::default(),
+            leader: None,
+            floor: LogId::default(),
+            sync_set: BTreeSet::from([members[0].name]),
+            members,
+        }
+    }
+
+    /// The member called `name`.
+    pub fn member(&self, name: Name) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+}

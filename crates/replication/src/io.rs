@@ -1,0 +1,209 @@
+//! The contract between a [`Node`](crate::Node) and its driver.
+
+use abreast_log::{Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{CommandError, Config, Envelope, History, LogId, Name, StreamId, Time, Timing};
+
+/// What a process finds when it starts. The node keeps nothing on disk but the log.
+#[derive(Clone, Debug)]
+pub struct Start {
+    /// This member.
+    pub name: Name,
+    /// `HOST:PORT` for clients, to be recorded in the coordinator.
+    pub client_address: String,
+    /// The log. **Sync it first**: all of it is taken to be durable, and a killed process leaves
+    /// writes in the page cache. It holds `checkpoint` or starts right after it; empty a log that
+    /// does neither, as a crash in the middle of an [`Install`] leaves it.
+    pub history: History,
+    /// Where the store stands. Replay nothing beyond it before [`Output::Commit`] says so.
+    pub checkpoint: Position,
+    /// Damage was found, and data that had been synced was dropped. A torn last write is no damage.
+    pub damaged: bool,
+    /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
+    pub store: StoreHealth,
+    /// Normally the default.
+    pub timing: Timing,
+}
+
+/// Whether a node's store can be believed. Its log has checksums and counts either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreHealth {
+    /// As far as anyone knows.
+    #[default]
+    Sound,
+    /// Its digest differs from the primary's. It serves no reads, never leads and gives no
+    /// checkpoint to others.
+    Suspect,
+    /// It is known to be the wrong one. The same, and it is rebuilt from the primary's checkpoint.
+    Wrong,
+}
+
+/// Something that happened.
+///
+/// Inputs about the log and the store must be given in the order in which they happened. Above all,
+/// no `Synced` or `Readable` from before a cut or an install may follow its `CutDone` or `Installed`.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Time has passed. Give it every [`Timing::TICK`], from a thread that never waits for a disk.
+    Tick,
+    /// A peer's [`Output::Send`] arrived.
+    Message(Envelope),
+    /// The control connection to this peer was closed or refused. Only a hint, to act sooner.
+    Unreachable(Name),
+    /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. Not
+    /// for a stream that ended because its checkpoint was whole.
+    StreamFailed(StreamId),
+
+    /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
+    ConfigRead(Config),
+    /// Answers a [`Output::SwapConfig`] that took place.
+    ConfigSwapped,
+    /// Answers either after an error or a timeout, or if the cluster does not exist. A swap may
+    /// have taken place, or may yet.
+    CoordinatorFailed,
+
+    /// This leader sealed batches through this record. Give it **before** they are written or
+    /// shipped. Only between [`Output::Lead`] and `Closed`.
+    Appended(LogId),
+    /// Answers [`Output::Close`]: every record that was given a position has been `Appended`.
+    Closed,
+    /// The log is durable through this batch end. A disk that is full or hung needs no input of its
+    /// own: the node notices that this one stops coming.
+    Synced(Position),
+    /// Answers [`Output::Cut`].
+    CutDone,
+    /// The log no longer holds this batch end or anything before it. Trim only what is both
+    /// checkpointed and no later than [`Node::trim_limit`](crate::Node::trim_limit).
+    Trimmed(Position),
+    /// The [`Install`] is done and durable, the readable position is the checkpoint's, and the
+    /// store is [`StoreHealth::Sound`].
+    Installed,
+    /// Reads see this position. Give it before each `Tick`, on the primary too.
+    Readable(Position),
+    /// A comparison of digests, or an operator, has judged this node's store.
+    Store(StoreHealth),
+    /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
+    DiskFailed,
+}
+
+/// Something for the driver to do. Each takes effect, or joins the queue of the thread that does
+/// it, before the next is looked at. Those that end a right to serve must take effect at once.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send this on the control connection, at once. If that is down or full, drop it.
+    Send {
+        /// A member of the last [`Output::Configured`].
+        to: Name,
+        /// For the peer's [`Input::Message`].
+        envelope: Envelope,
+    },
+
+    /// Read the coordinator, linearizably. Give exactly one answer, within about a second. There is
+    /// never more than one read or swap under way.
+    ReadConfig,
+    /// Store this in the coordinator if the value there has the version before its own. Answer
+    /// likewise. **Never retry**: an attempt whose outcome is unknown is `CoordinatorFailed`.
+    SwapConfig(Config),
+    /// The config has changed, perhaps in its members or their addresses.
+    Configured(Config),
+
+    /// Open a stream and send every batch after `after`, synced or not, and those still to come.
+    /// The receiver is ready, and gives each to [`Node::accept_batch`](crate::Node::accept_batch).
+    Ship {
+        /// The receiver. Any earlier stream to it has been stopped.
+        to: Name,
+        /// To be sent first.
+        stream: StreamId,
+        /// A batch end, or the start of the log.
+        after: Position,
+    },
+    /// Open a stream, send the latest checkpoint (the empty store, if there is none) with its mark,
+    /// and close it. The receiver puts it beside its own data, makes it durable and then calls
+    /// [`Node::accept_checkpoint`](crate::Node::accept_checkpoint). The log follows by a new stream.
+    SendCheckpoint {
+        /// The receiver. Any earlier stream to it has been stopped.
+        to: Name,
+        /// To be sent first.
+        stream: StreamId,
+    },
+    /// Close this stream, if it is still open. What is already on its way may arrive, but it must
+    /// never carry a batch that is written after a later [`Output::Cut`] or [`Install`].
+    StopShipping {
+        /// The receiver.
+        to: Name,
+        /// The stream.
+        stream: StreamId,
+    },
+
+    /// Finish writing what was appended or accepted, drop everything after this batch end, sync
+    /// what is left and the cut itself, and answer [`Input::CutDone`]. Nothing committed is cut, and
+    /// no batch is accepted meanwhile.
+    Cut(Position),
+
+    /// Start a sequencer for `epoch` at the end of the log and append one empty record, sealed at
+    /// once. Append nothing else before the first [`Output::Lease`]; until then, keep replaying what
+    /// is committed, that record too.
+    Lead {
+        /// The new records' epoch.
+        epoch: Epoch,
+        /// The end of the log, with all batches accepted so far, written yet or not.
+        after: LogId,
+    },
+    /// Take writes and serve linearizable reads while the clock is before this. It only grows. By
+    /// the first of an epoch, the whole log is committed and readable.
+    Lease(Time),
+    /// Close the sequencer, seal what it holds (`Appended`, then write and ship it as usual) and
+    /// answer [`Input::Closed`], without waiting for the disk. Writes are refused from now on, but
+    /// those in the log may still commit. Comes once for each `Lead`, before `StopLeading`.
+    Close,
+    /// The lease ends **now**, before any later output is carried out. Writes beyond the last
+    /// [`Output::Commit`] are uncertain and their versions are dropped. Go back to replaying, from
+    /// that position.
+    StopLeading,
+
+    /// The log through this batch end is committed, and durable here: acknowledge it, or replay it.
+    /// It only grows, except that an [`Install`] takes it to the checkpoint.
+    Commit(Position),
+    /// What is readable holds every write that was acknowledged before this time. It only grows.
+    /// The primary gets these too, so that it can go on serving as a backup.
+    Fresh(Time),
+    /// Forget every `Fresh`, at once, and serve no reads until the next.
+    StopServing,
+
+    /// The [`Command`](crate::Command) under way has ended.
+    Finished(Result<(), CommandError>),
+    /// The node has stopped for good and ignores all input. Send what is queued, then exit.
+    Halt(Halt),
+}
+
+/// What to do with a checkpoint that has arrived whole.
+///
+/// First carry out the node's outputs, which stop reads. Then stop replay, swap the stores in one
+/// durable step (keeping the old one aside if it was not sound), deal with the log, resume replay
+/// from the checkpoint and give [`Input::Installed`]. If that fails, give [`Input::DiskFailed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Install {
+    /// The log holds the checkpoint's mark, and stays as it is.
+    KeepLog,
+    /// After the store, replace the log by an empty one that continues from the mark.
+    ResetLog,
+}
+
+/// Why a node has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Halt {
+    /// It was removed, or never added.
+    #[error("this node is not a member of the cluster")]
+    NotMember,
+    /// Of two processes with one name, only the later counts.
+    #[error("another process has started under this node's name")]
+    Superseded,
+    /// The coordinator's value was replaced, or restored from an old copy.
+    #[error("the coordinator holds another cluster, or an older state of this one")]
+    WrongCluster,
+    /// See [`Input::DiskFailed`].
+    #[error("this node's disk has failed")]
+    DiskFailed,
+}

@@ -1,0 +1,55 @@
+//! Who is primary, what is committed and who is fresh: a state machine with no I/O, no clock and
+//! no chance in it. `docs/failover.md` gives the rules and why they are safe.
+//!
+//! # Driving a node
+//!
+//! Each process has one [`Node`], which never sees a record. Its driver tells it what happened
+//! ([`Node::handle`], [`Node::accept_batch`], [`Node::accept_checkpoint`], [`Node::command`]) and
+//! after each call takes every [`Output`] from [`Node::poll`] and carries them out **in that
+//! order**, also across calls. No call blocks and those on the path of a write are cheap, so a
+//! mutex around the node and the dispatch of its outputs will do. [`Input`] and [`Output`] say what
+//! each side may assume.
+//!
+//! Every call takes the [`Time`], read *after* the event that it reports.
+//!
+//! Between two nodes there are two kinds of connection. The *control* connection carries
+//! [`Envelope`]s, which may be lost, repeated or late, but should never queue behind log data. A
+//! *stream* carries either batches or one checkpoint, in order. Its sender opens it and first names
+//! its [`StreamId`], by which the receiver's node decides whether it is still wanted.
+//!
+//! ```text
+//! primary                                           backup
+//! seal a batch ─► Input::Appended ─► ship ════════► accept_batch ─► write, sync
+//!                  └► write, sync ─► Input::Synced                   └► Input::Synced
+//! Input::Message ◄───────────────────────────────── Output::Send (the confirmation)
+//! Output::Commit: acknowledge
+//! Output::Send (the commit) ──────────────────────► Output::Commit: replay ─► Input::Readable
+//! ```
+//!
+//! # What a node may serve
+//!
+//! Decide after the request has arrived, and only then take the readable position.
+//!
+//! | when | serve |
+//! | --- | --- |
+//! | the clock is before the last [`Output::Lease`] | writes and linearizable reads |
+//! | the last [`Output::Fresh`] is less than 2 s ago, less a margin for clock rates | a backup's reads |
+//! | there has been none since the start or [`Output::StopServing`] | nothing: it is loading |
+
+mod command;
+mod config;
+mod history;
+mod io;
+mod message;
+mod node;
+mod status;
+mod timing;
+
+pub use command::{Command, CommandError};
+pub use config::{Config, Incarnation, Member, Name, NameError};
+pub use history::{History, LogId};
+pub use io::{Halt, Input, Install, Output, Start, StoreHealth};
+pub use message::{Envelope, StreamId};
+pub use node::Node;
+pub use status::{MemberStatus, Report, Role, Status, Trouble};
+pub use timing::{Time, Timing};

@@ -1,0 +1,148 @@
+//! How the cluster looks from one node.
+
+use std::fmt;
+use std::time::Duration;
+
+use abreast_log::{Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, LogId, Name, StoreHealth};
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Following a leader, or waiting for one.
+    Backup,
+    /// Collecting promises, or fetching the best log.
+    Candidate,
+    /// Elected, and copying its log to a first backup.
+    Elect,
+    /// In office. It serves only while it has a lease.
+    Primary,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Backup => "backup",
+            Self::Candidate => "candidate",
+            Self::Elect => "elect",
+            Self::Primary => "primary",
+        })
+    }
+}
+
+/// What a node tells every other about itself, with each heartbeat. It is also the node's promise
+/// in an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The [`Config::version`] that it knows.
+    pub version: u64,
+    /// It takes nothing from older epochs.
+    pub epoch: Epoch,
+    /// What it does in that epoch.
+    pub role: Role,
+    /// The last epoch that this process led and has stopped leading.
+    pub resigned: Epoch,
+    /// It holds everything that it, or any earlier process of its name, has confirmed.
+    pub trusted: bool,
+    /// Its disk is known to have lost some of that.
+    pub lost: bool,
+    /// Its disk is not finishing its syncs.
+    pub stalled: bool,
+    /// Whether its store can be believed.
+    pub store: StoreHealth,
+    /// It is taking a checkpoint from another node.
+    pub rebuilding: bool,
+    /// A primary may hold a lease on its word, so its promise does not count yet.
+    pub bound: bool,
+    /// It believes that nobody leads.
+    pub leaderless: bool,
+    /// The end of the log that survives a power cut.
+    pub durable: LogId,
+    /// What it knows to be committed, and holds.
+    pub committed: Position,
+    /// What it has replayed.
+    pub readable: Position,
+    /// How long ago it was last known to be up to date, if it serves reads.
+    pub lag: Option<Duration>,
+}
+
+/// One member, as seen from the node that was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// The member.
+    pub name: Name,
+    /// Whether it is in the sync set.
+    pub in_sync_set: bool,
+    /// Whether it has been heard from lately.
+    pub reachable: bool,
+    /// The last that its present process has said.
+    pub report: Option<Report>,
+}
+
+/// The cluster, as seen from one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that was asked.
+    pub name: Name,
+    /// The newest value of the coordinator that it knows. None before it has reached it.
+    pub config: Option<Config>,
+    /// See [`Node::primary`](crate::Node::primary).
+    pub primary: Option<Name>,
+    /// Every member, this one too, in the order of the config.
+    pub members: Vec<MemberStatus>,
+    /// What is wrong, the gravest first.
+    pub troubles: Vec<Trouble>,
+}
+
+/// Something that an operator should know. Its `Display` says why it matters and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    /// No election is safe without some nodes.
+    #[error(
+        "there is no primary, and the newest saved writes may be only on {away:?}: start those \
+         nodes or mend their disks. If they are gone for good, accept the loss, which may be any \
+         write after position {after}"
+    )]
+    Waiting {
+        /// The nodes of the sync set that do not answer, or whose disks are stuck.
+        away: Vec<Name>,
+        /// The end of the best log that can be reached.
+        after: Position,
+    },
+    /// Both copies of a write may be gone.
+    #[error(
+        "there is no primary, and {lost:?} lost data that may have had no other copy: restart \
+         them on the disks that they had. Failing that, accept the loss, which may be any write \
+         after position {after}"
+    )]
+    DisksLost {
+        /// The nodes of the sync set that came back with less than they had.
+        lost: Vec<Name>,
+        /// The end of the best log that can be reached.
+        after: Position,
+    },
+    /// A write needs two nodes.
+    #[error("no backup can save a write: start another member, or add one")]
+    NoBackup,
+    /// An election is due or under way.
+    #[error("a primary is being elected")]
+    Electing,
+    /// The last request to the coordinator failed.
+    #[error(
+        "the coordinator does not answer: a primary keeps serving, but until it is back no node \
+         can start and there can be no failover"
+    )]
+    NoCoordinator,
+    /// A digest differed.
+    #[error(
+        "the data on {0} differs from the primary's, so it serves no reads: find out which of the \
+         two is wrong, and rebuild that one"
+    )]
+    Diverged(Name),
+    /// A disk is full, hung or very slow.
+    #[error("the disk of {0} is full or stuck: free it or replace it")]
+    Stalled(Name),
+}

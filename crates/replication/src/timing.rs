@@ -1,0 +1,51 @@
+//! Clocks and timeouts.
+
+use std::time::Duration;
+
+/// A reading of this process's clock, from any origin. The clock never goes back and keeps counting
+/// while the machine is suspended (`CLOCK_BOOTTIME`). Readings of different nodes are never
+/// compared: only the clocks' rates are assumed to be close.
+pub type Time = Duration;
+
+/// How long things take. `lease` and `slack` must be the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// Between two reports to each peer, and two pings to the primary.
+    pub heartbeat: Duration,
+    /// How long a confirmed heartbeat lets the primary serve.
+    pub lease: Duration,
+    /// How much longer the backup that confirmed it answers no election. It covers the difference
+    /// between the two clocks' rates.
+    pub slack: Duration,
+    /// The silence after which a peer counts as gone, if no broken connection says so sooner.
+    pub silence: Duration,
+    /// How long each node leaves an election to the one that is fitter.
+    pub stagger: Duration,
+    /// How long a sync may take before the disk counts as stuck.
+    pub disk: Duration,
+    /// How long a transfer or a command may go without progress.
+    pub patience: Duration,
+    /// Between two reads of the coordinator when nothing happens.
+    pub poll: Duration,
+}
+
+impl Timing {
+    /// How often the driver gives [`Input::Tick`](crate::Input::Tick).
+    pub const TICK: Duration = Duration::from_millis(10);
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let ms = Duration::from_millis;
+        Self {
+            heartbeat: ms(50),
+            lease: ms(500),
+            slack: ms(75),
+            silence: ms(900),
+            stagger: ms(150),
+            disk: ms(3000),
+            patience: ms(10_000),
+            poll: ms(1000),
+        }
+    }
+}
