@@ -39,6 +39,17 @@ pub enum Write<'a> {
     ClearAll,
 }
 
+impl<'a> Write<'a> {
+    /// The key that it changes, unless it changes them all.
+    #[inline]
+    pub fn key(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Object { key, .. } | Self::ClearMembers { key } => Some(key),
+            Self::ClearAll => None,
+        }
+    }
+}
+
 /// Encodes one record.
 #[derive(Debug, Default)]
 pub struct RecordBuilder {
@@ -48,6 +59,11 @@ pub struct RecordBuilder {
 }
 
 impl RecordBuilder {
+    /// Starts with room for `bytes`.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), last_key: None }
+    }
+
     /// Adds a write.
     pub fn push(&mut self, write: Write<'_>) {
         match write {

@@ -1,8 +1,9 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex};
 
 use crate::batch::OpenBatch;
@@ -62,6 +63,8 @@ pub struct Sequencer {
     has_records: Condvar,
     /// A copy of `state.end.position`, for readers that would rather not take the lock.
     assigned: AtomicU64,
+    /// Set only under the lock. Every transaction reads it, so it is kept away from what they write.
+    closed: CachePadded<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -70,18 +73,18 @@ struct State {
     /// Batches that filled up before the sealer came for them, oldest first.
     full: Vec<OpenBatch>,
     open: OpenBatch,
-    closed: bool,
 }
 
 impl Sequencer {
     /// Continues, in `epoch`, the log that ends at `end`.
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         let end = Mark { epoch, ..end };
-        let state = State { end, full: Vec::new(), open: OpenBatch::default(), closed: false };
+        let state = State { end, full: Vec::new(), open: OpenBatch::default() };
         Self {
             state: Mutex::new(state),
             has_records: Condvar::new(),
             assigned: AtomicU64::new(end.position.0),
+            closed: CachePadded::default(),
         }
     }
 
@@ -91,8 +94,8 @@ impl Sequencer {
             return Err(Refusal::TooLarge);
         }
         let mut state = self.state.lock();
-        let State { end, full, open, closed } = &mut *state;
-        if *closed {
+        let State { end, full, open } = &mut *state;
+        if self.is_closed() {
             return Err(Refusal::Closed);
         }
         if end.time_ms >= draft.valid_before_ms {
@@ -115,6 +118,15 @@ impl Sequencer {
         Ok(slot)
     }
 
+    /// The position that a transaction which wrote nothing has read at.
+    pub fn observe(&self, valid_before_ms: u64) -> Result<Position, Refusal> {
+        if valid_before_ms == u64::MAX {
+            return Ok(self.assigned());
+        }
+        let end = self.end();
+        if end.time_ms < valid_before_ms { Ok(end.position) } else { Err(Refusal::Outdated) }
+    }
+
     /// The last position given out, whether or not it is sealed.
     pub fn assigned(&self) -> Position {
         Position(self.assigned.load(Ordering::Acquire))
@@ -128,7 +140,7 @@ impl Sequencer {
     /// Waits up to `timeout` until there is something to seal, and says whether there is.
     pub fn wait_for_records(&self, timeout: Duration) -> bool {
         let mut state = self.state.lock();
-        let idle = |state: &mut State| state.open.records() == 0 && !state.closed;
+        let idle = |state: &mut State| state.open.records() == 0 && !self.is_closed();
         self.has_records.wait_while_for(&mut state, idle, timeout);
         state.open.records() > 0
     }
@@ -150,7 +162,13 @@ impl Sequencer {
 
     /// Refuses all further records. Those already appended can still be sealed.
     pub fn close(&self) {
-        self.state.lock().closed = true;
+        let _state = self.state.lock();
+        self.closed.store(true, Ordering::SeqCst);
         self.has_records.notify_all();
+    }
+
+    /// Whether it has been closed.
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::SeqCst)
     }
 }

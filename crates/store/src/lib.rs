@@ -1,1 +1,386 @@
-//! Store.
+//! Objects by position: versions in memory, over RocksDB.
+//!
+//! The **memory layer** holds every version that somebody may still read, each stamped with the
+//! position of the record that wrote it. It is also the cache: what has been written or read stays
+//! until the budget evicts it. The **engine** behind it holds one version of everything, as of the
+//! last checkpoint, so the data may be many times larger than memory.
+//!
+//! Writes arrive as [`Transaction`]s on the primary, and through [`Store::install`] on a backup.
+//! On both they stay invisible until [`Store::publish`] moves the *readable position* past them.
+//! A [`Snapshot`] takes that position once and ignores newer versions, so reads, checkpoints and
+//! digests never make a writer pause.
+//!
+//! At all times, `checkpointed <= readable <= the newest version`. The store knows nothing of
+//! sockets, roles or what a value means, and it has no log of its own: after a start, its owner
+//! replays the log from [`Store::checkpointed`].
+
+mod checkpoint;
+mod collection;
+mod digest;
+mod engine;
+mod evict;
+mod filter;
+mod hot_keys;
+mod install;
+mod key;
+mod memory;
+mod pages;
+mod prefix;
+mod reader;
+mod rows;
+mod shard;
+mod snapshot;
+mod transaction;
+mod writes;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer};
+use abreast_view::Interrupted;
+use arc_swap::ArcSwapOption;
+use crossbeam_channel::Sender;
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub use digest::Digest;
+pub use install::Change;
+pub use reader::Pace;
+pub use snapshot::Snapshot;
+pub use transaction::{Scope, Transaction};
+
+use crate::engine::Engine;
+use crate::reader::Reader;
+
+/// With this many checkpoints waiting, writers should wait too. That bounds what cannot be evicted.
+const CONGESTED_AT: usize = 4;
+
+/// How a store is set up.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The bytes that the whole node may use. The store leaves a share for buffers.
+    pub memory: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { memory: 1 << 30 }
+    }
+}
+
+/// Why the store cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// RocksDB failed.
+    #[error("the storage engine failed: {0}")]
+    Engine(#[from] rocksdb::Error),
+    /// A compaction failed.
+    #[error("the storage engine could not compact its files; its LOG file says why")]
+    Compaction,
+    /// A file operation failed.
+    #[error("the store's folder cannot be used: {0}")]
+    Io(#[from] std::io::Error),
+    /// The engine holds something that this version did not write.
+    #[error("the store's data is damaged, or is from another version")]
+    Format,
+    /// The store has been closed.
+    #[error("the store is closed")]
+    Closed,
+}
+
+impl Error {
+    /// Whether the data is at fault, so that a copy from another node would help.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Engine(error) => error.kind() == rocksdb::ErrorKind::Corruption,
+            Self::Format => true,
+            Self::Compaction | Self::Io(_) | Self::Closed => false,
+        }
+    }
+}
+
+/// What the store tells its owner, from any thread.
+#[derive(Debug)]
+pub enum Event {
+    /// The readable position moved.
+    Readable(Mark),
+    /// A checkpoint is on disk, and the log up to it is no longer needed here.
+    Checkpointed {
+        /// Its end.
+        mark: Mark,
+        /// Covers the objects that changed since the one before.
+        digest: Digest,
+    },
+    /// The whole state was digested, as a [`Point::Verify`] asked.
+    Verified {
+        /// Where.
+        mark: Mark,
+        /// Covers every live object.
+        digest: Digest,
+    },
+    /// The disk failed, or holds damaged data. The node must stop serving from this store.
+    Failed(Error),
+}
+
+/// Figures for operators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// What the memory layer holds.
+    pub memory_bytes: u64,
+    /// What it may hold.
+    pub memory_budget: u64,
+    /// The size of the engine's files.
+    pub disk_bytes: u64,
+    /// What the engine reckons that it has yet to rewrite.
+    pub compaction_debt_bytes: u64,
+    /// Checkpoints that are under way or waiting.
+    pub checkpoints_due: usize,
+    /// Reads of the engine since the start.
+    pub fills: u64,
+    /// Headers and pages evicted since the start.
+    pub evictions: u64,
+    /// The keys written most of late, each with its share of the records.
+    pub hot_keys: Vec<(String, f64)>,
+}
+
+/// One node's objects.
+pub struct Store {
+    shared: Arc<Shared>,
+    options: Options,
+    /// Taken on closing, which ends the checkpoint thread.
+    checkpoints: Mutex<Option<Sender<checkpoint::Request>>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+/// What the store's users and its background threads share.
+struct Shared {
+    memory: memory::Memory,
+    /// What `memory` may hold.
+    budget: u64,
+    prefixes: CachePadded<prefix::Prefixes>,
+    /// Gone once the store is closed, so that the folder is free even if the store lingers.
+    engine: ArcSwapOption<Engine>,
+    /// The engine may be as new as this, so no older prefix can be read. Never goes down.
+    oldest_readable: AtomicU64,
+    /// What the engine holds. Changed only under `ingesting`.
+    checkpointed: Mutex<Mark>,
+    ingesting: Mutex<()>,
+    checkpoints_due: AtomicUsize,
+    fills: CachePadded<AtomicU64>,
+    evictions: CachePadded<AtomicU64>,
+    hot_keys: CachePadded<hot_keys::HotKeys>,
+    closed: AtomicBool,
+    on_event: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Store {
+    /// Opens the store in `dir`, or creates it. It loads nothing, whatever its size.
+    pub fn open(
+        dir: &Path,
+        options: Options,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, Error> {
+        // A quarter is left for the log's and the clients' buffers, and the allocator's slack.
+        let share = |sixteenths: u64| options.memory / 16 * sixteenths;
+        let (budget, cache_bytes, filter_bytes) = (share(10), share(1), share(1));
+        let engine = Arc::new(Engine::open(dir, cache_bytes as usize)?);
+        let mark = engine.mark()?;
+        let shared = Arc::new(Shared {
+            memory: memory::Memory::new(mark.position, filter_bytes as usize),
+            budget,
+            prefixes: prefix::Prefixes::new(mark).into(),
+            engine: Some(engine.clone()).into(),
+            oldest_readable: mark.position.0.into(),
+            checkpointed: mark.into(),
+            ingesting: Mutex::default(),
+            checkpoints_due: 0.into(),
+            fills: CachePadded::default(),
+            evictions: CachePadded::default(),
+            hot_keys: CachePadded::default(),
+            closed: false.into(),
+            on_event: Box::new(on_event),
+        });
+        // Bounded by those who heed `is_congested`.
+        let (checkpoints, requests) = crossbeam_channel::unbounded();
+        let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
+        let store = Self { shared, options, checkpoints, threads };
+        if mark.position > Position::ZERO {
+            let engine = engine.clone();
+            store.spawn("survey", move |shared| evict::survey(shared, &engine))?;
+        }
+        store.spawn("checkpoint", move |shared| checkpoint::run(shared, &engine, &requests))?;
+        store.spawn("evict", evict::run)?;
+        Ok(Arc::new(store))
+    }
+
+    fn spawn(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Shared) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        let run = move || work(&shared).unwrap_or_else(|error| shared.report(error));
+        self.threads.lock().push(std::thread::Builder::new().name(name.into()).spawn(run)?);
+        Ok(())
+    }
+
+    /// The end of the prefix that a snapshot taken now would show. It never goes back.
+    pub fn readable(&self) -> Mark {
+        self.shared.prefixes.current().end
+    }
+
+    /// The end of the prefix that is in the engine.
+    pub fn checkpointed(&self) -> Mark {
+        *self.shared.checkpointed.lock()
+    }
+
+    /// A view of the readable prefix.
+    pub fn snapshot(&self, pace: Pace) -> Snapshot<'_> {
+        Snapshot(Reader::new(&self.shared, None, pace))
+    }
+
+    /// Starts a transaction on the keys in `scope`, at the time `now_ms` or the log's, whichever
+    /// is later. It is interrupted at once if `sequencer` is closed.
+    pub fn begin<'a>(
+        &'a self,
+        sequencer: &'a Sequencer,
+        scope: Scope,
+        now_ms: u64,
+        pace: Pace,
+    ) -> Result<Transaction<'a>, Interrupted> {
+        Transaction::begin(&self.shared, sequencer, Some(scope), (now_ms, pace))
+    }
+
+    /// Starts a transaction that locks nothing and must not be committed. Running commands on it
+    /// brings what they read into memory.
+    pub fn rehearse<'a>(
+        &'a self,
+        sequencer: &'a Sequencer,
+        now_ms: u64,
+    ) -> Result<Transaction<'a>, Interrupted> {
+        Transaction::begin(&self.shared, sequencer, None, (now_ms, Pace::Patient))
+    }
+
+    /// Installs some of the writes of a batch that is not yet published. Batches and writes may
+    /// come in any order, on any threads. Neighbours that share a shard share its locking.
+    pub fn install(&self, batch: &BatchHeader, changes: &[Change<'_>]) {
+        install::install(&self.shared, batch, changes);
+    }
+
+    /// Counts a sample of a replayed batch towards [`Stats::hot_keys`].
+    pub fn sample(&self, batch: &Batch) {
+        batch
+            .records()
+            .for_each(|(position, record)| self.shared.hot_keys.sample(position, record));
+    }
+
+    /// Makes the next batch readable, and starts the checkpoint that it may ask for. It must be
+    /// committed, installed, and durable on this node.
+    pub fn publish(&self, batch: &BatchHeader) {
+        assert_eq!(
+            batch.first(),
+            self.readable().position.next(),
+            "batches are published in order"
+        );
+        let prefix = self.shared.prefixes.publish(batch.end);
+        if batch.point != Point::Plain
+            && let Some(checkpoints) = &*self.checkpoints.lock()
+        {
+            self.shared.checkpoints_due.fetch_add(1, Ordering::Relaxed);
+            // If the thread has ended, it has reported why.
+            let _ = checkpoints.send(checkpoint::Request { prefix, point: batch.point });
+        }
+        (self.shared.on_event)(Event::Readable(batch.end));
+    }
+
+    /// Drops every version past the readable position. The sequencer must be closed.
+    pub fn roll_back(&self) {
+        let position = self.readable().position;
+        (0..key::SHARDS).for_each(|index| self.shared.memory.write(index).roll_back(position));
+    }
+
+    /// Whether checkpoints are so far behind that writing more would overrun the memory bound.
+    pub fn is_congested(&self) -> bool {
+        self.shared.checkpoints_due.load(Ordering::Relaxed) >= CONGESTED_AT
+            && self.shared.check_open().is_ok()
+    }
+
+    /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
+    /// write less in all, but pin more memory and make a start longer.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        (self.options.memory / 24).clamp(1 << 20, 512 << 20)
+    }
+
+    /// Figures for operators.
+    pub fn stats(&self) -> Stats {
+        let (shared, engine) = (&self.shared, self.shared.engine.load());
+        Stats {
+            memory_bytes: shared.memory.bytes(),
+            memory_budget: shared.budget,
+            disk_bytes: engine.as_deref().map_or(0, Engine::disk_bytes),
+            compaction_debt_bytes: engine.as_deref().map_or(0, Engine::compaction_debt),
+            checkpoints_due: shared.checkpoints_due.load(Ordering::Relaxed),
+            fills: shared.fills.load(Ordering::Relaxed),
+            evictions: shared.evictions.load(Ordering::Relaxed),
+            hot_keys: shared.hot_keys.top(10),
+        }
+    }
+
+    /// Copies the last checkpoint, by hard links, to the new folder `dir`, and returns its end.
+    /// [`Store::open`] can open the copy.
+    pub fn export(&self, dir: &Path) -> Result<Mark, Error> {
+        let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
+        let _no_ingest = self.shared.ingesting.lock();
+        engine.export(dir)?;
+        Ok(self.checkpointed())
+    }
+
+    /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.
+    /// Views that then need the engine are interrupted.
+    pub fn close(&self) {
+        self.shared.closed.store(true, Ordering::Relaxed);
+        self.checkpoints.lock().take();
+        let current = std::thread::current().id();
+        for thread in self.threads.lock().drain(..).filter(|t| t.thread().id() != current) {
+            thread.join().expect("one of the store's threads panicked");
+        }
+        if let Some(engine) = self.shared.engine.swap(None) {
+            while Arc::strong_count(&engine) > 1 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Store").field("readable", &self.readable()).finish_non_exhaustive()
+    }
+}
+
+impl Shared {
+    fn check_open(&self) -> Result<(), Error> {
+        if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    fn pause(&self, time: Duration) -> Result<(), Error> {
+        std::thread::sleep(time);
+        self.check_open()
+    }
+
+    fn report(&self, error: Error) {
+        if !matches!(error, Error::Closed) {
+            (self.on_event)(Event::Failed(error));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Committed batches in, the readable position out.
+//!
+//! A backup replays only what is committed, so it never has to undo. Workers may finish batches in
+//! any order; the [`window`] publishes the longest finished prefix, and readers ignore everything
+//! past it. The strategies differ only in how they share out the work.
+
+mod serial;
+mod sharded;
+mod window;
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use abreast_log::{Batch, Position};
+use abreast_store::Store;
+use crossbeam_channel::Receiver;
+
+pub use window::Holdup;
+
+use crate::window::{Ticket, Window};
+
+/// How the work is shared out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Strategy {
+    /// One thread, one write after another: the reference for every test.
+    Serial,
+    /// Each worker takes a batch of its own, and groups its writes by shard.
+    #[default]
+    Sharded,
+}
+
+impl FromStr for Strategy {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name {
+            "serial" => Ok(Self::Serial),
+            "sharded" => Ok(Self::Sharded),
+            _ => Err(format!("'{name}' is not serial or sharded")),
+        }
+    }
+}
+
+/// Is called before each write is installed, with its record's position. Tests use it to hold a
+/// worker up, and the benchmark to emulate a slower engine.
+pub type Hook = Arc<dyn Fn(Position) + Send + Sync>;
+
+/// How to replay.
+#[derive(Clone)]
+pub struct Options {
+    /// How the work is shared out.
+    pub strategy: Strategy,
+    /// How many workers there are, unless the strategy is serial.
+    pub threads: usize,
+    /// None on a real node.
+    pub before_write: Option<Hook>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { strategy: Strategy::default(), threads: 4, before_write: None }
+    }
+}
+
+impl std::fmt::Debug for Options {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?} on {} threads", self.strategy, self.threads)
+    }
+}
+
+/// What the strategies have in common. Dropping one finishes what it was given.
+trait Scheduler: Send + Sync {
+    /// Sees to it that the batch is installed, and the ticket then dropped.
+    fn schedule(&self, ticket: Arc<Ticket>);
+}
+
+/// Replays one log into one store. Dropping it waits for what has been submitted.
+pub struct Replay {
+    window: Arc<Window>,
+    // Dropped before the workers, which end when it has gone.
+    scheduler: Box<dyn Scheduler>,
+    _workers: Workers,
+}
+
+impl Replay {
+    /// Starts the workers. The first batch must follow the store's readable position.
+    pub fn start(store: Arc<Store>, options: Options) -> Self {
+        let mut workers = Workers::default();
+        let scheduler: Box<dyn Scheduler> = match options.strategy {
+            Strategy::Serial => Box::new(serial::start(options, &mut workers)),
+            Strategy::Sharded => Box::new(sharded::start(options, &mut workers)),
+        };
+        Self { window: Arc::new(Window::new(store)), scheduler, _workers: workers }
+    }
+
+    /// Takes the next batch, which must be committed and durable on this node. Blocks while replay
+    /// is too far ahead of the readable position, or of the checkpoints.
+    pub fn submit(&self, batch: Batch) {
+        self.scheduler.schedule(self.window.admit(batch));
+    }
+
+    /// Waits until everything submitted is readable.
+    pub fn finish(&self) {
+        self.window.wait_until_empty();
+    }
+
+    /// What the readable position is waiting for, if anything.
+    pub fn holdup(&self) -> Option<Holdup> {
+        self.window.holdup()
+    }
+}
+
+/// Threads that are joined when this is dropped.
+#[derive(Default)]
+struct Workers(Vec<JoinHandle<()>>);
+
+impl Workers {
+    /// Starts `count` threads that share `jobs` between them, oldest first.
+    fn spawn<Job: Send + 'static>(
+        &mut self,
+        count: usize,
+        jobs: &Receiver<Job>,
+        work: impl FnMut(Job) + Clone + Send + 'static,
+    ) {
+        for _ in 0..count.max(1) {
+            let (jobs, work) = (jobs.clone(), work.clone());
+            let thread = std::thread::Builder::new().name("replay".into());
+            let thread = thread.spawn(move || jobs.into_iter().for_each(work));
+            self.0.push(thread.expect("a replay thread can be started"));
+        }
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| thread.join().expect("a replay thread panicked"));
+    }
+}

@@ -1,0 +1,98 @@
+//! Replay with no analyser, no graph and no barrier.
+//!
+//! Dependency-graph replay orders the writes that touch the same object. Here the store does that
+//! itself: it keeps each object's versions sorted by position, so a write that is installed late
+//! goes in behind the newer ones. The edges of the graph are still there, as the order of
+//! versions, but nobody has to wait on one. So any worker takes the oldest batch that is free, and
+//! decodes, analyses and installs it alone.
+//!
+//! A viral album is what is left to deal with. The worker sorts its batch by key, which gathers
+//! the album's writes under one taking of its shard's lock, and installs only the last write of
+//! each header, since nobody reads inside a batch. The album's chain has one link a batch.
+//!
+//! A batch with a very large record is cut by key into pieces for several workers.
+
+use std::sync::Arc;
+
+use abreast_log::{Batch, Write};
+use abreast_store::Change;
+use crossbeam_channel::Sender;
+
+use crate::window::Ticket;
+use crate::{Hook, Options, Scheduler, Workers};
+
+pub(crate) struct Sharded {
+    pieces: Sender<Piece>,
+    threads: usize,
+}
+
+/// The writes of a batch whose keys' hashes leave `index` when divided by `of`.
+struct Piece {
+    ticket: Arc<Ticket>,
+    index: u64,
+    of: u64,
+}
+
+pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
+    let Options { threads, before_write, .. } = options;
+    // The window bounds it.
+    let (pieces, queue) = crossbeam_channel::unbounded();
+    workers.spawn(threads, &queue, move |piece: Piece| piece.replay(before_write.as_ref()));
+    Sharded { pieces, threads: threads.max(1) }
+}
+
+impl Scheduler for Sharded {
+    fn schedule(&self, ticket: Arc<Ticket>) {
+        let of = (ticket.batch.bytes().len() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
+        for index in 0..of {
+            let piece = Piece { ticket: ticket.clone(), index, of };
+            self.pieces.send(piece).expect("the replay threads are running");
+        }
+    }
+}
+
+impl Piece {
+    fn replay(self, before_write: Option<&Hook>) {
+        let changes = last_writes_by_key(&self.changes());
+        if let Some(hook) = before_write {
+            changes.iter().for_each(|change| hook(change.position()));
+        }
+        self.ticket.install(&changes);
+    }
+
+    fn changes(&self) -> Vec<Change<'_>> {
+        let batch = &self.ticket.batch;
+        let mut changes = Vec::with_capacity(batch.header().records as usize * 5);
+        for (position, record) in batch.records() {
+            let all = record.writes().map(|write| Change::new(position, write));
+            changes.extend(all.filter(|c| self.of == 1 || c.key_hash() % self.of == self.index));
+        }
+        changes
+    }
+}
+
+/// Sorts `changes` by their keys' hashes, and leaves out each header's writes but the last.
+fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
+    // Plain numbers sort fastest: the top of the hash, and then the change's place in the log.
+    const PLACE: u64 = u32::MAX as u64;
+    let number = |(place, change): (usize, &Change<'_>)| change.key_hash() & !PLACE | place as u64;
+    let mut order: Vec<u64> = changes.iter().enumerate().map(number).collect();
+    order.sort_unstable();
+
+    let mut kept: Vec<Change<'a>> = Vec::with_capacity(changes.len());
+    let mut last_header: Option<usize> = None;
+    for change in order.into_iter().map(|number| changes[(number & PLACE) as usize]) {
+        let is_header = matches!(change.write(), Write::Object { field: [], .. });
+        let same_key = |earlier: &Change<'_>| {
+            earlier.key_hash() == change.key_hash() && earlier.write().key() == change.write().key()
+        };
+        match last_header {
+            Some(earlier) if is_header && same_key(&kept[earlier]) => kept[earlier] = change,
+            _ => {
+                last_header = if is_header { Some(kept.len()) } else { last_header };
+                kept.push(change);
+            }
+        }
+    }
+    kept
+}

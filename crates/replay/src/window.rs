@@ -1,0 +1,122 @@
+//! The batches between the readable position and the last one submitted.
+//!
+//! This is the only stage that all workers share, and it costs per batch, not per record.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_log::{Batch, BatchHeader, Position};
+use abreast_store::{Change, Store};
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+
+/// The most log that workers may run ahead of a slow one: about a second's worth at full load.
+/// Each byte of it is a version that cannot be dropped yet.
+const RUN_AHEAD_BYTES: u64 = 128 << 20;
+
+/// The oldest batch that is not yet installed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdup {
+    /// Its first record.
+    pub first: Position,
+    /// How many records it has.
+    pub records: u32,
+    /// Its size.
+    pub bytes: usize,
+    /// How long ago it was submitted.
+    pub waiting_ms: u64,
+}
+
+pub(crate) struct Window {
+    store: Arc<Store>,
+    state: Mutex<State>,
+    moved: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// In log order. The first is unfinished.
+    batches: VecDeque<InFlight>,
+    bytes: u64,
+}
+
+struct InFlight {
+    header: BatchHeader,
+    submitted: Instant,
+    finished: bool,
+}
+
+/// The duty to install one batch. Workers that share a batch share its ticket, and the batch is
+/// finished when the last of them drops it.
+pub(crate) struct Ticket {
+    pub(crate) batch: Batch,
+    window: Arc<Window>,
+}
+
+impl Ticket {
+    pub(crate) fn install(&self, changes: &[Change<'_>]) {
+        self.window.store.install(self.batch.header(), changes);
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        // A worker that panicked has left the batch half done, and it must never be shown.
+        if !std::thread::panicking() {
+            self.window.store.sample(&self.batch);
+            self.window.finish(self.batch.end().position);
+        }
+    }
+}
+
+impl Window {
+    pub(crate) fn new(store: Arc<Store>) -> Self {
+        Self { store, state: Mutex::default(), moved: Condvar::new() }
+    }
+
+    /// Waits for room, and adds the next batch.
+    pub(crate) fn admit(self: &Arc<Self>, batch: Batch) -> Arc<Ticket> {
+        while self.store.is_congested() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let limit = RUN_AHEAD_BYTES.min(self.store.checkpoint_bytes());
+        let header = *batch.header();
+        let mut state = self.state.lock();
+        self.moved.wait_while(&mut state, |state| state.bytes >= limit);
+        let last = state.batches.back().map_or_else(|| self.store.readable(), |b| b.header.end);
+        assert_eq!(header.first(), last.position.next(), "batches are submitted in order");
+        state.bytes += header.batch_size() as u64;
+        state.batches.push_back(InFlight { header, submitted: Instant::now(), finished: false });
+        Arc::new(Ticket { batch, window: self.clone() })
+    }
+
+    /// Notes that the batch ending at `end` is installed, and publishes what that completes.
+    fn finish(&self, end: Position) {
+        let mut state = self.state.lock();
+        let index = state.batches.partition_point(|batch| batch.header.end.position < end);
+        state.batches[index].finished = true;
+        while let Some(&InFlight { header, finished: true, .. }) = state.batches.front() {
+            self.store.publish(&header);
+            state.bytes -= header.batch_size() as u64;
+            state.batches.pop_front();
+        }
+        drop(state);
+        if index == 0 {
+            self.moved.notify_all();
+        }
+    }
+
+    pub(crate) fn wait_until_empty(&self) {
+        self.moved.wait_while(&mut self.state.lock(), |state| !state.batches.is_empty());
+    }
+
+    pub(crate) fn holdup(&self) -> Option<Holdup> {
+        self.state.lock().batches.front().map(|InFlight { header, submitted, .. }| Holdup {
+            first: header.first(),
+            records: header.records,
+            bytes: header.batch_size(),
+            waiting_ms: submitted.elapsed().as_millis() as u64,
+        })
+    }
+}

@@ -1,0 +1,51 @@
+//! Digests of objects, for comparing nodes.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
+
+/// The sum of the hashes of some objects. Being a sum, it can be taken in any order and by any
+/// number of threads. It is meant to catch accidents, not an attacker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Digest(pub u128);
+
+impl Digest {
+    /// Adds an object's value, or its deletion.
+    pub(crate) fn add_object(&mut self, name: &[u8], value: Option<&[u8]>) {
+        *self +=
+            Self(value.map_or_else(|| xxh3_128(name), |v| xxh3_128_with_seed(v, xxh3_64(name))));
+    }
+
+    /// Adds the deletion of the range of objects that starts at `name`.
+    pub(crate) fn add_clear(&mut self, name: &[u8]) {
+        *self += Self(!xxh3_128(name));
+    }
+}
+
+impl std::ops::AddAssign for Digest {
+    fn add_assign(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl From<Digest> for String {
+    fn from(digest: Digest) -> Self {
+        digest.to_string()
+    }
+}
+
+impl TryFrom<String> for Digest {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(hex: String) -> Result<Self, Self::Error> {
+        u128::from_str_radix(&hex, 16).map(Self)
+    }
+}

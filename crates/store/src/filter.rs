@@ -1,0 +1,48 @@
+//! Which of a shard's keys may be in the engine and not in memory.
+//!
+//! About a third of writes make a new key, and each must first learn that it is new. Asking the
+//! engine would take a trip to a thread that may block; this takes one cache miss.
+
+use crate::key::Tag;
+
+/// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
+/// which costs time and nothing else.
+#[derive(Debug)]
+pub(crate) struct Filter {
+    /// Empty until the first key is added.
+    words: Vec<u64>,
+    size: usize,
+    /// It covers the keys that the engine held at the start, as well as those evicted since.
+    surveyed: bool,
+}
+
+impl Filter {
+    pub(crate) fn new(bytes: usize, engine_is_empty: bool) -> Self {
+        Self { words: Vec::new(), size: (bytes / 8).max(1), surveyed: engine_is_empty }
+    }
+
+    fn locate(&self, tag: Tag) -> (usize, u64) {
+        let hash = tag.spread();
+        let word = ((hash >> 32) * self.size as u64) >> 32;
+        let hash = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        (word as usize, (0..4).fold(0, |bits, i| bits | 1 << ((hash >> (40 + 6 * i)) & 63)))
+    }
+
+    pub(crate) fn add(&mut self, tag: Tag) {
+        self.words.resize(self.size, 0);
+        let (word, bits) = self.locate(tag);
+        self.words[word] |= bits;
+    }
+
+    /// Adds everything that the engine held at the start.
+    pub(crate) fn finish_survey(&mut self, tags: &[Tag]) {
+        tags.iter().for_each(|tag| self.add(*tag));
+        self.surveyed = true;
+    }
+
+    #[inline]
+    pub(crate) fn may_hold(&self, tag: Tag) -> bool {
+        let (word, bits) = self.locate(tag);
+        !self.surveyed || self.words.get(word).is_some_and(|word| word & bits == bits)
+    }
+}

@@ -1,0 +1,67 @@
+//! A key's hash, which decides its shard, its place on disk and its place in a scan.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Far more than there are threads, so that two rarely want the same one, and so that the work
+/// done under one lock (growing a table, a checkpoint's visit) stays short.
+pub(crate) const SHARDS: usize = 4096;
+const SHARD_SHIFT: u32 = u64::BITS - SHARDS.ilog2();
+
+/// No key has this hash. The engine keeps its own notes there.
+pub(crate) const RESERVED_HASH: u64 = u64::MAX;
+
+/// A key with its hash.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Key<'a> {
+    pub(crate) bytes: &'a [u8],
+    pub(crate) hash: u64,
+}
+
+impl<'a> Key<'a> {
+    #[inline]
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, hash: xxh3_64(bytes).min(RESERVED_HASH - 1) }
+    }
+
+    #[inline]
+    pub(crate) fn shard(self) -> usize {
+        shard_of(self.hash)
+    }
+
+    #[inline]
+    pub(crate) fn tag(self) -> Tag {
+        Tag::of(self.hash)
+    }
+}
+
+#[inline]
+pub(crate) fn shard_of(hash: u64) -> usize {
+    (hash >> SHARD_SHIFT) as usize
+}
+
+/// The least hash that belongs to `shard`, or to none if that is one past the last.
+pub(crate) fn first_hash(shard: usize) -> u64 {
+    if shard == SHARDS { RESERVED_HASH } else { (shard as u64) << SHARD_SHIFT }
+}
+
+/// The part of a hash that tells keys apart within a shard, nearly always.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tag(u32);
+
+impl Tag {
+    #[inline]
+    pub(crate) fn of(hash: u64) -> Self {
+        Self(hash as u32)
+    }
+
+    /// The tag spread over 64 bits, as a hash table wants it.
+    #[inline]
+    pub(crate) fn spread(self) -> u64 {
+        u64::from(self.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    /// The tag under which the same key's members, rather than its header, are filtered.
+    pub(crate) fn for_members(self) -> Self {
+        Self(!self.0)
+    }
+}

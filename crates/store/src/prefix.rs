@@ -1,0 +1,72 @@
+//! The readable position, and the older positions that are still being read.
+//!
+//! A snapshot is a number: a reader takes the current [`Prefix`] and ignores newer versions.
+//! Holding the prefix is all that it does to protect its versions. Each time a new prefix is
+//! published, it lists the older ones that somebody still holds, and writers keep exactly the
+//! versions that those positions see. So a slow reader pins one version of a hot object, not
+//! every version since.
+
+use std::sync::{Arc, Weak};
+
+use abreast_log::{Mark, Position};
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+/// A complete, committed prefix of the log.
+#[derive(Debug)]
+pub(crate) struct Prefix {
+    pub(crate) end: Mark,
+    /// Every position before `end` that anybody reads at, now or later.
+    older: SmallVec<[Position; 8]>,
+}
+
+impl Prefix {
+    /// Whether anybody may still read a version that holds from `from` until `replaced`. An
+    /// out-of-date prefix errs on the side of yes.
+    #[inline]
+    pub(crate) fn may_read(&self, from: Position, replaced: Option<Position>) -> bool {
+        replaced.is_none_or(|until| {
+            until > self.end.position || self.older.iter().any(|at| (from..until).contains(at))
+        })
+    }
+}
+
+/// The current prefix, and those before it that are still held.
+#[derive(Debug)]
+pub(crate) struct Prefixes {
+    current: ArcSwap<Prefix>,
+    /// Oldest first. The last is the current one.
+    held: Mutex<Vec<(Position, Weak<Prefix>)>>,
+}
+
+impl Prefixes {
+    pub(crate) fn new(end: Mark) -> Self {
+        let first = Arc::new(Prefix { end, older: SmallVec::new() });
+        let held = Mutex::new(vec![(end.position, Arc::downgrade(&first))]);
+        Self { current: ArcSwap::new(first), held }
+    }
+
+    /// Takes no lock, and writes to no memory that other threads use.
+    #[inline]
+    pub(crate) fn current(&self) -> Guard<Arc<Prefix>> {
+        self.current.load()
+    }
+
+    /// Makes `end` the readable position.
+    pub(crate) fn publish(&self, end: Mark) -> Arc<Prefix> {
+        let mut held = self.held.lock();
+        // Replacing a prefix turns each guard on it into a strong reference, so the counts of all
+        // but the current one are exact, and that one is kept in any case.
+        held.retain(|(_, prefix)| prefix.strong_count() > 0);
+        let prefix = Arc::new(Prefix { end, older: held.iter().map(|(at, _)| *at).collect() });
+        held.push((end.position, Arc::downgrade(&prefix)));
+        self.current.store(prefix.clone());
+        prefix
+    }
+
+    /// Whether anybody still holds a prefix shorter than `position`.
+    pub(crate) fn any_before(&self, position: Position) -> bool {
+        self.held.lock().iter().any(|(at, prefix)| *at < position && prefix.strong_count() > 0)
+    }
+}

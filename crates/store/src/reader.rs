@@ -1,0 +1,293 @@
+//! Reading at one position.
+//!
+//! Every read is answered from memory. When memory cannot answer, the reader *fills* it from the
+//! engine and asks again, so there is no code that merges the two. Two races have to be ruled out:
+//!
+//! - The engine must not be newer than the reader. A checkpoint waits for older readers, and if
+//!   one takes too long it raises `oldest_readable`, which interrupts that reader at its next step.
+//! - A slow fill must not put back a value that has since been overwritten and evicted. Eviction
+//!   goes only as far as the shard's `checkpointed`, so a fill that finds this changed is dropped.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use abreast_log::Position;
+use abreast_view::{Direction, HEADER, Interrupted, Visitor};
+use arc_swap::Guard;
+use smallvec::SmallVec;
+
+use crate::engine::Engine;
+use crate::key::{Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
+use crate::memory::ShardGuard;
+use crate::pages::{Field, Window};
+use crate::prefix::Prefix;
+use crate::rows::Row;
+use crate::shard::{Miss, Shard, touch};
+use crate::{Error, Shared};
+
+/// How long a quick view waits for a lock.
+pub(crate) const QUICK_WAIT: Duration = Duration::from_millis(1);
+/// How many bytes a quick view may read: a few hundred microseconds' worth.
+const QUICK_BYTES: usize = 512 << 10;
+/// What a step counts as, besides its bytes.
+const STEP_BYTES: usize = 256;
+
+/// Whether the calling thread has others to serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// It has. The view is interrupted rather than read the disk, wait long or work long.
+    Quick,
+    /// It has not. The view is interrupted only if it outlasts a checkpoint, or the store fails.
+    Patient,
+}
+
+/// Shards that are locked for a whole transaction, in order of their index.
+pub(crate) type Locks<'a> = SmallVec<[(usize, ShardGuard<'a>); 6]>;
+
+pub(crate) struct Reader<'a> {
+    pub(crate) store: &'a Shared,
+    /// Holding it keeps the versions that `position` sees.
+    pub(crate) prefix: Guard<Arc<Prefix>>,
+    /// The prefix's end or, with `locks`, [`Position::MAX`].
+    position: Position,
+    /// With these it reads the newest versions, and no other shards.
+    pub(crate) locks: Option<Locks<'a>>,
+    pace: Pace,
+    bytes_read: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub(crate) fn new(store: &'a Shared, locks: Option<Locks<'a>>, pace: Pace) -> Self {
+        let prefix = store.prefixes.current();
+        let position = if locks.is_some() { Position::MAX } else { prefix.end.position };
+        Self { store, prefix, position, locks, pace, bytes_read: 0 }
+    }
+
+    #[inline]
+    pub(crate) fn with_shard<T>(
+        &self,
+        index: usize,
+        read: impl FnOnce(&Shard) -> T,
+    ) -> Result<T, Interrupted> {
+        if let Some(locks) = &self.locks {
+            return Ok(read(&locks[find_lock(locks, index)].1));
+        }
+        let shard = match self.pace {
+            Pace::Quick => self.store.memory.read_within(index, QUICK_WAIT).ok_or(Interrupted)?,
+            Pace::Patient => self.store.memory.read(index),
+        };
+        self.check_not_overtaken()?;
+        Ok(read(&shard))
+    }
+
+    fn check_not_overtaken(&self) -> Result<(), Interrupted> {
+        let oldest = self.store.oldest_readable.load(Ordering::SeqCst);
+        if self.position.0 >= oldest { Ok(()) } else { Err(Interrupted) }
+    }
+
+    /// How many more bytes it may read.
+    fn allowance(&self) -> usize {
+        match self.pace {
+            Pace::Quick => QUICK_BYTES.saturating_sub(self.bytes_read),
+            Pace::Patient => usize::MAX,
+        }
+    }
+
+    fn spend(&mut self, bytes: usize) -> Result<(), Interrupted> {
+        self.bytes_read += STEP_BYTES + bytes;
+        if self.allowance() > 0 { Ok(()) } else { Err(Interrupted) }
+    }
+
+    pub(crate) fn get(
+        &mut self,
+        key: Key<'_>,
+        field: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Interrupted> {
+        loop {
+            let found = self.with_shard(key.shard(), |shard| {
+                let value = shard.get(key, field, self.position)?;
+                if let Some(value) = value.filter(|value| value.len() <= self.allowance()) {
+                    out.clear();
+                    out.extend_from_slice(value);
+                }
+                Ok(value.map(<[u8]>::len))
+            })?;
+            match found {
+                Ok(len) => return self.spend(len.unwrap_or(0)).map(|()| len.is_some()),
+                Err(Miss) if field == HEADER => self.fill_header(key)?,
+                Err(Miss) => {
+                    let wanted = Window { start: Field::from_slice(field), end: None };
+                    self.fill_members(key, &wanted, Direction::Forward)?;
+                }
+            }
+        }
+    }
+
+    /// Visits the members in `window`. It locks the shard for one page at a time, so however long
+    /// the scan is, it holds up nobody.
+    pub(crate) fn scan(
+        &mut self,
+        key: Key<'_>,
+        window: Window,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        let mut remaining = Some(window).filter(|window| !window.is_empty());
+        while let Some(window) = &remaining {
+            let step = self.with_shard(key.shard(), |shard| {
+                let Some(pages) = shard.members(key, self.position)? else { return Ok((0, None)) };
+                let (page, rest) = pages.leading(window, direction);
+                if !page.complete {
+                    return Err(Miss);
+                }
+                touch(&page.used);
+                let rows = page.rows.at(self.position).filter(|row| window.contains(row.field));
+                let go_on = visit_rows(rows, direction, visit).is_continue();
+                Ok((page.rows.bytes() * 2, rest.filter(|_| go_on)))
+            })?;
+            match step {
+                Ok((cost, rest)) => {
+                    self.spend(cost)?;
+                    remaining = rest;
+                }
+                Err(Miss) => self.fill_members(key, window, direction)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`View::keys`](abreast_view::View::keys).
+    pub(crate) fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        out: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        let count = count.max(1);
+        // Whatever exists is unsaved or in the engine. Memory comes first, since a checkpoint may
+        // move keys from there to the engine, but never the other way.
+        let mut candidates = BTreeSet::new();
+        let mut next_shard = shard_of(cursor);
+        while next_shard < SHARDS && candidates.len() < count {
+            self.with_shard(next_shard, |shard| {
+                let keys = shard.unsaved_keys().map(Key::new).filter(|key| key.hash >= cursor);
+                candidates.extend(keys.map(|key| (key.hash, key.bytes.to_vec())));
+            })?;
+            next_shard += 1;
+        }
+        let mut end = first_hash(next_shard).max(cursor);
+        let (mut seen, mut last_hash) = (0, None);
+        self.with_engine(|engine| {
+            engine.keys(cursor..end, |key, _| {
+                if seen >= count && last_hash != Some(key.hash) {
+                    end = key.hash;
+                    return ControlFlow::Break(());
+                }
+                (seen, last_hash) = (seen + 1, Some(key.hash));
+                candidates.insert((key.hash, key.bytes.to_vec()));
+                ControlFlow::Continue(())
+            })
+        })?;
+        self.check_not_overtaken()?;
+        // A cursor cannot point between two keys with one hash, so they go together.
+        if let Some((last, _)) = candidates.iter().nth(count - 1) {
+            end = end.min(last + 1);
+        }
+        let mut header = Vec::new();
+        for (hash, bytes) in candidates.into_iter().take_while(|(hash, _)| *hash < end) {
+            if self.get(Key { bytes: &bytes, hash }, HEADER, &mut header)? {
+                out.push(bytes);
+            }
+        }
+        Ok(if end == RESERVED_HASH { 0 } else { end })
+    }
+
+    fn with_engine<T>(
+        &self,
+        read: impl FnOnce(&Engine) -> Result<T, Error>,
+    ) -> Result<T, Interrupted> {
+        if self.pace == Pace::Quick {
+            return Err(Interrupted);
+        }
+        let engine = self.store.engine.load();
+        engine.as_deref().ok_or(Error::Closed).and_then(read).map_err(|error| {
+            self.store.report(error);
+            Interrupted
+        })
+    }
+
+    fn fill_header(&mut self, key: Key<'_>) -> Result<(), Interrupted> {
+        self.fill(
+            key,
+            |e| e.header(key),
+            |shard, _, value| shard.fill_header(key, value.as_deref()),
+        )
+    }
+
+    fn fill_members(
+        &mut self,
+        key: Key<'_>,
+        wanted: &Window,
+        direction: Direction,
+    ) -> Result<(), Interrupted> {
+        let position = self.position;
+        self.fill(
+            key,
+            |engine| engine.members(key, wanted, direction),
+            |shard, prefix, found| {
+                let rows = found.rows.iter().map(|(field, value)| (&field[..], &value[..]));
+                shard.fill_members(key, (position, prefix), &found.window, rows);
+            },
+        )
+    }
+
+    /// Reads from the engine and caches the result, unless a checkpoint came in between.
+    fn fill<T>(
+        &mut self,
+        key: Key<'_>,
+        read: impl FnOnce(&Engine) -> Result<T, Error>,
+        cache: impl FnOnce(&mut Shard, &Prefix, T),
+    ) -> Result<(), Interrupted> {
+        let checkpointed = self.with_shard(key.shard(), |shard| shard.checkpointed)?;
+        let found = self.with_engine(read)?;
+        self.store.fills.fetch_add(1, Ordering::Relaxed);
+        self.check_not_overtaken()?;
+        let mut locked_now;
+        let shard = if let Some(locks) = &mut self.locks {
+            let index = find_lock(locks, key.shard());
+            &mut locks[index].1
+        } else {
+            locked_now = self.store.memory.write(key.shard());
+            &mut locked_now
+        };
+        if shard.checkpointed == checkpointed {
+            cache(shard, &self.prefix, found);
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+pub(crate) fn find_lock(locks: &Locks<'_>, shard: usize) -> usize {
+    let found = locks.binary_search_by_key(&shard, |(index, _)| *index);
+    found.expect("a transaction touches only the keys that it declared")
+}
+
+fn visit_rows<'r>(
+    rows: impl Iterator<Item = Row<'r>>,
+    direction: Direction,
+    visit: &mut Visitor<'_>,
+) -> ControlFlow<()> {
+    let mut live = rows.filter_map(|row| Some((row.field, row.value?)));
+    match direction {
+        Direction::Forward => live.try_for_each(|(field, value)| visit(field, value)),
+        Direction::Backward => {
+            let live: SmallVec<[_; 64]> = live.collect();
+            live.iter().rev().try_for_each(|(field, value)| visit(field, value))
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Versions of objects, packed into one allocation.
+//!
+//! Most objects are a few dozen bytes, so a pointer and an allocation for each would cost more
+//! than the data, in memory and in cache misses. A row is the field's length, the value's length
+//! plus one (0 is a tombstone), the position, the field and the value. Rows are sorted by field
+//! and then by position.
+
+use std::ops::Range;
+
+use abreast_log::{Position, varint};
+
+use crate::prefix::Prefix;
+
+/// One version of one object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Row<'a> {
+    pub(crate) field: &'a [u8],
+    pub(crate) position: Position,
+    pub(crate) value: Option<&'a [u8]>,
+}
+
+impl Row<'_> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        varint::put(out, self.field.len() as u64);
+        varint::put(out, self.value.map_or(0, |value| value.len() as u64 + 1));
+        out.extend_from_slice(&self.position.0.to_le_bytes());
+        out.extend_from_slice(self.field);
+        out.extend_from_slice(self.value.unwrap_or_default());
+    }
+}
+
+/// The rows in a run of bytes.
+#[derive(Clone)]
+pub(crate) struct Iter<'a>(&'a [u8]);
+
+impl<'a> Iterator for Iter<'a> {
+    type Item = Row<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Row<'a>> {
+        let field_len = varint::take(&mut self.0)? as usize;
+        let value_len = (varint::take(&mut self.0)? as usize).checked_sub(1);
+        let (position, rest) = self.0.split_first_chunk()?;
+        let (field, rest) = rest.split_at(field_len);
+        let (value, rest) = rest.split_at(value_len.unwrap_or(0));
+        self.0 = rest;
+        let position = Position(u64::from_le_bytes(*position));
+        Some(Row { field, position, value: value_len.map(|_| value) })
+    }
+}
+
+impl<'a> Iter<'a> {
+    /// Each row, with the position of the version that replaces it.
+    fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
+        let mut rows = self.peekable();
+        std::iter::from_fn(move || {
+            let row = rows.next()?;
+            Some((
+                row,
+                rows.peek().filter(|next| next.field == row.field).map(|next| next.position),
+            ))
+        })
+    }
+}
+
+/// What a writer knows about who may read the rows that it changes.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    /// The first and last positions of the batch being installed. Nobody reads in between.
+    pub(crate) batch: (Position, Position),
+    /// Says which older versions a reader may still want.
+    pub(crate) prefix: &'a Prefix,
+}
+
+/// A label, and then rows. The label spares a header a second allocation for its key.
+#[derive(Debug)]
+pub(crate) struct Rows(Box<[u8]>);
+
+impl Rows {
+    pub(crate) fn new(label: &[u8]) -> Self {
+        Self::assemble(label, None)
+    }
+
+    /// Packs `rows`, which must be in order.
+    pub(crate) fn assemble<'a>(label: &[u8], rows: impl IntoIterator<Item = Row<'a>>) -> Self {
+        with_scratch(|scratch| {
+            varint::put_bytes(scratch, label);
+            rows.into_iter().for_each(|row| row.encode(scratch));
+            Self(scratch.as_slice().into())
+        })
+    }
+
+    #[inline]
+    fn parts(&self) -> (&[u8], Iter<'_>) {
+        let mut rest = &*self.0;
+        let label = varint::take_bytes(&mut rest).expect("rows start with a label");
+        (label, Iter(rest))
+    }
+
+    pub(crate) fn label(&self) -> &[u8] {
+        self.parts().0
+    }
+
+    pub(crate) fn iter(&self) -> Iter<'_> {
+        self.parts().1
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.iter().0.is_empty()
+    }
+
+    /// The heap memory used, with an allowance for the allocator's rounding.
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.len() + self.0.len() / 8 + 8
+    }
+
+    /// Where the versions of `field` lie, or would.
+    fn locate(&self, field: &[u8]) -> Range<usize> {
+        let offset = |rows: &Iter<'_>| self.0.len() - rows.0.len();
+        let mut rows = self.iter();
+        let mut found = offset(&rows)..offset(&rows);
+        while let Some(row) = rows.next() {
+            match compare(row.field, field) {
+                std::cmp::Ordering::Less => found = offset(&rows)..offset(&rows),
+                std::cmp::Ordering::Equal => found.end = offset(&rows),
+                std::cmp::Ordering::Greater => break,
+            }
+        }
+        found
+    }
+
+    /// The version of `field` that a reader at `position` sees.
+    pub(crate) fn get(&self, field: &[u8], position: Position) -> Option<Row<'_>> {
+        Iter(&self.0[self.locate(field)]).take_while(|row| row.position <= position).last()
+    }
+
+    /// The version of each field that a reader at `position` sees, tombstones included.
+    pub(crate) fn at(&self, position: Position) -> impl Iterator<Item = Row<'_>> {
+        self.iter().with_successors().filter_map(move |(row, replaced)| {
+            (row.position <= position && replaced.is_none_or(|at| at > position)).then_some(row)
+        })
+    }
+
+    /// Adds a version, in whatever order versions arrive, and drops those of the same field that
+    /// nobody can read any more. Of one batch's versions only the last stays.
+    pub(crate) fn insert(&mut self, new: Row<'_>, context: Context<'_>) {
+        let (first, last) = context.batch;
+        let place = self.locate(new.field);
+        with_scratch(|scratch| {
+            let mut new = Some(new);
+            for (old, replaced) in Iter(&self.0[place.clone()]).with_successors() {
+                if let Some(row) = new.take_if(|new| new.position < old.position) {
+                    if old.position <= last {
+                        return;
+                    }
+                    row.encode(scratch);
+                }
+                let outdone = new.is_some() && old.position >= first;
+                if !outdone && context.prefix.may_read(old.position, replaced) {
+                    old.encode(scratch);
+                }
+            }
+            new.inspect(|row| row.encode(scratch));
+            self.splice(place, scratch);
+        });
+    }
+
+    /// Adds a version read from the engine, unless one at least as old is here already.
+    pub(crate) fn insert_base(&mut self, base: Row<'_>) {
+        let place = self.locate(base.field);
+        if Iter(&self.0[place.clone()]).next().is_none_or(|old| old.position > base.position) {
+            with_scratch(|scratch| {
+                base.encode(scratch);
+                self.splice(place.start..place.start, scratch);
+            });
+        }
+    }
+
+    fn splice(&mut self, place: Range<usize>, with: &[u8]) {
+        if place.len() != with.len() {
+            let mut bytes = std::mem::take(&mut self.0).into_vec();
+            let (old_len, new_len) = (bytes.len(), bytes.len() - place.len() + with.len());
+            if new_len > old_len {
+                bytes.reserve_exact(new_len - old_len);
+                bytes.resize(new_len, 0);
+            }
+            bytes.copy_within(place.end..old_len, place.start + with.len());
+            bytes.truncate(new_len);
+            self.0 = bytes.into_boxed_slice();
+        }
+        self.0[place.start..][..with.len()].copy_from_slice(with);
+    }
+
+    /// Keeps the rows that `keep` wants. It is also told when each is replaced.
+    pub(crate) fn retain(&mut self, keep: impl Fn(Row<'_>, Option<Position>) -> bool) {
+        let rows = || self.iter().with_successors();
+        if !rows().all(|(row, replaced)| keep(row, replaced)) {
+            let kept = rows().filter(|&(row, replaced)| keep(row, replaced));
+            *self = Self::assemble(self.label(), kept.map(|(row, _)| row));
+        }
+    }
+
+    /// Whether some field has more than one version.
+    pub(crate) fn has_old_versions(&self) -> bool {
+        self.iter().with_successors().any(|(_, replaced)| replaced.is_some())
+    }
+
+    /// The field that starts nearest to the middle, if there are two or more fields.
+    pub(crate) fn middle(&self) -> Option<&[u8]> {
+        let mut rows = self.iter();
+        let first = rows.next()?.field;
+        let mut middle = None;
+        while middle.is_none() || rows.0.len() >= self.0.len() / 2 {
+            let Some(row) = rows.next() else { break };
+            middle = Some(row.field).filter(|field| *field != first);
+        }
+        middle
+    }
+
+    /// Moves out the rows from `field` on.
+    pub(crate) fn split_off(&mut self, field: &[u8]) -> Self {
+        let at = self.locate(field).start;
+        let upper = Self::assemble(&[], Iter(&self.0[at..]));
+        self.0 = self.0[..at].into();
+        upper
+    }
+}
+
+/// Orders byte strings. Fields mostly differ within eight bytes, and this then spares a call.
+#[inline]
+fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
+    match (a.first_chunk(), b.first_chunk()) {
+        (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
+        _ => a.cmp(b),
+    }
+}
+
+/// Lends this thread's empty buffer.
+fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    thread_local!(static SCRATCH: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
+    let mut scratch = SCRATCH.take();
+    let result = work(&mut scratch);
+    scratch.clear();
+    scratch.shrink_to(64 << 10);
+    SCRATCH.set(scratch);
+    result
+}

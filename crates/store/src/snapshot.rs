@@ -1,0 +1,81 @@
+//! A view of one committed prefix.
+
+use abreast_log::{Mark, Totals};
+use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
+
+use crate::key::Key;
+use crate::pages::Window;
+use crate::reader::Reader;
+
+/// The store at the position that was readable when this was taken. Nothing pauses for it.
+pub struct Snapshot<'a>(pub(crate) Reader<'a>);
+
+impl Snapshot<'_> {
+    /// The end of the prefix that it shows.
+    pub fn end(&self) -> Mark {
+        self.0.prefix.end
+    }
+}
+
+const READ_ONLY: &str = "a snapshot cannot be written to";
+
+impl View for Snapshot<'_> {
+    fn now_ms(&self) -> u64 {
+        self.end().time_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.now_ms()
+    }
+
+    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        self.0.get(Key::new(key), field, value)
+    }
+
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        self.0.scan(Key::new(key), Window::of_members(range), direction, visit)
+    }
+
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        self.0.keys(cursor, count, keys)
+    }
+
+    fn totals(&self) -> Totals {
+        self.end().totals
+    }
+
+    fn is_writable(&self) -> bool {
+        false
+    }
+
+    fn put(&mut self, _: &[u8], _: &[u8], _: &[u8]) {
+        panic!("{READ_ONLY}");
+    }
+
+    fn delete(&mut self, _: &[u8], _: &[u8]) {
+        panic!("{READ_ONLY}");
+    }
+
+    fn clear_members(&mut self, _: &[u8]) {
+        panic!("{READ_ONLY}");
+    }
+
+    fn clear_all(&mut self) {
+        panic!("{READ_ONLY}");
+    }
+
+    fn add_to_totals(&mut self, _: Totals) {
+        panic!("{READ_ONLY}");
+    }
+}

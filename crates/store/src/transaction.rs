@@ -1,0 +1,292 @@
+//! Writing on the primary.
+//!
+//! A Redis command names its keys, so a transaction locks their shards before it starts, in
+//! order, and can neither deadlock nor conflict. It reads the newest versions, committed or not,
+//! and gathers its writes aside. Only when it is complete does it take a position, and it installs
+//! its writes before it lets go. So records that touch one object get positions in the order they
+//! ran, a slow command leaves no hole in the log, and no lock is held across a sync.
+//!
+//! Nor should a lock be held across a disk read. A transaction that misses the cache is dropped,
+//! and *rehearsed* on a snapshot, with no locks, to bring in what it needs.
+
+use std::ops::ControlFlow;
+
+use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Write};
+use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
+use smallvec::SmallVec;
+
+use crate::Shared;
+use crate::install::apply;
+use crate::key::{Key, SHARDS};
+use crate::pages::{Field, Window};
+use crate::reader::{Locks, Pace, QUICK_WAIT, Reader, find_lock};
+use crate::rows::Context;
+use crate::writes::{KeyWrites, Value, Writes};
+
+/// The keys that a transaction may touch.
+#[derive(Clone, Debug, Default)]
+pub struct Scope {
+    shards: SmallVec<[u16; 16]>,
+    everything: bool,
+}
+
+impl Scope {
+    /// Adds one key.
+    pub fn add(&mut self, key: &[u8]) {
+        self.shards.push(Key::new(key).shard() as u16);
+    }
+
+    /// Adds every key, and the totals. Such a transaction runs alone.
+    pub fn add_everything(&mut self) {
+        self.everything = true;
+    }
+
+    fn lock(mut self, store: &Shared, pace: Pace) -> Result<Locks<'_>, Interrupted> {
+        if self.everything && pace == Pace::Quick {
+            return Err(Interrupted);
+        } else if self.everything {
+            self.shards = (0..SHARDS as u16).collect();
+        }
+        self.shards.sort_unstable();
+        self.shards.dedup();
+        let mut locks = Locks::new();
+        for index in self.shards.into_iter().map(usize::from) {
+            let shard = match pace {
+                Pace::Quick => store.memory.write_within(index, QUICK_WAIT).ok_or(Interrupted)?,
+                Pace::Patient => store.memory.write(index),
+            };
+            locks.push((index, shard));
+        }
+        Ok(locks)
+    }
+}
+
+/// Reads and writes that become one record. Dropping it writes nothing.
+pub struct Transaction<'a> {
+    reader: Reader<'a>,
+    sequencer: &'a Sequencer,
+    writes: Writes,
+    /// What the writes do to the totals or, after a wipe, the totals themselves.
+    change: Totals,
+    now_ms: u64,
+    /// The earliest deadline that it took to lie in the future.
+    valid_before_ms: u64,
+}
+
+impl<'a> Transaction<'a> {
+    /// With no scope it is a rehearsal.
+    pub(crate) fn begin(
+        store: &'a Shared,
+        sequencer: &'a Sequencer,
+        scope: Option<Scope>,
+        (now_ms, pace): (u64, Pace),
+    ) -> Result<Self, Interrupted> {
+        let locks = scope.map(|scope| scope.lock(store, pace)).transpose()?;
+        // After this check a roll-back has to wait for our locks. Before it, replay may already
+        // have been at work on these shards, and their newest versions would be no one's state.
+        if sequencer.is_closed() {
+            return Err(Interrupted);
+        }
+        let reader = Reader::new(store, locks, pace);
+        let log_time_ms = match pace {
+            Pace::Quick => reader.prefix.end.time_ms,
+            Pace::Patient => sequencer.end().time_ms,
+        };
+        let (writes, change) = Default::default();
+        let now_ms = now_ms.max(log_time_ms);
+        Ok(Self { reader, sequencer, writes, change, now_ms, valid_before_ms: u64::MAX })
+    }
+
+    /// Whether `key` may have been written after `position`, leaving aside wipes.
+    pub fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        let key = Key::new(key);
+        self.reader.with_shard(key.shard(), |shard| shard.changed_since(key, position))
+    }
+
+    /// Logs the writes and returns their position or, if there are none, the position that was
+    /// read. Either way, nothing may be told to a client until that position is committed.
+    ///
+    /// # Panics
+    ///
+    /// If this is a rehearsal.
+    pub fn commit(mut self) -> Result<Position, Refusal> {
+        let mut locks = self.reader.locks.take().expect("a rehearsal is not committed");
+        if self.writes.is_empty() {
+            return self.sequencer.observe(self.valid_before_ms);
+        }
+        let mut record = RecordBuilder::with_capacity(1024);
+        let mut change = self.change;
+        if self.writes.wiped {
+            record.push(Write::ClearAll);
+            let Totals { keys, expiring } = self.sequencer.end().totals;
+            change = change + Totals { keys: -keys, expiring: -expiring };
+        }
+        self.writes.keys.iter().flat_map(KeyWrites::iter).for_each(|write| record.push(write));
+        let (time_ms, valid_before_ms) = (self.now_ms, self.valid_before_ms);
+        let slot = self.sequencer.append(Draft {
+            record: record.record(),
+            change,
+            time_ms,
+            valid_before_ms,
+        })?;
+
+        // The record may be committed before this is done, but its readers wait for the locks.
+        let (position, prefix) = (slot.position, &**self.reader.prefix);
+        let context = Context { batch: (slot.batch_first, position), prefix };
+        if self.writes.wiped {
+            locks.iter_mut().for_each(|(_, shard)| shard.wipe(position, prefix));
+        }
+        for writes in &self.writes.keys {
+            let (key, index) = (writes.key(), find_lock(&locks, writes.key().shard()));
+            writes
+                .iter()
+                .for_each(|write| apply(&mut locks[index].1, key, position, write, context));
+        }
+        drop(locks);
+        self.reader.store.hot_keys.sample(position, record.record());
+        Ok(position)
+    }
+}
+
+impl View for Transaction<'_> {
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        if deadline_ms > self.now_ms {
+            self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
+        }
+        deadline_ms <= self.now_ms
+    }
+
+    fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        let key = Key::new(key);
+        match self.writes.of(key).and_then(|writes| writes.get(field)) {
+            Some(Some(value)) => {
+                out.clear();
+                out.extend_from_slice(value);
+                Ok(true)
+            }
+            None if !self.writes.wiped => self.reader.get(key, field, out),
+            _ => Ok(false),
+        }
+    }
+
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        let (key, window) = (Key::new(key), Window::of_members(range));
+        if window.is_empty() {
+            return Ok(());
+        }
+        let writes = self.writes.of(key);
+        let own = writes.map(|w| w.members.range::<[u8], _>(window.bounds())).unwrap_or_default();
+        let mut own = Overlay { next: None, rest: own, direction };
+        own.advance();
+        let mut flow = ControlFlow::Continue(());
+        if !self.writes.wiped && !writes.is_some_and(|writes| writes.cleared) {
+            self.reader.scan(key, window.clone(), direction, &mut |field, value| {
+                flow = own.visit_through(Some((field, value)), visit);
+                flow
+            })?;
+        }
+        if flow.is_continue() {
+            let _ = own.visit_through(None, visit);
+        }
+        Ok(())
+    }
+
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        let mut stored = Vec::new();
+        let next =
+            if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
+        let untouched =
+            |key: &Vec<u8>| self.writes.of(Key::new(key)).is_none_or(|w| w.header.is_none());
+        keys.extend(stored.into_iter().filter(untouched));
+        let own = self.writes.keys.iter().filter(|writes| matches!(writes.header, Some(Some(_))));
+        let own =
+            own.map(KeyWrites::key).filter(|k| k.hash >= cursor && (next == 0 || k.hash < next));
+        keys.extend(own.map(|key| key.bytes.to_vec()));
+        Ok(next)
+    }
+
+    fn totals(&self) -> Totals {
+        if self.writes.wiped { self.change } else { self.sequencer.end().totals + self.change }
+    }
+
+    fn is_writable(&self) -> bool {
+        true
+    }
+
+    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+        self.writes.of_mut(Key::new(key)).set(field, Some(value));
+    }
+
+    fn delete(&mut self, key: &[u8], field: &[u8]) {
+        self.writes.of_mut(Key::new(key)).set(field, None);
+    }
+
+    fn clear_members(&mut self, key: &[u8]) {
+        let writes = self.writes.of_mut(Key::new(key));
+        writes.cleared = true;
+        writes.members.clear();
+    }
+
+    fn clear_all(&mut self) {
+        self.writes = Writes { wiped: true, ..Writes::default() };
+        self.change = Totals::default();
+    }
+
+    fn add_to_totals(&mut self, change: Totals) {
+        self.change = self.change + change;
+    }
+}
+
+/// A transaction's own writes to a range, to be merged into a scan of the store.
+struct Overlay<'a> {
+    next: Option<(&'a Field, &'a Value)>,
+    rest: std::collections::btree_map::Range<'a, Field, Value>,
+    direction: Direction,
+}
+
+impl Overlay<'_> {
+    fn advance(&mut self) {
+        self.next = match self.direction {
+            Direction::Forward => self.rest.next(),
+            Direction::Backward => self.rest.next_back(),
+        };
+    }
+
+    /// Visits the writes that come before `stored`, and then `stored` unless it was overwritten.
+    fn visit_through(
+        &mut self,
+        mut stored: Option<(&[u8], &[u8])>,
+        visit: &mut Visitor<'_>,
+    ) -> ControlFlow<()> {
+        let limit = stored.map(|(field, _)| field);
+        while let Some((field, value)) = self.next {
+            let field = &**field;
+            match (limit, self.direction) {
+                (Some(limit), _) if field == limit => stored = None,
+                (Some(limit), Direction::Forward) if field > limit => break,
+                (Some(limit), Direction::Backward) if field < limit => break,
+                _ => {}
+            }
+            self.advance();
+            if let Some(value) = value {
+                visit(field, value)?;
+            }
+        }
+        stored.map_or(ControlFlow::Continue(()), |(field, value)| visit(field, value))
+    }
+}
