@@ -1,0 +1,4 @@
+//! Workloads and measurement.
+
+pub mod load;
+pub mod workload;

@@ -1,0 +1,157 @@
+//! The command line of `abreast bench load`.
+
+use std::num::NonZeroU64;
+
+use clap::value_parser;
+
+use super::arrivals::BURST_LENGTH;
+use crate::workload::{MAX_LANES, Shape, Skew};
+
+const MAX_COUNT: i64 = Shape::MAX_COUNT as i64;
+
+/// Runs the photo workload on Abreast or any Redis-protocol server, checks the answers, and
+/// measures latency and the backups' lag. Exits with 1 if an answer was wrong.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Nodes to start from. One is enough: the rest are discovered
+    #[arg(value_name = "HOST:PORT", default_value = "127.0.0.1:7000", value_delimiter = ',')]
+    pub(super) nodes: Vec<String>,
+    /// The nodes' password
+    #[arg(long, env = "ABREAST_PASSWORD", hide_env_values = true)]
+    pub(super) password: Option<String>,
+    /// Do not start until this many backups are serving
+    #[arg(long, default_value_t = 0)]
+    pub(super) backups: usize,
+    /// What a write waits for after EXEC [default: none on Abreast, aof elsewhere]
+    #[arg(long)]
+    pub(super) wait: Option<Wait>,
+    /// End with the results as one line of JSON
+    #[arg(long)]
+    pub(super) json: bool,
+
+    /// Write transactions a second; with --search, the first rate to try
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u64).range(1..=100_000_000))]
+    #[arg(help_heading = "Pace")]
+    pub(super) rate: u64,
+    /// Search for the highest rate that is fresh
+    #[arg(long, help_heading = "Pace")]
+    pub(super) search: bool,
+    /// Send as fast as answers come, whatever the latency
+    #[arg(long, conflicts_with_all = ["search", "rate"], help_heading = "Pace")]
+    pub(super) ceiling: bool,
+    /// How long to measure; with --search, at each rate
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "Pace")]
+    pub(super) seconds: u32,
+    /// Seconds of load before measuring begins
+    #[arg(long, default_value_t = 1, help_heading = "Pace")]
+    pub(super) warmup: u32,
+    /// Requests kept unanswered by --ceiling and --preload
+    #[arg(long, default_value_t = 16_384, value_parser = value_parser!(u32).range(1..=200_000))]
+    #[arg(help_heading = "Pace")]
+    pub(super) in_flight: u32,
+
+    /// How albums are drawn
+    #[arg(long, default_value = "viral", help_heading = "Workload")]
+    pub(super) workload: Skew,
+    /// How many users there are
+    #[arg(long, default_value_t = Shape::default().users, help_heading = "Workload")]
+    #[arg(value_parser = value_parser!(u32).range(Shape::MIN_USERS.into()..=MAX_COUNT))]
+    pub(super) users: u32,
+    /// How many albums there are
+    #[arg(long, default_value_t = Shape::default().albums, help_heading = "Workload")]
+    #[arg(value_parser = value_parser!(u32).range(1..=MAX_COUNT))]
+    pub(super) albums: u32,
+    /// First run this many writes, unmeasured
+    #[arg(long, value_name = "WRITES", default_value_t = 0, help_heading = "Workload")]
+    pub(super) preload: u64,
+    /// 0 for writes only
+    #[arg(long, default_value_t = 2.0, value_parser = between(0.0, 1e3), help_heading = "Workload")]
+    pub(super) reads_per_write: f64,
+    /// Read only the ids on a page of comments, and not then their texts
+    #[arg(long, help_heading = "Workload")]
+    pub(super) ids_only: bool,
+    /// [default: a new one]
+    #[arg(long, help_heading = "Workload")]
+    pub(super) seed: Option<u64>,
+
+    /// Make other albums the hot ones this often
+    #[arg(long, value_name = "MS", help_heading = "Untidy traffic")]
+    pub(super) heat_moves_ms: Option<NonZeroU64>,
+    /// Send this many times the average rate for the first tenth of each second
+    #[arg(long, value_name = "TIMES", default_value_t = 1.0, help_heading = "Untidy traffic")]
+    #[arg(value_parser = between(1.0, 0.9 / BURST_LENGTH))]
+    pub(super) burst: f64,
+    /// The share of requests that import 500 pictures or export 5,000 comments
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = between(0.0, 1.0))]
+    #[arg(help_heading = "Untidy traffic")]
+    pub(super) huge_share: f64,
+    /// Connections for reading each node; the primary has as many again for writing
+    #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=60_000))]
+    #[arg(help_heading = "Untidy traffic")]
+    pub(super) connections: u32,
+    /// The most requests sent together on one connection, if another is free
+    #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "Untidy traffic")]
+    pub(super) pipeline: u32,
+
+    /// [default: one for each 100,000 writes a second, up to a quarter of the cores]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_LANES.into()))]
+    #[arg(help_heading = "The generator itself")]
+    pub(super) threads: Option<u32>,
+    /// A busy thread sends what has fallen due, and reads answers, this often
+    #[arg(long, value_name = "US", default_value_t = 500, help_heading = "The generator itself")]
+    pub(super) tick_us: u32,
+}
+
+/// What a write waits for after `EXEC`, before it counts as acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Wait {
+    /// Nothing
+    None,
+    /// WAIT 1: one replica has received it
+    Replica,
+    /// WAITAOF 1 1: it is synced on the primary and on one replica, as on Abreast
+    Aof,
+}
+
+impl Wait {
+    /// The command. It never gives up, so any reply but an error means yes.
+    pub(super) fn command(self) -> Option<&'static [&'static [u8]]> {
+        match self {
+            Self::None => None,
+            Self::Replica => Some(&[b"WAIT", b"1", b"0"]),
+            Self::Aof => Some(&[b"WAITAOF", b"1", b"1", b"0"]),
+        }
+    }
+}
+
+impl Args {
+    pub(super) fn lanes(&self) -> u32 {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let most = (cores / 4).clamp(1, MAX_LANES);
+        let unknown_rate = self.search || self.ceiling || self.preload > 0;
+        let needed = if unknown_rate { most } else { self.rate.div_ceil(100_000) as u32 };
+        self.threads.unwrap_or(needed.min(most))
+    }
+
+    pub(super) fn shape(&self) -> Shape {
+        Shape {
+            skew: self.workload,
+            users: self.users,
+            albums: self.albums,
+            heat_moves_ms: self.heat_moves_ms,
+            huge_share: self.huge_share,
+            // Not from the seed: a repeated run must not find the first one's data.
+            prefix: format!("{:06x}:", rand::random::<u32>() >> 8),
+        }
+    }
+}
+
+fn between(low: f64, high: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| match text.parse() {
+        Ok(number) if (low..=high).contains(&number) => Ok(number),
+        _ => Err(format!("must be a number from {low} to {high}")),
+    }
+}

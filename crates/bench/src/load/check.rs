@@ -1,0 +1,206 @@
+//! Whether an answer can be right.
+//!
+//! A backup may be behind, so most answers cannot be predicted; but they must be those of *some*
+//! prefix of the log. Where the node is known to hold every confirmed write (`current`), more is
+//! demanded.
+
+use super::wire::{Scanner, Token, integer};
+use crate::workload::{ALBUM_PAGE_PICTURES, Dataset, IMPORT, PAGE, Picture, Read, Write};
+
+/// What is wrong with an answer.
+pub(super) type Wrong = &'static str;
+
+const SHAPE: Wrong = "the reply has the wrong shape";
+const LOST: Wrong = "an acknowledged write is missing";
+
+pub(super) fn ensure(holds: bool, wrong: Wrong) -> Result<(), Wrong> {
+    if holds { Ok(()) } else { Err(wrong) }
+}
+
+/// What a command in a write must reply.
+#[derive(Clone, Copy)]
+enum Expect {
+    Done,
+    Exactly(i64),
+    AtLeast(i64),
+}
+
+/// Checks the replies to a write's block.
+pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wrong> {
+    use Expect::{AtLeast, Done, Exactly};
+    const ONE: Expect = Exactly(1);
+    const UPLOAD: &[Expect] = &[Exactly(4), ONE, AtLeast(1), ONE, AtLeast(1)];
+    let (expected, times): (&[Expect], _) = match write {
+        Write::Like(_) => (&[ONE, AtLeast(1), ONE], 1),
+        Write::Unlike(_) => (&[ONE, AtLeast(0), ONE], 1),
+        Write::Comment { .. } => (&[Done, ONE, AtLeast(1)], 1),
+        Write::Upload(_) => (UPLOAD, 1),
+        Write::Edit(_) => (&[Exactly(0), AtLeast(0), AtLeast(1)], 1),
+        Write::Delete(_) => (&[ONE, ONE, AtLeast(0), ONE, AtLeast(0)], 1),
+        Write::Import(_) => (UPLOAD, IMPORT as usize),
+    };
+    let commands = expected.len() * times;
+    open_block(replies, commands)?;
+    expected.iter().cycle().take(commands).try_for_each(|expect| {
+        let right = match (*expect, token(replies)?) {
+            (Done, Token::Status(b"OK")) => true,
+            (Exactly(expected), Token::Integer(got)) => got == expected,
+            (AtLeast(least), Token::Integer(got)) => got >= least,
+            _ => return Err(SHAPE),
+        };
+        ensure(right, "a write found the data other than earlier writes left it")
+    })
+}
+
+/// Checks the replies to a read. Returns the ids that a page of comments listed.
+pub(super) fn read(
+    data: &Dataset,
+    read: &Read,
+    current: bool,
+    replies: &mut Scanner<'_>,
+) -> Result<Vec<u64>, Wrong> {
+    match *read {
+        Read::Comments { album, count } => return comments(album, count, replies),
+        Read::Picture(confirmed) => picture(data, confirmed, current, replies),
+        Read::Liked(_) => ensure(flag(replies)? || !current, LOST),
+        Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
+        Read::Texts(ref ids) => {
+            ensure(array(replies)? == ids.len(), SHAPE)?;
+            ids.iter().try_for_each(|&id| {
+                ensure(text(data, id, replies)?, "a comment is listed but has no text")
+            })
+        }
+        Read::AlbumPage { album } => album_page(album, replies),
+    }?;
+    Ok(Vec::new())
+}
+
+/// Checks the reply to reading one comment's text, and says whether it was there.
+pub(super) fn probe(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
+    ensure(array(replies)? == 1, SHAPE)?;
+    text(data, id, replies)
+}
+
+/// Checks the reply to `POSITION` against the last on its connection, which it replaces.
+pub(super) fn position(last: &mut u64, replies: &mut Scanner<'_>) -> Result<u64, Wrong> {
+    let position = count(replies)?;
+    ensure(position >= *last, "the position went back on one connection")?;
+    *last = position;
+    Ok(position)
+}
+
+fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
+    match token(replies)? {
+        Token::Nil => Ok(false),
+        Token::Bulk(text) if text == data.comment(id) => Ok(true),
+        _ => Err("a comment has the wrong text"),
+    }
+}
+
+fn picture(
+    data: &Dataset,
+    confirmed: Picture,
+    current: bool,
+    replies: &mut Scanner<'_>,
+) -> Result<(), Wrong> {
+    match array(replies)? {
+        0 => return ensure(!current, LOST),
+        elements => ensure(elements == 8, "a picture has the wrong number of fields")?,
+    }
+    let (mut album, mut owner, mut version, mut caption) = (None, None, None, None);
+    for _ in 0..4 {
+        match bulk(replies)? {
+            b"album" => album = Some(number(replies)?),
+            b"owner" => owner = Some(number(replies)?),
+            b"version" => version = u32::try_from(number(replies)?).ok(),
+            b"caption" => caption = Some(bulk(replies)?),
+            _ => return Err(SHAPE),
+        }
+    }
+    let version = version.ok_or(SHAPE)?;
+    let right = album == Some(confirmed.album.into())
+        && owner == Some(data.owner(confirmed.id))
+        && caption == Some(data.caption(confirmed.id, version));
+    ensure(right, "a picture has the wrong contents")?;
+    ensure(version >= confirmed.version || !current, LOST)
+}
+
+fn comments(album: u32, most: usize, replies: &mut Scanner<'_>) -> Result<Vec<u64>, Wrong> {
+    let elements = array(replies)?;
+    ensure(elements % 2 == 0 && elements / 2 <= most, SHAPE)?;
+    let mut ids = Vec::with_capacity(elements / 2);
+    let mut newer = None;
+    for _ in 0..elements / 2 {
+        let member = bulk(replies)?;
+        ids.push(listed_id(member, album)?);
+        let rank = (number(replies)?, member);
+        ensure(newer.is_none_or(|newer| rank < newer), "a page is out of order")?;
+        newer = Some(rank);
+    }
+    Ok(ids)
+}
+
+fn album_page(album: u32, replies: &mut Scanner<'_>) -> Result<(), Wrong> {
+    open_block(replies, 6)?;
+    ensure(array(replies)? == 3, SHAPE)?;
+    let mut counter = || match token(replies)? {
+        Token::Nil => Ok(0),
+        Token::Bulk(text) => unsigned(text),
+        _ => Err(SHAPE),
+    };
+    let counters @ [_, comments, pictures] = [counter()?, counter()?, counter()?];
+    let sizes = [count(replies)?, count(replies)?, count(replies)?];
+    ensure(counters == sizes, "half a transaction shows: a counter differs from its collection")?;
+    for (size, page) in [(comments, PAGE), (pictures, ALBUM_PAGE_PICTURES)] {
+        let listed = array(replies)?;
+        ensure(listed == page.min(size as usize), "a page's length differs from its collection's")?;
+        for _ in 0..listed {
+            listed_id(bulk(replies)?, album)?;
+        }
+    }
+    Ok(())
+}
+
+fn listed_id(member: &[u8], album: u32) -> Result<u64, Wrong> {
+    let id = unsigned(member)?;
+    ensure(Dataset::belongs(id, album), "a page lists something of another album")?;
+    Ok(id)
+}
+
+/// Passes over the replies to `MULTI` and to the queued commands, and the start of `EXEC`'s.
+fn open_block(replies: &mut Scanner<'_>, commands: usize) -> Result<(), Wrong> {
+    replies.0 = replies.0.strip_prefix(b"+OK\r\n").ok_or(SHAPE)?;
+    for _ in 0..commands {
+        replies.0 = replies.0.strip_prefix(b"+QUEUED\r\n").ok_or(SHAPE)?;
+    }
+    ensure(array(replies)? == commands, SHAPE)
+}
+
+#[inline]
+fn token<'a>(replies: &mut Scanner<'a>) -> Result<Token<'a>, Wrong> {
+    replies.token().map_err(|_| SHAPE)
+}
+
+fn array(replies: &mut Scanner<'_>) -> Result<usize, Wrong> {
+    if let Token::Array(length) = token(replies)? { Ok(length) } else { Err(SHAPE) }
+}
+
+fn bulk<'a>(replies: &mut Scanner<'a>) -> Result<&'a [u8], Wrong> {
+    if let Token::Bulk(bytes) = token(replies)? { Ok(bytes) } else { Err(SHAPE) }
+}
+
+fn count(replies: &mut Scanner<'_>) -> Result<u64, Wrong> {
+    if let Token::Integer(count @ 0..) = token(replies)? { Ok(count as u64) } else { Err(SHAPE) }
+}
+
+fn flag(replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
+    if let flag @ 0..=1 = count(replies)? { Ok(flag == 1) } else { Err(SHAPE) }
+}
+
+fn number(replies: &mut Scanner<'_>) -> Result<u64, Wrong> {
+    unsigned(bulk(replies)?)
+}
+
+fn unsigned(text: &[u8]) -> Result<u64, Wrong> {
+    integer(text).and_then(|number| number.try_into().ok()).ok_or(SHAPE)
+}

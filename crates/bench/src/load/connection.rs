@@ -1,0 +1,239 @@
+//! One pipelined connection, which never blocks.
+//!
+//! On Valkey a write is saved only once a later `WAITAOF` on its connection has returned, and
+//! nothing behind that command runs until it has. So a connection that waits has one batch out at
+//! a time, with one `WAITAOF` for all of it, and gathers the next batch meanwhile: group commit,
+//! done by the client.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read as _, Write as _};
+
+use mio::net::TcpStream;
+
+use super::clock::Nanos;
+use super::wire::{self, Replies, Scanner, Stop};
+use crate::workload::{Dataset, Read, Write};
+
+/// No more requests are taken while this much is unsent.
+const MAX_OUTBOX: usize = 16 << 20;
+/// No right answer is longer than this.
+const MAX_INBOX: usize = 64 << 20;
+
+#[derive(Debug)]
+pub(super) enum Request {
+    /// If it is `probed`, its way to the backups is followed.
+    Write { write: Write, probed: bool },
+    /// The node is `current` if it must hold every write that was confirmed when this was chosen.
+    Read { read: Read, current: bool },
+    /// Looks for the comment with this id, on a backup or else on a node that is current.
+    Probe { id: u64, on_backup: bool },
+}
+
+/// A request that has no answer yet.
+pub(super) struct Pending {
+    pub(super) request: Request,
+    pub(super) due: Nanos,
+    /// Whether `POSITION` follows it.
+    pub(super) with_position: bool,
+}
+
+/// The replies to one request.
+pub(super) struct Answer<'a> {
+    pub(super) replies: Replies<'a>,
+    /// The last position that this connection reported.
+    pub(super) position: &'a mut u64,
+}
+
+/// Why a connection is of no more use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Broken {
+    Closed,
+    Silent,
+    Garbled,
+}
+
+pub(super) struct Connection {
+    pub(super) socket: TcpStream,
+    /// Whether the server has answered our greeting. Until then the connection takes no requests.
+    greeted: bool,
+    opened: Nanos,
+    outbox: Vec<u8>,
+    /// How much of `outbox` may be sent. The rest is the batch being gathered.
+    released: usize,
+    /// How many requests that batch has.
+    gathered: usize,
+    inbox: Vec<u8>,
+    /// Oldest first, each with the number of replies that it gets.
+    pending: VecDeque<(Pending, usize)>,
+    /// The command that follows each batch, if any.
+    wait: Option<&'static [&'static [u8]]>,
+    /// How many of `pending` are in front of a `wait` that has not returned.
+    waiting: usize,
+    position: u64,
+}
+
+impl Connection {
+    pub(super) fn new(
+        socket: TcpStream,
+        greeting: &[&[u8]],
+        wait: Option<&'static [&'static [u8]]>,
+        now: Nanos,
+    ) -> Self {
+        let mut outbox = Vec::new();
+        wire::encode(&mut outbox, greeting);
+        Self {
+            socket,
+            greeted: false,
+            opened: now,
+            released: outbox.len(),
+            outbox,
+            gathered: 0,
+            inbox: Vec::new(),
+            pending: VecDeque::new(),
+            wait,
+            waiting: 0,
+            position: 0,
+        }
+    }
+
+    pub(super) fn takes_requests(&self) -> bool {
+        self.greeted && self.outbox.len() < MAX_OUTBOX
+    }
+
+    /// Whether a request would leave at the next flush, in a batch of at most `pipeline`.
+    pub(super) fn is_free(&self, pipeline: usize) -> bool {
+        self.takes_requests() && self.waiting == 0 && self.gathered < pipeline
+    }
+
+    pub(super) fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    /// Since when the server has owed an answer.
+    pub(super) fn owed_since(&self) -> Option<Nanos> {
+        if self.greeted {
+            self.pending.front().map(|(first, _)| first.due)
+        } else {
+            Some(self.opened)
+        }
+    }
+
+    pub(super) fn push(&mut self, pending: Pending, data: &Dataset, now_ms: u64) {
+        let mut replies = 0;
+        let mut out = |command: &[&[u8]]| {
+            wire::encode(&mut self.outbox, command);
+            replies += 1;
+        };
+        match &pending.request {
+            Request::Write { write, .. } => {
+                out(&[b"MULTI"]);
+                write.commands(data, now_ms, &mut out);
+                out(&[b"EXEC"]);
+            }
+            Request::Read { read, .. } if read.is_block() => {
+                out(&[b"MULTI"]);
+                read.commands(data, &mut out);
+                out(&[b"EXEC"]);
+            }
+            Request::Read { read, .. } => read.commands(data, &mut out),
+            Request::Probe { id, .. } => Read::Texts(vec![*id]).commands(data, &mut out),
+        }
+        if pending.with_position {
+            out(&[b"POSITION"]);
+        }
+        self.pending.push_back((pending, replies));
+        self.gathered += 1;
+    }
+
+    /// Sends what it may and the socket takes.
+    pub(super) fn flush(&mut self) -> Result<(), Broken> {
+        if self.gathered > 0 && self.waiting == 0 {
+            if let Some(wait) = self.wait {
+                wire::encode(&mut self.outbox, wait);
+                self.waiting = self.gathered;
+            }
+            (self.released, self.gathered) = (self.outbox.len(), 0);
+        }
+        if self.released > 0 {
+            let sent = unless_blocked(self.socket.write(&self.outbox[..self.released]))?;
+            self.released -= self.outbox.drain(..sent.unwrap_or(0)).len();
+        }
+        Ok(())
+    }
+
+    /// Empties the socket, by way of `scratch`.
+    pub(super) fn fill(&mut self, scratch: &mut [u8]) -> Result<(), Broken> {
+        while let Some(length) = unless_blocked(self.socket.read(scratch))? {
+            self.inbox.extend_from_slice(&scratch[..length]);
+            match length {
+                0 => return Err(Broken::Closed),
+                _ if self.inbox.len() > MAX_INBOX => return Err(Broken::Garbled),
+                // A short read shows that the socket is empty, which saves a system call.
+                _ if length < scratch.len() => break,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands over each request whose answer is complete.
+    pub(super) fn deliver(&mut self, to: impl FnMut(Pending, Answer<'_>)) -> Result<(), Broken> {
+        let inbox = std::mem::take(&mut self.inbox);
+        let mut rest = Scanner(&inbox);
+        let stop = self.deliver_from(&mut rest, to);
+        let used = inbox.len() - rest.0.len();
+        self.inbox = inbox;
+        self.inbox.drain(..used);
+        match stop {
+            Err(Stop::Malformed) => Err(Broken::Garbled),
+            Ok(false) => Err(Broken::Closed),
+            Ok(true) if !self.inbox.is_empty() => Err(Broken::Garbled),
+            Ok(true) | Err(Stop::Incomplete) => Ok(()),
+        }
+    }
+
+    /// Leaves `rest` at the first reply not delivered. Says whether the server accepted us.
+    fn deliver_from(
+        &mut self,
+        rest: &mut Scanner<'_>,
+        mut to: impl FnMut(Pending, Answer<'_>),
+    ) -> Result<bool, Stop> {
+        let mut ahead = *rest;
+        if !self.greeted {
+            self.greeted = ahead.replies(1)?.error.is_none();
+            *rest = ahead;
+            return Ok(self.greeted);
+        }
+        let (mut count, mut wait_error) = (self.pending.len() - self.gathered, None);
+        if self.waiting > 0 {
+            count = self.waiting;
+            ahead.replies(self.pending.iter().take(count).map(|(_, replies)| replies).sum())?;
+            wait_error = ahead.replies(1)?.error;
+        }
+        for _ in 0..count {
+            let mut next = *rest;
+            let mut replies = next.replies(self.pending[0].1)?;
+            *rest = next;
+            replies.error = replies.error.or(wait_error);
+            let (pending, _) = self.pending.pop_front().expect("it was counted");
+            to(pending, Answer { replies, position: &mut self.position });
+        }
+        if std::mem::take(&mut self.waiting) > 0 {
+            *rest = ahead;
+        }
+        Ok(true)
+    }
+
+    /// Closes it, and gives the requests that will now never be answered.
+    pub(super) fn abandon(self) -> impl Iterator<Item = Pending> {
+        self.pending.into_iter().map(|(pending, _)| pending)
+    }
+}
+
+fn unless_blocked(result: io::Result<usize>) -> Result<Option<usize>, Broken> {
+    match result {
+        Ok(length) => Ok(Some(length)),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        Err(_) => Err(Broken::Closed),
+    }
+}

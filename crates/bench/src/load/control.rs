@@ -1,0 +1,90 @@
+//! A blocking connection, for the few commands that are not load.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+
+use super::wire::{self, Scanner, Stop, Token};
+
+const MAX_REPLY: usize = 1 << 20;
+
+/// A reply, with every scalar as text and nil as an empty list.
+#[derive(Debug)]
+pub(super) enum Value {
+    Text(String),
+    List(Vec<Value>),
+    Error(String),
+}
+
+impl Value {
+    /// The text, or nothing if it is something else.
+    pub(super) fn text(&self) -> &str {
+        if let Self::Text(text) = self { text } else { "" }
+    }
+
+    /// The elements, or none if it is something else.
+    pub(super) fn list(&self) -> &[Value] {
+        if let Self::List(list) = self { list } else { &[] }
+    }
+
+    /// Looks a name up in a list of names and values.
+    pub(super) fn field(&self, name: &str) -> &str {
+        let mut pairs = self.list().chunks_exact(2);
+        pairs.find(|pair| pair[0].text() == name).map_or("", |pair| pair[1].text())
+    }
+
+    fn scan(scanner: &mut Scanner<'_>) -> Result<Self, Stop> {
+        Ok(match scanner.token()? {
+            Token::Status(text) | Token::Bulk(text) => {
+                Self::Text(String::from_utf8_lossy(text).into())
+            }
+            Token::Integer(number) => Self::Text(number.to_string()),
+            Token::Error(message) => Self::Error(String::from_utf8_lossy(message).into()),
+            Token::Nil => Self::List(Vec::new()),
+            Token::Array(length) => {
+                Self::List((0..length).map(|_| Self::scan(scanner)).collect::<Result<_, _>>()?)
+            }
+        })
+    }
+}
+
+pub(super) struct Control(TcpStream);
+
+impl Control {
+    pub(super) fn open(
+        node: SocketAddr,
+        password: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let socket = TcpStream::connect_timeout(&node, timeout)?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
+        let mut control = Self(socket);
+        if let Some(password) = password {
+            control.call(&[b"AUTH", password.as_bytes()])?;
+        }
+        Ok(control)
+    }
+
+    /// Runs a command. An error reply is an error.
+    pub(super) fn call(&mut self, command: &[&[u8]]) -> Result<Value> {
+        let mut bytes = Vec::new();
+        wire::encode(&mut bytes, command);
+        self.0.write_all(&bytes)?;
+        bytes.clear();
+        loop {
+            let mut chunk = [0; 4096];
+            let length = self.0.read(&mut chunk)?;
+            ensure!(length > 0, "the connection was closed");
+            bytes.extend_from_slice(&chunk[..length]);
+            match Value::scan(&mut Scanner(&bytes)) {
+                Ok(Value::Error(message)) => bail!("{}: {message}", command[0].escape_ascii()),
+                Ok(value) => return Ok(value),
+                Err(Stop::Incomplete) if bytes.len() < MAX_REPLY => {}
+                Err(_) => bail!("it does not speak the Redis protocol"),
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! `abreast bench load`: the load generator, for this store or any Redis-protocol server.
+//!
+//! Requests fall due at random, whatever the server does, and each is timed from when it was due.
+//! So a stall is charged to every request that it held up, and not just to the one it caught.
+//! A request that is refused, lost or never sent counts as infinitely slow, and is not retried.
+//!
+//! A run is one or more *phases* (`phase`), each at one pace. In a phase, a few threads (`lane`)
+//! each send their share of the workload over their own connections (`links`, `connection`). The
+//! `judge` checks and times every answer, and `probes` follow a sample of writes to the backups.
+//! One more thread watches the `topology`, so that the load follows a failover.
+
+mod args;
+mod arrivals;
+mod check;
+mod clock;
+mod connection;
+mod control;
+mod judge;
+mod lane;
+mod links;
+mod phase;
+mod probes;
+mod report;
+mod search;
+mod stats;
+mod topology;
+mod wire;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub use args::Args;
+use phase::{Generator, Pace, Plan};
+
+/// Runs the load and prints the results. The exit code says whether every answer was right.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    // If this is refused and the files do run short, connecting says so.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });
+
+    let mut generator = Generator::new(&args)?;
+    if args.preload > 0 {
+        let acks = generator.run(&Plan::preload(args.preload))?.ack_ms;
+        println!("preloaded {} writes, and missed {}", acks.count, acks.missed);
+    }
+    let json = if args.search {
+        let search = search::search(&mut generator, &args)?;
+        println!("\n{}\nfresh write rate: {}", search.report, search.fresh_write_rate);
+        serde_json::to_string(&search)?
+    } else {
+        let pace = if args.ceiling { Pace::Closed } else { Pace::Open(args.rate) };
+        let report = generator.run(&Plan::measure(&args, pace))?;
+        println!("{report}");
+        serde_json::to_string(&report)?
+    };
+    if args.json {
+        println!("{json}");
+    }
+    Ok(if generator.wrong.count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

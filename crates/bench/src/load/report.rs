@@ -1,0 +1,236 @@
+//! The results, for people and as JSON. In JSON, a time that is infinite because of misses, or
+//! unknown for want of samples, is `null`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::Serialize;
+
+use super::args::{Args, Wait};
+use super::clock::{MICROSECOND, Nanos};
+use super::phase::{Pace, Plan, Totals};
+use super::stats::{Stats, Times, WrongAnswers};
+use super::topology::Topology;
+use crate::workload::Shape;
+
+/// The limits on the 99th percentiles that make a run fresh.
+const ACK_LIMIT_MS: f64 = 20.0;
+const LAG_LIMIT_MS: f64 = 100.0;
+const READ_LIMIT_MS: f64 = 100.0;
+/// If the generator's own delay is above this at p99, it has used a good part of the first limit.
+const SEND_DELAY_LIMIT_MS: f64 = 5.0;
+
+/// What was run, and on what.
+#[derive(Serialize)]
+pub(super) struct Setup {
+    server: &'static str,
+    backups: usize,
+    wait: Wait,
+    workload: Shape,
+    seed: u64,
+    preload: u64,
+    ids_only: bool,
+    burst: f64,
+    pipeline: u32,
+    threads: u32,
+    connections: usize,
+}
+
+impl Setup {
+    pub(super) fn new(
+        args: &Args,
+        topology: &Topology,
+        workload: Shape,
+        seed: u64,
+        threads: u32,
+        connections: usize,
+    ) -> Self {
+        let Args { preload, ids_only, burst, pipeline, .. } = *args;
+        Self {
+            server: if topology.abreast { "abreast" } else { "redis-protocol" },
+            backups: topology.backups.len(),
+            wait: topology.wait(args),
+            workload,
+            seed,
+            preload,
+            ids_only,
+            burst,
+            pipeline,
+            threads,
+            connections,
+        }
+    }
+}
+
+/// Percentiles count misses as infinitely slow; `max` is of those that were not missed.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Summary {
+    pub(super) count: u64,
+    pub(super) missed: u64,
+    p50: f64,
+    pub(super) p99: f64,
+    p999: f64,
+    max: f64,
+}
+
+impl Summary {
+    fn new(times: &Times) -> Self {
+        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| times.quantile_ms(share));
+        Self { count: times.done(), missed: times.missed, p50, p99, p999, max: times.max_ms() }
+    }
+}
+
+/// What ended within one second.
+#[derive(Serialize)]
+pub(super) struct Second {
+    writes: u64,
+    reads: u64,
+    objects: u64,
+    missed: u64,
+    ack_p99_ms: f64,
+    ack_max_ms: f64,
+    read_p99_ms: f64,
+    max_lag_ms: BTreeMap<SocketAddr, f64>,
+}
+
+impl Second {
+    pub(super) fn new(stats: &Stats) -> Self {
+        Self {
+            writes: stats.acks.done(),
+            reads: stats.reads.done(),
+            objects: stats.objects,
+            missed: stats.acks.missed + stats.reads.missed,
+            ack_p99_ms: stats.acks.quantile_ms(0.99),
+            ack_max_ms: stats.acks.max_ms(),
+            read_p99_ms: stats.reads.quantile_ms(0.99),
+            max_lag_ms: stats.worst_lag.iter().map(|(&node, &lag)| (node, ms(lag))).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Second {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { writes, reads, missed, ack_p99_ms, read_p99_ms, .. } = self;
+        let lag = self.max_lag_ms.values().copied().fold(0.0, f64::max);
+        write!(f, "{writes} writes/s (p99 {ack_p99_ms:.1} ms), ")?;
+        write!(f, "{reads} reads/s (p99 {read_p99_ms:.1} ms), lag {lag:.1} ms, {missed} missed")
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Report {
+    /// Writes a second asked for. A closed loop has none.
+    rate: Option<u64>,
+    pub(super) fresh: bool,
+    pub(super) not_fresh_because: Vec<&'static str>,
+    pub(super) writes_per_second: u64,
+    reads_per_second: u64,
+    objects_per_second: u64,
+    pub(super) ack_ms: Summary,
+    pub(super) lag_ms: Summary,
+    pub(super) read_ms: Summary,
+    longest_ack_gap_ms: f64,
+    misses: BTreeMap<&'static str, u64>,
+    /// Since the program started.
+    pub(super) wrong_answers: u64,
+    pub(super) wrong_examples: Vec<String>,
+    pub(super) topology_changes: usize,
+    /// If so, the figures are the generator's as much as the server's.
+    pub(super) generator_fell_behind: bool,
+    generator_delay_ms: Summary,
+    generator_cpu_us_per_write: f64,
+    seconds: usize,
+    reads_per_write: f64,
+    #[serde(flatten)]
+    setup: Setup,
+    series: Vec<Second>,
+}
+
+impl Report {
+    pub(super) fn new(setup: Setup, plan: &Plan, totals: Totals, wrong: &WrongAnswers) -> Self {
+        let Totals { stats, series, changes, lost_a_backup } = totals;
+        let [ack_ms, lag_ms, read_ms, generator_delay_ms] =
+            [&stats.acks, &stats.lag, &stats.reads, &stats.send_delay].map(Summary::new);
+        let rate = if let Pace::Open(rate) = plan.pace { Some(rate) } else { None };
+        let faults = [
+            (rate.is_none(), "a closed loop hides queueing"),
+            (ack_ms.count == 0, "no write was acknowledged"),
+            (ack_ms.p99 > ACK_LIMIT_MS, "over 1% of writes were not acknowledged within 20 ms"),
+            (lag_ms.p99 > LAG_LIMIT_MS, "over 1% of writes were not on every backup in 100 ms"),
+            (read_ms.p99 > READ_LIMIT_MS, "over 1% of reads were not answered within 100 ms"),
+            (lag_ms.p99.is_nan(), "no lag was measured"),
+            (lost_a_backup, "a backup dropped out"),
+            (wrong.count > 0, "answers were wrong"),
+        ];
+        let not_fresh_because: Vec<_> =
+            faults.into_iter().filter_map(|(is, fault)| is.then_some(fault)).collect();
+        let per_second = |count: fn(&Second) -> u64| {
+            series.iter().map(count).sum::<u64>() / series.len().max(1) as u64
+        };
+        Self {
+            rate,
+            fresh: not_fresh_because.is_empty(),
+            not_fresh_because,
+            writes_per_second: per_second(|second| second.writes),
+            reads_per_second: per_second(|second| second.reads),
+            objects_per_second: per_second(|second| second.objects),
+            ack_ms,
+            lag_ms,
+            read_ms,
+            longest_ack_gap_ms: ms(stats.longest_gap),
+            misses: stats.misses,
+            wrong_answers: wrong.count,
+            wrong_examples: wrong.examples.clone(),
+            topology_changes: changes,
+            generator_fell_behind: generator_delay_ms.p99 > SEND_DELAY_LIMIT_MS,
+            generator_delay_ms,
+            generator_cpu_us_per_write: (stats.cpu / ack_ms.count.max(1)) as f64 / 1e3,
+            seconds: series.len(),
+            reads_per_write: plan.reads_per_write,
+            setup,
+            series,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Setup { server, backups, seed, connections, threads, ref workload, .. } = self.setup;
+        let skew = format!("{:?}", workload.skew).to_lowercase();
+        write!(f, "{skew} for {} s on {server} with {backups} backups: ", self.seconds)?;
+        writeln!(f, "{connections} connections, {threads} threads, seed {seed}")?;
+        write!(f, "a second: {} writes, ", self.writes_per_second)?;
+        writeln!(f, "{} reads, {} objects", self.reads_per_second, self.objects_per_second)?;
+        writeln!(f, "ms            p50       p99     p99.9       max      count    missed")?;
+        for (name, times) in [("acks", self.ack_ms), ("lag", self.lag_ms), ("reads", self.read_ms)]
+        {
+            let Summary { count, missed, p50, p99, p999, max } = times;
+            let percentiles = format!("{p50:9.2} {p99:9.2} {p999:9.2} {max:9.2}");
+            writeln!(f, "{name:7} {percentiles} {count:10} {missed:9}")?;
+        }
+        for (kind, count) in &self.misses {
+            writeln!(f, "missed, {kind}: {count}")?;
+        }
+        write!(f, "longest gap between acks: {:.1} ms; ", self.longest_ack_gap_ms)?;
+        writeln!(f, "changes of topology: {}", self.topology_changes)?;
+        write!(f, "generator: {:.1} µs of CPU a write, ", self.generator_cpu_us_per_write)?;
+        writeln!(f, "{:.2} ms late at p99", self.generator_delay_ms.p99)?;
+        if self.generator_fell_behind {
+            writeln!(f, "THE GENERATOR FELL BEHIND: it needs more --threads, or idle cores")?;
+        }
+        writeln!(f, "wrong answers: {}", self.wrong_answers)?;
+        for example in &self.wrong_examples {
+            writeln!(f, "  {example}")?;
+        }
+        if self.fresh {
+            write!(f, "fresh")
+        } else {
+            write!(f, "not fresh: {}", self.not_fresh_because.join("; "))
+        }
+    }
+}
+
+fn ms(time: Nanos) -> f64 {
+    (time / MICROSECOND) as f64 / 1e3
+}

@@ -1,0 +1,163 @@
+//! Everything about the data that follows from ids alone, and so needs no remembering.
+
+use std::num::NonZeroU64;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::MAX_LANES;
+
+/// A prime above any count of users or albums. Stepping by it visits each of them once.
+const STRIDE: u64 = 2_654_435_761;
+/// One user in this many never likes anything.
+const LURKERS: u64 = 16;
+/// An id ends in its album's number modulo this, as ids that name their shard do.
+const SHARDS: u64 = 1000;
+const SHORTEST_TEXT: usize = 20;
+const LONGEST_TEXT: usize = 400;
+/// Far more than a compressor's window, so that texts cut from it compress no better than prose.
+const CORPUS: usize = 1 << 20;
+
+/// How albums are drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Skew {
+    /// Every album is as likely as another.
+    Uniform,
+    /// Zipf, with exponent 0.75.
+    Zipf,
+    /// Zipf, and one album also takes 20% of writes and of reads.
+    Viral,
+}
+
+/// The workload's parameters.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Shape {
+    /// How albums are drawn.
+    pub skew: Skew,
+    /// How many users there are at first. More sign up if they have all liked one album.
+    pub users: u32,
+    /// How many albums there are.
+    pub albums: u32,
+    /// How often other albums become the hot ones.
+    pub heat_moves_ms: Option<NonZeroU64>,
+    /// The share of requests that are huge: an import of pictures, or an export of comments.
+    pub huge_share: f64,
+    /// Starts every key, so that a run on a used server has fresh data.
+    pub prefix: String,
+}
+
+impl Shape {
+    /// The fewest users there can be.
+    pub const MIN_USERS: u32 = LURKERS as u32;
+    /// The most users, or albums, there can be.
+    pub const MAX_COUNT: u32 = 2_000_000_000;
+    /// The longest prefix there can be.
+    pub const MAX_PREFIX: usize = 16;
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            skew: Skew::Viral,
+            users: 40_000_000,
+            albums: 4_000_000,
+            heat_moves_ms: None,
+            huge_share: 0.0,
+            prefix: String::new(),
+        }
+    }
+}
+
+/// The users, albums and texts of one run.
+pub struct Dataset {
+    shape: Shape,
+    corpus: Vec<u8>,
+}
+
+impl Dataset {
+    /// The distance between ids that one lane reserves together.
+    pub(super) const ID_STEP: u64 = MAX_LANES as u64 * SHARDS;
+
+    /// Panics if the shape is outside its limits.
+    pub fn new(shape: Shape) -> Self {
+        assert!((Shape::MIN_USERS..=Shape::MAX_COUNT).contains(&shape.users));
+        assert!((1..=Shape::MAX_COUNT).contains(&shape.albums));
+        assert!(shape.prefix.len() <= Shape::MAX_PREFIX);
+        Self { shape, corpus: corpus() }
+    }
+
+    /// What it was made from.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The text of a comment.
+    pub fn comment(&self, id: u64) -> &[u8] {
+        self.text(mix(id))
+    }
+
+    /// The caption of one version of a picture.
+    pub fn caption(&self, id: u64, version: u32) -> &[u8] {
+        self.text(mix(mix(id) ^ u64::from(version)))
+    }
+
+    /// The user who uploaded a picture.
+    pub fn owner(&self, id: u64) -> u64 {
+        mix(id) % u64::from(self.shape.users)
+    }
+
+    /// Whether a comment or picture with this id can be in this album.
+    pub fn belongs(id: u64, album: u32) -> bool {
+        id % SHARDS == u64::from(album) % SHARDS
+    }
+
+    pub(super) fn id(serial: u64, lane: u32, album: u32) -> u64 {
+        serial * Self::ID_STEP + u64::from(lane) * SHARDS + u64::from(album) % SHARDS
+    }
+
+    /// Scatters the ranks, so that hot albums are not neighbours.
+    pub(super) fn album_of_rank(&self, rank: u32, now_ms: u64) -> u32 {
+        let era = self.shape.heat_moves_ms.map_or(0, |period| now_ms / period);
+        (((mix(era) >> 32) + u64::from(rank) * STRIDE) % u64::from(self.shape.albums)) as u32
+    }
+
+    /// The `nth` user to like an album: a different one for each `nth`, and never a lurker.
+    pub(super) fn liker(&self, album: u32, nth: u64) -> u64 {
+        let likers = u64::from(self.shape.users) / LURKERS * (LURKERS - 1);
+        let index =
+            if nth < likers { ((mix(album.into()) >> 32) + nth * STRIDE) % likers } else { nth };
+        index + index / (LURKERS - 1) + 1
+    }
+
+    pub(super) fn lurker(&self, chance: u64) -> u64 {
+        chance % (u64::from(self.shape.users) / LURKERS) * LURKERS
+    }
+
+    fn text(&self, hash: u64) -> &[u8] {
+        let length = SHORTEST_TEXT + (hash >> 32) as usize % (LONGEST_TEXT - SHORTEST_TEXT + 1);
+        &self.corpus[hash as usize % CORPUS..][..length]
+    }
+}
+
+/// Made-up words, of which a few are common and most are rare.
+fn corpus() -> Vec<u8> {
+    const VOCABULARY: f64 = 20_000.0;
+    let mut rng = SmallRng::seed_from_u64(0);
+    let mut corpus = Vec::new();
+    while corpus.len() < CORPUS + LONGEST_TEXT {
+        let word = VOCABULARY.powf(rng.random()) as u64;
+        let letters = mix(word).to_le_bytes().map(|byte| b'a' + byte % 26);
+        corpus.extend_from_slice(&letters[..2 + word.ilog2() as usize * 6 / 14]);
+        corpus.push(b' ');
+    }
+    corpus
+}
+
+/// SplitMix64's hash.
+pub(super) fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

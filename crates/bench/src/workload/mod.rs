@@ -1,0 +1,203 @@
+//! The photo workload: which transactions Lumen Albums runs, as plain Redis commands.
+//!
+//! | key | type | holds |
+//! | --- | --- | --- |
+//! | `album:A` | hash | counters of `likes`, `comments` and `pictures`; when it was `edited` |
+//! | `album:A:likes` | set | users |
+//! | `album:A:comments`, `album:A:pictures` | sorted set | ids, by time |
+//! | `user:U` | hash | counters of `pictures` and `edits` |
+//! | `user:U:likes`, `user:U:pictures` | sorted set | albums and pictures, by time |
+//! | `comment:ID` | string | the text |
+//! | `picture:ID` | hash | `album`, `owner`, `version`, `caption` |
+//!
+//! Like an application, the workload knows what it has done: nobody likes an album twice, and only
+//! what has been [confirmed](Workload::confirm) is unliked, edited, deleted or read by id. So each
+//! counter equals the size of its collection in every prefix of the log, whatever was refused or
+//! lost on the way, and all contents follow from ids. That is what makes the answers checkable.
+//!
+//! Several threads share one [`Dataset`] by each running a [`Workload`] with its own *lane*.
+//! Lanes write to the same albums and users, but never pick the same id or the same like.
+
+mod dataset;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+
+use dataset::mix;
+pub use dataset::{Dataset, Shape, Skew};
+pub use requests::{ALBUM_PAGE_PICTURES, Commands, IMPORT, Like, PAGE, Picture, Read, Write};
+
+/// The most lanes that can share a dataset.
+pub const MAX_LANES: u32 = 64;
+
+const ZIPF_EXPONENT: f64 = 0.75;
+const VIRAL_SHARE: f64 = 0.2;
+/// The length of the huge read.
+const EXPORT: usize = 5000;
+/// The most things that one [`Memory`] holds.
+const MEMORY: usize = 1 << 22;
+
+/// One lane's endless stream of writes and reads. The same seed and calls give the same stream.
+pub struct Workload {
+    data: Arc<Dataset>,
+    rng: SmallRng,
+    ranks: Zipf<f64>,
+    lane: u32,
+    lanes: u32,
+    /// How many ids this lane has handed out.
+    ids: u64,
+    /// How many likes this lane has given each album, unliked ones too.
+    likes_given: Vec<u32>,
+    /// The fate of a like or picture is settled when it is made, so that no read by id can race
+    /// with a removal: these two are never removed.
+    lasting_likes: Memory<Like>,
+    lasting_pictures: Memory<Picture>,
+    /// And these two are never read by id.
+    doomed_likes: Memory<Like>,
+    doomed_pictures: Memory<Picture>,
+}
+
+impl Workload {
+    /// Lane `lane` of `lanes`.
+    pub fn new(data: Arc<Dataset>, seed: u64, lane: u32, lanes: u32) -> Self {
+        assert!(lane < lanes && lanes <= MAX_LANES);
+        let albums = data.shape().albums;
+        Self {
+            rng: SmallRng::seed_from_u64(mix(seed) ^ u64::from(lane)),
+            ranks: Zipf::new(albums.into(), ZIPF_EXPONENT).expect("a dataset has albums"),
+            lane,
+            lanes,
+            ids: 0,
+            likes_given: vec![0; albums as usize],
+            lasting_likes: Memory::new(),
+            lasting_pictures: Memory::new(),
+            doomed_likes: Memory::new(),
+            doomed_pictures: Memory::new(),
+            data,
+        }
+    }
+
+    /// The data that this works on.
+    pub fn data(&self) -> &Dataset {
+        &self.data
+    }
+
+    /// Picks a write. Until there is something to undo or edit, it makes something instead.
+    pub fn next_write(&mut self, now_ms: u64) -> Write {
+        let album = self.next_album(now_ms);
+        if self.next_is_huge() {
+            return Write::Import(self.new_pictures(album, IMPORT));
+        }
+        let rng = &mut self.rng;
+        let change = match rng.random_range(0..100) {
+            0..50 => return Write::Like(self.new_like(album)),
+            50..72 => return Write::Comment { album, id: self.new_ids(album, 1) },
+            72..82 => None,
+            82..90 => self.lasting_pictures.take(rng).map(|old| Write::Edit(old.edited())),
+            90..94 => self.doomed_pictures.take(rng).map(Write::Delete),
+            _ => self.doomed_likes.take(rng).map(Write::Unlike),
+        };
+        change.unwrap_or_else(|| Write::Upload(self.new_pictures(album, 1)))
+    }
+
+    /// Notes that a write has taken effect, so that later requests may build on it.
+    pub fn confirm(&mut self, write: &Write) {
+        let rng = &mut self.rng;
+        match *write {
+            Write::Like(like) if rng.random_ratio(1, 4) => self.doomed_likes.put(like, rng),
+            Write::Like(like) => self.lasting_likes.put(like, rng),
+            Write::Upload(picture) if rng.random() => self.doomed_pictures.put(picture, rng),
+            Write::Upload(picture) | Write::Edit(picture) => {
+                self.lasting_pictures.put(picture, rng);
+            }
+            Write::Unlike(_) | Write::Comment { .. } | Write::Delete(_) | Write::Import(_) => {}
+        }
+    }
+
+    /// Picks a read: each of the four kinds is as likely as another.
+    pub fn next_read(&mut self, now_ms: u64) -> Read {
+        let album = self.next_album(now_ms);
+        if self.next_is_huge() {
+            return Read::Comments { album, count: EXPORT };
+        }
+        let rng = &mut self.rng;
+        let read = match rng.random_range(0..8) {
+            0..2 => self.lasting_pictures.peek(rng).map(Read::Picture),
+            2..4 => Some(Read::Comments { album, count: PAGE }),
+            4 => self.lasting_likes.peek(rng).map(Read::Liked),
+            5 => Some(Read::NotLiked(Like { album, user: self.data.lurker(rng.random()) })),
+            _ => None,
+        };
+        read.unwrap_or(Read::AlbumPage { album })
+    }
+
+    fn next_is_huge(&mut self) -> bool {
+        self.rng.random_bool(self.data.shape().huge_share)
+    }
+
+    fn next_album(&mut self, now_ms: u64) -> u32 {
+        let Shape { skew, albums, .. } = *self.data.shape();
+        let rank = match skew {
+            Skew::Uniform => self.rng.random_range(0..albums),
+            // The album that goes viral is one that would otherwise be the coldest.
+            Skew::Viral if self.rng.random_bool(VIRAL_SHARE) => albums - 1,
+            Skew::Viral | Skew::Zipf => self.rng.sample(self.ranks) as u32 - 1,
+        };
+        self.data.album_of_rank(rank, now_ms)
+    }
+
+    fn new_like(&mut self, album: u32) -> Like {
+        let given = &mut self.likes_given[album as usize];
+        let nth = u64::from(*given) * u64::from(self.lanes) + u64::from(self.lane);
+        *given += 1;
+        Like { album, user: self.data.liker(album, nth) }
+    }
+
+    /// Reserves `count` ids and returns the first.
+    fn new_ids(&mut self, album: u32, count: u64) -> u64 {
+        let first = Dataset::id(self.ids + 1, self.lane, album);
+        self.ids += count;
+        first
+    }
+
+    fn new_pictures(&mut self, album: u32, count: u64) -> Picture {
+        Picture { id: self.new_ids(album, count), album, version: 1 }
+    }
+}
+
+/// Things that exist, in no order. When it is full, a new one takes the place of a random one.
+/// They were made in albums drawn with the workload's skew, so a random pick has that skew too.
+struct Memory<T>(Vec<T>);
+
+impl<T: Copy> Memory<T> {
+    fn new() -> Self {
+        // Untouched pages cost nothing, whereas growing would stall a thread that is keeping time.
+        Self(Vec::with_capacity(MEMORY))
+    }
+
+    fn put(&mut self, thing: T, rng: &mut SmallRng) {
+        if self.0.len() < MEMORY {
+            self.0.push(thing);
+        } else {
+            self.0[rng.random_range(0..MEMORY)] = thing;
+        }
+    }
+
+    fn peek(&self, rng: &mut SmallRng) -> Option<T> {
+        self.any_index(rng).map(|index| self.0[index])
+    }
+
+    fn take(&mut self, rng: &mut SmallRng) -> Option<T> {
+        self.any_index(rng).map(|index| self.0.swap_remove(index))
+    }
+
+    fn any_index(&self, rng: &mut SmallRng) -> Option<usize> {
+        (!self.0.is_empty()).then(|| rng.random_range(0..self.0.len()))
+    }
+}

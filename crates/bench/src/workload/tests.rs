@@ -1,0 +1,129 @@
+use std::collections::{HashMap, HashSet};
+use std::num::NonZeroU64;
+
+use super::*;
+
+const DRAWS: usize = 200_000;
+
+fn workload(shape: Shape) -> Workload {
+    Workload::new(Arc::new(Dataset::new(shape)), 1, 0, 1)
+}
+
+fn confirmed_writes(workload: &mut Workload, count: usize) -> Vec<Write> {
+    let next = |_| {
+        let write = workload.next_write(0);
+        workload.confirm(&write);
+        write
+    };
+    (0..count).map(next).collect()
+}
+
+#[track_caller]
+fn assert_share(count: usize, share: f64) {
+    let got = count as f64 / DRAWS as f64;
+    let deviation = (share * (1.0 - share) / DRAWS as f64).sqrt();
+    assert!((got - share).abs() < 5.0 * deviation, "{got} is not about {share}");
+}
+
+/// How often each album is drawn, most often first.
+fn albums_drawn(workload: &mut Workload, now_ms: u64) -> Vec<(usize, u32)> {
+    let mut counts = HashMap::new();
+    (0..DRAWS).for_each(|_| *counts.entry(workload.next_album(now_ms)).or_default() += 1);
+    let mut counts: Vec<_> = counts.into_iter().map(|(album, count)| (count, album)).collect();
+    counts.sort_by(|a, b| b.cmp(a));
+    counts
+}
+
+#[test]
+fn the_mix_is_as_stated() {
+    let mut workload = workload(Shape::default());
+    let writes = confirmed_writes(&mut workload, DRAWS);
+    let count = |is: fn(&&Write) -> bool| writes.iter().filter(is).count();
+    assert_share(count(|write| matches!(write, Write::Like(_))), 0.50);
+    assert_share(count(|write| matches!(write, Write::Unlike(_))), 0.06);
+    assert_share(count(|write| matches!(write, Write::Comment { .. })), 0.22);
+    assert_share(count(|write| matches!(write, Write::Upload(_))), 0.10);
+    assert_share(count(|write| matches!(write, Write::Edit(_))), 0.08);
+    assert_share(count(|write| matches!(write, Write::Delete(_))), 0.04);
+
+    let reads: Vec<_> = (0..DRAWS).map(|_| workload.next_read(0)).collect();
+    let count = |is: fn(&&Read) -> bool| reads.iter().filter(is).count();
+    assert_share(count(|read| matches!(read, Read::Picture(_))), 0.25);
+    assert_share(count(|read| matches!(read, Read::Comments { count: 20, .. })), 0.25);
+    assert_share(count(|read| matches!(read, Read::Liked(_) | Read::NotLiked(_))), 0.25);
+    assert_share(count(|read| matches!(read, Read::AlbumPage { .. })), 0.25);
+}
+
+#[test]
+fn a_write_names_3_to_5_keys_and_texts_are_20_to_400_bytes() {
+    let mut workload = workload(Shape::default());
+    let (mut key_counts, mut lengths) = (HashSet::new(), HashSet::new());
+    for write in confirmed_writes(&mut workload, 20_000) {
+        let mut keys = HashSet::new();
+        write.commands(workload.data(), 0, &mut |command: &[&[u8]]| {
+            keys.insert(command[1].to_vec());
+            if let [b"SET", _, text] | [b"HSET", .., b"caption", text] = command {
+                lengths.insert(text.len());
+            }
+        });
+        key_counts.insert(keys.len());
+    }
+    assert_eq!(key_counts, HashSet::from([3, 5]));
+    assert_eq!(lengths, (20..=400).collect());
+}
+
+#[test]
+fn the_skews_are_as_stated() {
+    let drawn =
+        |skew| albums_drawn(&mut workload(Shape { skew, albums: 1000, ..<_>::default() }), 0);
+    let weight = |rank: usize| (rank as f64).powf(-0.75);
+    let zipf = |ranks| (1..=ranks).map(weight).sum::<f64>() / (1..=1000).map(weight).sum::<f64>();
+    let top = |counts: &[(usize, u32)]| counts.iter().map(|(count, _)| count).sum();
+
+    let uniform = drawn(Skew::Uniform);
+    assert_share(uniform[0].0, 0.001);
+    assert_share(uniform[999].0, 0.001);
+    let plain = drawn(Skew::Zipf);
+    assert_share(plain[0].0, zipf(1));
+    assert_share(top(&plain[..30]), zipf(30));
+    let viral = drawn(Skew::Viral);
+    assert_share(viral[0].0, 0.2);
+    assert_share(top(&viral[1..31]), 0.8 * zipf(30));
+}
+
+#[test]
+fn heat_moves_only_when_asked() {
+    for (period, moves) in [(0, false), (1000, true)] {
+        let shape = Shape { heat_moves_ms: NonZeroU64::new(period), ..Shape::default() };
+        let mut workload = workload(shape);
+        let [start, soon, later] = [0, 999, 1000].map(|ms| albums_drawn(&mut workload, ms)[0].1);
+        assert_eq!((start == soon, start != later), (true, moves));
+    }
+}
+
+#[test]
+fn lanes_never_repeat_a_like_or_an_id_even_when_users_run_out() {
+    let data = Arc::new(Dataset::new(Shape { users: 100, albums: 10, ..Shape::default() }));
+    let (mut likes, mut ids) = (HashSet::new(), HashSet::new());
+    for lane in 0..3 {
+        for write in confirmed_writes(&mut Workload::new(data.clone(), 1, lane, 3), 5000) {
+            match write {
+                Write::Like(Like { album, user }) => assert!(likes.insert((album, user))),
+                Write::Comment { id, .. } | Write::Upload(Picture { id, .. }) => {
+                    assert!(ids.insert(id));
+                }
+                _ => {}
+            }
+        }
+    }
+    let lurkers: HashSet<_> = (0..100).map(|chance| data.lurker(chance)).collect();
+    assert!(likes.iter().all(|(_, user)| !lurkers.contains(user)));
+}
+
+#[test]
+fn a_seed_fixes_the_stream() {
+    let data = Arc::new(Dataset::new(Shape::default()));
+    let stream = |seed| confirmed_writes(&mut Workload::new(data.clone(), seed, 0, 1), 100);
+    assert_eq!(stream(7), stream(7));
+    assert_ne!(stream(7), stream(8));
+}

@@ -1,0 +1,68 @@
+# shellcheck shell=bash
+# What bench-local.sh and bench-valkey.sh share. They start servers that keep their data in
+# $dir/data and log to $dir/server.log, add them to $servers, and call run_load and then finish.
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+abreast=${ABREAST:-$root/target/release/abreast}
+backups=${BACKUPS:-3}
+[[ -x $abreast ]] || { echo "$abreast is missing: run cargo build --release" >&2; exit 2; }
+
+# Below the ports that the kernel hands out, even for a cluster that also uses some 10,000 higher.
+port=${PORT:-}
+while [[ -z $port ]]; do
+  port=$((10000 + RANDOM % 500 * 20))
+  if (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; then port=; fi
+done
+
+dir=$(mktemp -d -t abreast-bench.XXXXXX)
+servers=()
+status=0
+clean_up() {
+  kill "${servers[@]}" 2>/dev/null || true
+  wait
+  rm -rf "$dir"
+}
+trap clean_up EXIT
+trap 'exit 130' INT TERM
+
+# Passes the load's output on as it comes, but holds its JSON back.
+run_load() {
+  local arguments=() argument
+  for argument; do [[ $argument == --json ]] || arguments+=("$argument"); done
+  # The load's own costs: the kernel tells them only to the process that waits for it.
+  local timed='import resource, subprocess, sys
+status = subprocess.call(sys.argv[2:])
+used = resource.getrusage(resource.RUSAGE_CHILDREN)
+print(used.ru_utime, used.ru_stime, used.ru_maxrss, file=open(sys.argv[1], "w"))
+sys.exit(status)'
+  python3 -c "$timed" "$dir/load.cost" \
+    "$abreast" bench load "127.0.0.1:$port" --backups "$backups" --json "${arguments[@]}" |
+    tee "$dir/load.out" | { grep --line-buffered -v '^{' || true; } || status=$?
+  if ! grep -q '^{' "$dir/load.out"; then
+    tail -20 "$dir/server.log" >&2
+    exit 1
+  fi
+}
+
+# NAME, then user seconds, system seconds and peak KiB on standard input.
+print_cost() {
+  awk -v name="$1" '{ printf "%-8s %9.1f %9.1f %9.1f %13.0f\n", name, $1 + $2, $1, $2, $3 / 1024 }'
+}
+
+# Prints the costs of the given processes and of the load, and the JSON, and exits.
+finish() {
+  local pid node=0 ticks
+  ticks=$(getconf CLK_TCK)
+  echo "process      CPU s      user    system  peak RSS MiB"
+  for pid; do
+    awk -v ticks="$ticks" 'NR == 1 { printf "%f %f ", $14 / ticks, $15 / ticks } /^VmHWM/ { print $2 }' \
+      "/proc/$pid/stat" "/proc/$pid/status" | print_cost "node $node" || status=1
+    node=$((node + 1))
+  done
+  print_cost load <"$dir/load.cost"
+  # A running server may delete a file under du's feet.
+  echo "data on disk, all nodes: $(du -sh "$dir/data" 2>/dev/null | cut -f1)"
+  ((status == 0)) || tail -20 "$dir/server.log" >&2
+  grep '^{' "$dir/load.out"
+  exit "$status"
+}
