@@ -107,14 +107,19 @@ impl Config {
     pub fn new(cluster: u64, members: Vec<Member>) -> Self {
         let names: BTreeSet<Name> = members.iter().map(|member| member.name).collect();
         assert_eq!(names.len(), members.len(), "names are unique");
+        Self { cluster, sync_set: BTreeSet::from([members[0].name]), members, ..Self::empty() }
+    }
+
+    /// What a node knows before it has read the coordinator.
+    pub(crate) fn empty() -> Self {
         Self {
-            cluster,
+            cluster: 0,
             version: 0,
             epoch: Epoch::default(),
             leader: None,
             floor: LogId::default(),
-            sync_set: BTreeSet::from([members[0].name]),
-            members,
+            sync_set: BTreeSet::new(),
+            members: Vec::new(),
         }
     }
 

@@ -44,6 +44,7 @@ mod message;
 mod node;
 mod status;
 mod timing;
+mod weakening;
 
 pub use command::{Command, CommandError};
 pub use config::{Config, Incarnation, Member, Name, NameError};
@@ -53,3 +54,5 @@ pub use message::{Envelope, StreamId};
 pub use node::Node;
 pub use status::{MemberStatus, Report, Role, Status, Trouble};
 pub use timing::{Time, Timing};
+#[cfg(feature = "weakenings")]
+pub use weakening::Weakening;

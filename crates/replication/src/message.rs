@@ -1,8 +1,12 @@
 //! What nodes say to each other on their control connections.
+//!
+//! Any message may be lost. Each states how things stand, not how they changed, and is said again
+//! with the next heartbeat, so there are no acknowledgements and no queues of retries.
 
+use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Name};
+use crate::{Config, History, Incarnation, LogId, Name, Report, Time};
 
 /// Names one transfer of log or checkpoint from one node to another. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,7 +18,12 @@ pub struct StreamId {
 /// A message and its sender. The driver only encodes and decodes it, in any serde format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
+    pub(crate) cluster: u64,
     pub(crate) from: Name,
+    pub(crate) incarnation: Incarnation,
+    /// Rises with everything that the sender sends, so that what was overtaken can be dropped.
+    pub(crate) number: u64,
+    pub(crate) message: Message,
 }
 
 impl Envelope {
@@ -22,4 +31,69 @@ impl Envelope {
     pub fn sender(&self) -> Name {
         self.from
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
+    Config(Box<Config>),
+    /// To every peer.
+    Report(Report),
+
+    /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
+    Follow(StreamId, Request),
+    /// The follower's heartbeat, with its clock and the latest of the source's that it has seen.
+    Ping { stream: StreamId, clock: Time, confirms: Time },
+    /// The follower is ready for the stream, and durably holds the source's log this far.
+    Ack { stream: StreamId, durable: Position },
+
+    /// Answers `Follow`, with the end of the source's log and its clock.
+    Accept { stream: StreamId, plan: Plan, end: Position, clock: Time },
+    /// Answers `Ping`.
+    Pong(StreamId, Pong),
+    /// The primary has committed this far.
+    Commit { stream: StreamId, through: Position },
+    /// The source does not feed this stream, or no longer does.
+    Refuse(StreamId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub(crate) epoch: Epoch,
+    pub(crate) history: History,
+    /// The follower may have replayed this far, and cannot undo it.
+    pub(crate) committed: Position,
+    pub(crate) want: Want,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Want {
+    /// The leader's log.
+    Log,
+    /// The primary's checkpoint, because the follower's store is wrong.
+    Rebuild,
+    /// The log that the source reported to end here, if it still has it.
+    Best(LogId),
+}
+
+/// How a follower gets the source's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Plan {
+    /// The logs agree through this position. It cuts its own there and is sent the rest.
+    Log(Position),
+    /// It is sent a checkpoint, and then asks again.
+    Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    /// The follower's clock, from the ping.
+    pub(crate) pinged: Time,
+    /// The source's clock, for the next ping to confirm.
+    pub(crate) clock: Time,
+    /// The end of the source's log.
+    pub(crate) end: Position,
+    /// The committed position, from a primary with a lease: nothing beyond it had been
+    /// acknowledged when the ping was sent.
+    pub(crate) vouched: Option<Position>,
 }

@@ -21,7 +21,8 @@ pub struct Timing {
     pub silence: Duration,
     /// How long each node leaves an election to the one that is fitter.
     pub stagger: Duration,
-    /// How long a sync may take before the disk counts as stuck.
+    /// How long a sync may take before the disk counts as stuck. A primary gives way after half
+    /// as long again, by when it knows whether the other disks are any better.
     pub disk: Duration,
     /// How long a transfer or a command may go without progress.
     pub patience: Duration,
@@ -43,7 +44,7 @@ impl Default for Timing {
             slack: ms(75),
             silence: ms(900),
             stagger: ms(150),
-            disk: ms(3000),
+            disk: ms(2000),
             patience: ms(10_000),
             poll: ms(1000),
         }

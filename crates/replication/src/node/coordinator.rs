@@ -1,0 +1,154 @@
+//! Reading, swapping and adopting the config.
+//!
+//! Every swap builds on the version that the node knows. So once it sees any later version, by
+//! whatever way, none of its swaps is in doubt any more: one of them made the next version, or none
+//! ever will.
+//!
+//! A start is a swap too. It gives the process its [`Incarnation`], which voids whatever was said
+//! under its name before, and the current epoch as its promise, whatever its disk says.
+
+use super::{Node, Phase, State};
+use crate::{Config, Halt, Incarnation, Output, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Coordinator {
+    request: Option<Request>,
+    /// The last request failed. No swap is tried until a read succeeds, because each that fails
+    /// leaves a doubt.
+    pub(super) failing: bool,
+    read_at: Time,
+}
+
+#[derive(Debug)]
+enum Request {
+    /// A read, begun when this version was known.
+    Read(u64),
+    Swap(Config),
+}
+
+impl Coordinator {
+    #[cfg(feature = "weakenings")]
+    pub(super) fn resting_until(read_at: Time) -> Self {
+        Self { read_at, ..Self::default() }
+    }
+
+    pub(super) fn can_swap(&self) -> bool {
+        self.request.is_none() && !self.failing
+    }
+}
+
+impl Node {
+    /// Reads the coordinator, unless a request is under way.
+    pub(super) fn read_config(&mut self) {
+        if self.coordinator.request.is_none() {
+            self.coordinator.request = Some(Request::Read(self.config.version));
+            self.outbox.push_back(Output::ReadConfig);
+        }
+    }
+
+    /// Peers pass on every change. This is for the node that hears from none of them.
+    pub(super) fn poll_coordinator(&mut self) {
+        if self.now >= self.coordinator.read_at {
+            self.read_config();
+        }
+    }
+
+    /// Tries to apply `change` to the config, and says whether the attempt could be made now.
+    pub(super) fn swap(&mut self, change: impl FnOnce(&mut Config)) -> bool {
+        let possible = self.coordinator.can_swap();
+        if possible {
+            let mut config = self.config.clone();
+            change(&mut config);
+            self.request_swap(config);
+        }
+        possible
+    }
+
+    fn request_swap(&mut self, mut config: Config) {
+        config.version += 1;
+        self.coordinator.request = Some(Request::Swap(config.clone()));
+        self.outbox.push_back(Output::SwapConfig(config));
+    }
+
+    fn take_request(&mut self, failed: bool) -> Request {
+        let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
+        self.coordinator.failing = failed;
+        self.coordinator.read_at = self.now + pause;
+        self.coordinator.request.take().expect("each request gets one answer")
+    }
+
+    pub(super) fn on_coordinator_failed(&mut self) {
+        self.take_request(true);
+    }
+
+    pub(super) fn on_config_read(&mut self, config: Config) {
+        let known = match self.take_request(false) {
+            Request::Read(version) => version,
+            Request::Swap(attempt) => attempt.version - 1,
+        };
+        if self.phase == Phase::Starting {
+            self.announce_start(config);
+        } else if config.cluster != self.config.cluster || config.version < known {
+            self.halt(Halt::WrongCluster);
+        } else {
+            self.adopt(config);
+        }
+    }
+
+    pub(super) fn on_config_swapped(&mut self) {
+        let Request::Swap(config) = self.take_request(false) else { panic!("that was a read") };
+        if self.phase == Phase::Starting { self.run(config) } else { self.adopt(config) }
+    }
+
+    fn announce_start(&mut self, mut config: Config) {
+        let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
+            return self.halt(Halt::NotMember);
+        };
+        member.incarnation = Some(Incarnation(config.version + 1));
+        member.client_address = Some(self.client_address.clone());
+        // The epoch was given to an earlier process, whose records this disk may have forgotten.
+        config.leader.take_if(|leader| *leader == self.name);
+        self.request_swap(config);
+    }
+
+    /// Joins the cluster as the process that `config` names.
+    pub(super) fn run(&mut self, config: Config) {
+        let incarnation = config.member(self.name).and_then(|member| member.incarnation);
+        self.incarnation = incarnation.expect("the start has been announced");
+        self.phase = Phase::Running;
+        self.config = config;
+        self.lost |=
+            self.config.sync_set.contains(&self.name) && self.log.end() < self.config.floor;
+        self.watch.heard = self.now;
+        // An earlier process may have confirmed a heartbeat a moment ago.
+        self.bind();
+        self.outbox.push_back(Output::Configured(self.config.clone()));
+        self.update_peers();
+    }
+
+    /// Moves on to `config`, if it is newer. This is the fence: see [`Node::step_down`].
+    pub(super) fn adopt(&mut self, config: Config) {
+        if config.version <= self.config.version {
+            return;
+        }
+        match config.member(self.name) {
+            None => return self.halt(Halt::NotMember),
+            Some(member) if member.incarnation != Some(self.incarnation) => {
+                return self.halt(Halt::Superseded);
+            }
+            Some(_) => {}
+        }
+        let raised = config.epoch > self.config.epoch;
+        if raised {
+            self.step_down();
+        }
+        self.config = config;
+        self.update_peers();
+        self.outbox.push_back(Output::Configured(self.config.clone()));
+        if raised {
+            self.enter_epoch();
+        } else if let State::Leader(leader) = &mut self.state {
+            leader.doubted.clear();
+        }
+    }
+}

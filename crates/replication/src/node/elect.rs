@@ -1,0 +1,197 @@
+//! Elections.
+//!
+//! There are no votes: the coordinator gives an epoch to one node, which then has to find every
+//! committed record. Each such record is on two nodes of the sync set, so it is enough to hear from
+//! all of them but one, once they have adopted the epoch and so confirm nothing more for the old
+//! primary. A node's report is that promise. The best of those logs holds all that is committed,
+//! and the candidate fetches it before it leads.
+//!
+//! The same quorum is asked twice. Before the epoch is raised it is asked of the nodes that miss
+//! their leader, which keeps one node with a bad link from deposing a working primary, and a
+//! cluster that cannot elect from trying for ever.
+
+use std::cmp::Reverse;
+
+use abreast_log::Epoch;
+
+use super::log::Work;
+use super::{Node, State};
+use crate::message::Want;
+use crate::weakening::Weakening;
+use crate::{LogId, Name, Report, Role, StoreHealth, Time, Trouble};
+
+/// What a node has seen of its leader.
+#[derive(Debug, Default)]
+pub(super) struct Watch {
+    /// The last sign that the leader is alive and hears this node, or that it is campaigning.
+    pub(super) heard: Time,
+    /// The leader of this epoch, or of an earlier one, may hold a lease on this node's word until
+    /// this time.
+    bound: Option<(Epoch, Time)>,
+    /// Since when enough nodes have agreed that nobody leads.
+    agreed: Option<Time>,
+}
+
+#[derive(Debug)]
+pub(super) struct Candidate {
+    /// An operator has accepted a loss, so whoever answers is a quorum.
+    forced: bool,
+}
+
+/// A node and what it reported.
+type Voice = (Name, Report);
+
+fn is_fit(report: &Report) -> bool {
+    report.store == StoreHealth::Sound && !report.stalled && !report.rebuilding
+}
+
+impl Node {
+    /// Promises to answer no election while a lease that is confirmed now may last.
+    pub(super) fn bind(&mut self) {
+        // This replaces any earlier bond: whoever leads now has waited out all older leases.
+        let until = self.now + self.timing.lease + self.timing.slack;
+        self.watch.bound = (self.config.epoch > Epoch(0)).then_some((self.config.epoch, until));
+    }
+
+    pub(super) fn is_bound(&self) -> bool {
+        self.watch.bound.is_some_and(|(_, until)| self.now < until)
+            && !self.is_weakened(Weakening::IgnoreLease)
+    }
+
+    pub(super) fn watch_report(&mut self, from: Name, report: &Report) {
+        self.watch.bound.take_if(|(epoch, _)| report.resigned >= *epoch);
+        let leads = self.config.leader == Some(from) && report.epoch == self.config.epoch;
+        if leads && report.role == Role::Candidate {
+            self.watch.heard = self.now;
+        }
+    }
+
+    pub(super) fn is_leaderless(&self) -> bool {
+        if !matches!(self.state, State::Backup) || self.is_bound() {
+            return false;
+        }
+        let Some(leader) = self.config.leader.and_then(|name| self.peer(name)) else { return true };
+        let gave_up =
+            |report: Report| report.epoch == self.config.epoch && report.role == Role::Backup;
+        leader.unreachable
+            || leader.report.is_some_and(gave_up)
+            || !self.is_within(self.timing.silence, self.watch.heard)
+    }
+
+    /// Follows the adoption of a higher epoch. That happens once for each, and a start takes the
+    /// epoch from a node that had it, so no two processes ever lead the same one.
+    pub(super) fn enter_epoch(&mut self) {
+        self.watch.heard = self.now;
+        self.watch.agreed = None;
+        if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
+            self.state = State::Candidate(Candidate { forced: self.is_accepting_loss() });
+        }
+    }
+
+    /// Tries to give the next epoch to `leader`.
+    pub(super) fn raise_epoch(&mut self, leader: Name) {
+        self.swap(|config| (config.epoch, config.leader) = (config.epoch.next(), Some(leader)));
+    }
+
+    pub(super) fn advance_election(&mut self) {
+        match self.state {
+            State::Backup => self.consider_standing(),
+            State::Candidate(Candidate { forced }) => self.campaign(forced),
+            State::Leader(_) => {}
+        }
+    }
+
+    fn consider_standing(&mut self) {
+        let agreed = self.watch.agreed.take();
+        if !self.is_leaderless() {
+            return;
+        }
+        let mut voices = self.live_reports();
+        voices.retain(|(_, report)| report.leaderless && !report.stalled);
+        // A leader needs a backup, and so does not stand alone even if it is a quorum alone.
+        if voices.len() < 2 || self.quorum(&voices).is_err() {
+            return;
+        }
+        let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
+        voices.retain(|(_, report)| is_fit(report));
+        voices.sort_by_key(|&(name, report)| {
+            // Whoever has just failed to lead goes last, in case the reason is one it cannot see.
+            let failed = self.config.leader == Some(name);
+            let in_sync = self.config.sync_set.contains(&name);
+            (failed, Reverse((in_sync, report.trusted, report.readable, report.durable)), name)
+        });
+        let Some(rank) = voices.iter().position(|(name, _)| *name == self.name) else { return };
+        if !self.is_within(self.timing.stagger * rank as u32, agreed) {
+            self.raise_epoch(self.name);
+        }
+    }
+
+    fn campaign(&mut self, forced: bool) {
+        // `heard` is when the campaign began, or when the node that it fetches from last answered.
+        if !self.is_within(self.timing.silence, self.watch.heard) || self.is_stalled() {
+            return self.step_down();
+        }
+        let mut voices = self.live_reports();
+        // A node whose disk is stuck could not hand over the log that it reports.
+        voices.retain(|(_, report)| !report.stalled);
+        let answering = voices.len();
+        voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
+        let best = match self.quorum(&voices) {
+            Ok(best) => best,
+            Err(_) if forced && voices.len() == answering => self.best(voices.iter()),
+            Err(_) => return,
+        };
+        if self.log.work != Work::Idle {
+            return;
+        }
+        let (holder, end) = best;
+        let holds_best = self.merit(self.log.end()) >= self.merit(end);
+        if holds_best || self.is_weakened(Weakening::LeadWithoutBestLog) {
+            self.begin_leading();
+        } else if self.follow.is_none() {
+            self.begin_following(holder, Want::Best(end));
+        }
+    }
+
+    /// The best log among `voices` and who has it, if it is sure to hold every committed record.
+    pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
+        let sync_set = &self.config.sync_set;
+        let present = || voices.iter().filter(|(name, _)| sync_set.contains(name));
+        let trust_all = self.is_weakened(Weakening::TrustRestarted);
+        let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
+        let may_miss = if self.is_weakened(Weakening::ElectWithTwoMissing) { 2 } else { 1 };
+        if trusted().count() >= sync_set.len().saturating_sub(may_miss).max(1) {
+            return Ok(self.best(trusted()));
+        }
+        let reachable = voices.iter().map(|(_, report)| report.durable).max();
+        let after = reachable.unwrap_or_default().position;
+        if present().count() < sync_set.len() {
+            let is_away = |name: &Name| voices.iter().all(|(present, _)| present != name);
+            let away = sync_set.iter().copied().filter(is_away).collect();
+            return Err(Trouble::Waiting { away, after });
+        }
+        // Every disk has been seen, so what is committed is here unless two of them lost it.
+        let best = self.best(present());
+        let lost = present().filter(|(_, report)| report.lost).map(|(name, _)| *name);
+        let lost: Vec<Name> = lost.collect();
+        if lost.len() >= 2 || best.1 < self.config.floor {
+            return Err(Trouble::DisksLost { lost, after });
+        }
+        Ok(best)
+    }
+
+    fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {
+        let best = voices.max_by_key(|(_, report)| (self.merit(report.durable), is_fit(report)));
+        best.map_or((self.name, self.log.end()), |(name, report)| (*name, report.durable))
+    }
+
+    /// What logs are compared by. A longer one of an older epoch ends in records that never
+    /// committed, and may lack some that did.
+    fn merit(&self, end: LogId) -> LogId {
+        if self.is_weakened(Weakening::ElectLongest) {
+            LogId { epoch: Epoch(0), ..end }
+        } else {
+            end
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! The receiving end of a stream: matching the source's log, confirming it, and earning trust.
+//!
+//! A node that has started may have forgotten records that it once confirmed. It is trusted again
+//! when it durably holds the leader's log as far as that went when they connected, which covers
+//! whatever it can have been sent before.
+//!
+//! Taking a checkpoint never gives up a committed record. Either the log holds the checkpoint's
+//! mark and is kept, or it ends or diverges before the mark, and then all that is committed in it
+//! is in the checkpoint too.
+
+use abreast_log::Position;
+
+use super::log::Work;
+use super::{Node, Phase, State};
+use crate::message::{Message, Plan, Pong, Request, Want};
+use crate::{Install, LogId, Name, Output, Role, StoreHealth, StreamId, Time};
+
+#[derive(Debug)]
+pub(super) struct Follow {
+    pub(super) source: Name,
+    pub(super) stream: StreamId,
+    want: Want,
+    /// None until the source has answered.
+    plan: Option<Plan>,
+    /// The end of the source's log when it did.
+    end: Position,
+    /// The latest reading of the source's clock.
+    source_clock: Time,
+    /// What the source has said is committed.
+    committed: Position,
+    /// When to ask again, or to ping.
+    due: Time,
+    /// When a batch last came, or none was owed.
+    progressed: Time,
+    /// When the source last showed that it has a lease.
+    vouched: Option<Time>,
+}
+
+impl Node {
+    /// Whether to write the batch `first..=end`, which arrived on `stream`. If so, queue it for the
+    /// log before any later call or output, and give [`Synced`](crate::Input::Synced) in due
+    /// course. If not, close the stream.
+    #[must_use]
+    pub fn accept_batch(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        first: Position,
+        end: LogId,
+    ) -> bool {
+        self.set_time(now);
+        if self.matched().is_none_or(|follow| follow.stream != stream) {
+            return false;
+        }
+        let last = self.log.end();
+        if first != last.position.next() || !(last.epoch..=self.config.epoch).contains(&end.epoch) {
+            self.lose_source();
+            return false;
+        }
+        self.log.extend(self.now, end);
+        if let Some(follow) = &mut self.follow {
+            follow.progressed = self.now;
+        }
+        if matches!(self.state, State::Candidate(_)) {
+            self.advance();
+        }
+        true
+    }
+
+    /// What to do with the checkpoint at `mark`, which has arrived whole on `stream`. None: delete
+    /// it.
+    #[must_use]
+    pub fn accept_checkpoint(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        mark: LogId,
+    ) -> Option<Install> {
+        self.set_time(now);
+        let follow = self.follow.as_ref().filter(|follow| follow.stream == stream)?;
+        // A rebuild keeps the log, so it needs a checkpoint that the log reaches back to.
+        let too_old =
+            follow.want == Want::Rebuild && mark.position < self.log.history.start().position;
+        if follow.plan != Some(Plan::Checkpoint) || self.log.work != Work::Idle || too_old {
+            self.lose_source();
+            return None;
+        }
+        let keep = self.log.history.contains(mark) && mark.position <= self.log.durable;
+        let install = if keep { Install::KeepLog } else { Install::ResetLog };
+        self.log.work = Work::Installing(mark, install);
+        self.trusted = false;
+        self.stop_serving();
+        Some(install)
+    }
+
+    pub(super) fn on_installed(&mut self) {
+        self.log.installed();
+        self.store = StoreHealth::Sound;
+        self.follow = None;
+    }
+
+    pub(super) fn on_cut_done(&mut self) {
+        self.log.cut_done();
+        self.acknowledge();
+    }
+
+    pub(super) fn become_trusted(&mut self) {
+        (self.trusted, self.lost) = (true, false);
+    }
+
+    /// The stream, if this log is a prefix of its source's.
+    fn matched(&self) -> Option<&Follow> {
+        let follow = self.follow.as_ref()?;
+        (matches!(follow.plan, Some(Plan::Log(_))) && self.log.work == Work::Idle).then_some(follow)
+    }
+
+    pub(super) fn awaits_checkpoint(&self) -> bool {
+        self.follow.as_ref().is_some_and(|follow| follow.plan == Some(Plan::Checkpoint))
+    }
+
+    pub(super) fn committed_by_source(&self) -> Option<Position> {
+        self.matched().map(|follow| follow.committed)
+    }
+
+    /// The source, if it has lately shown that it has a lease.
+    pub(super) fn serving_source(&self) -> Option<Name> {
+        let follow = self.follow.as_ref()?;
+        self.is_within(self.timing.lease, follow.vouched?).then_some(follow.source)
+    }
+
+    /// The stream has failed. A backup asks again; a candidate leaves it to another node.
+    pub(super) fn lose_source(&mut self) {
+        self.follow = None;
+        if matches!(self.state, State::Candidate(_)) {
+            self.step_down();
+        }
+    }
+
+    pub(super) fn begin_following(&mut self, source: Name, want: Want) {
+        assert!(self.phase == Phase::Running && self.log.work == Work::Idle);
+        // The log is about to change under them.
+        self.stop_feeds();
+        self.numbered += 1;
+        self.follow_at = self.now + self.timing.heartbeat;
+        self.follow = Some(Follow {
+            source,
+            stream: StreamId { receiver: self.incarnation, number: self.numbered },
+            want,
+            plan: None,
+            end: Position::MAX,
+            source_clock: Time::ZERO,
+            committed: Position::ZERO,
+            due: self.now,
+            progressed: self.now,
+            vouched: None,
+        });
+    }
+
+    pub(super) fn advance_follow(&mut self) {
+        if matches!(self.state, State::Backup) && self.log.work == Work::Idle {
+            self.choose_source();
+        }
+        let has_reached =
+            |follow: &Follow| follow.want == Want::Log && self.log.durable >= follow.end;
+        if self.matched().is_some_and(has_reached) {
+            self.become_trusted();
+        }
+        if self.follow.as_ref().is_some_and(|follow| self.now >= follow.due) {
+            self.heartbeat();
+        }
+    }
+
+    fn choose_source(&mut self) {
+        if self.follow.is_none() && self.now >= self.follow_at {
+            let leader = self.config.leader.and_then(|name| self.peer(name));
+            if let Some(leader) = leader
+                && let Some(report) = self.live_report(leader)
+                && report.epoch == self.config.epoch
+                && matches!(report.role, Role::Elect | Role::Primary)
+            {
+                self.begin_following(leader.name, Want::Log);
+            }
+        // A wrong store's log is good, and a new leader may need it to take office. So it follows
+        // first, and asks for a checkpoint only once the primary serves.
+        } else if self.store == StoreHealth::Wrong
+            && self.now >= self.rebuild_at
+            && self.matched().is_some()
+            && let Some(primary) = self.serving_source()
+        {
+            self.rebuild_at = self.now + self.timing.poll * 2;
+            self.begin_following(primary, Want::Rebuild);
+        }
+    }
+
+    fn heartbeat(&mut self) {
+        let Some(follow) = &mut self.follow else { return };
+        follow.due = self.now + self.timing.heartbeat;
+        let Follow { source, stream, want, plan, source_clock: confirms, .. } = *follow;
+        if plan.is_some() {
+            self.send(source, Message::Ping { stream, clock: self.now, confirms });
+            self.acknowledge();
+        } else {
+            let (history, committed) = (self.log.history.clone(), self.log.committed);
+            let request = Request { epoch: self.config.epoch, history, committed, want };
+            self.send(source, Message::Follow(stream, request));
+        }
+    }
+
+    /// Tells the source that this node is ready for its stream, and how much of it is durable.
+    pub(super) fn acknowledge(&mut self) {
+        let Some(Follow { source, stream, .. }) = self.follow else { return };
+        if self.matched().is_some() {
+            self.send(source, Message::Ack { stream, durable: self.log.durable });
+        } else if self.awaits_checkpoint() {
+            self.send(source, Message::Ack { stream, durable: Position::ZERO });
+        }
+    }
+
+    /// Notes an answer on `stream`, whose `clock` the next ping will confirm.
+    fn hear_source(&mut self, stream: StreamId, clock: Time) -> Option<&mut Follow> {
+        self.follow.as_ref().filter(|follow| follow.stream == stream)?;
+        self.watch.heard = self.now;
+        if matches!(self.state, State::Backup) {
+            self.bind();
+        }
+        let follow = self.follow.as_mut()?;
+        follow.source_clock = clock;
+        Some(follow)
+    }
+
+    pub(super) fn on_accept(&mut self, stream: StreamId, plan: Plan, end: Position, clock: Time) {
+        let now = self.now;
+        let follow = self.hear_source(stream, clock).filter(|follow| follow.plan.is_none());
+        let Some(follow) = follow else { return };
+        (follow.plan, follow.end, follow.due, follow.progressed) = (Some(plan), end, now, now);
+        if let Plan::Log(after) = plan
+            && after < self.log.end().position
+        {
+            self.log.begin_cut(now, after);
+            self.outbox.push_back(Output::Cut(after));
+        }
+    }
+
+    pub(super) fn on_pong(&mut self, stream: StreamId, pong: Pong) {
+        let (now, patience) = (self.now, self.timing.patience);
+        let matched = self.matched().is_some();
+        let is_owed = matched && pong.end > self.log.end().position && !self.is_stalled();
+        let Some(follow) = self.hear_source(stream, pong.clock) else { return };
+        if !is_owed {
+            follow.progressed = now;
+        } else if now > follow.progressed + patience {
+            return self.lose_source();
+        }
+        let Some(committed) = pong.vouched else { return };
+        follow.vouched = Some(now);
+        if matched {
+            self.freshness.expect(pong.pinged, committed);
+            self.on_commit(stream, committed);
+        }
+    }
+
+    pub(super) fn on_commit(&mut self, stream: StreamId, through: Position) {
+        if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
+            follow.committed = follow.committed.max(through);
+            self.advance_commit();
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Leading an epoch: taking office, committing, holding the lease and stepping down.
+//!
+//! A new leader appends one record of its own epoch. Once that is durable here and on a backup, it
+//! takes office: it writes the record and a new sync set to the coordinator, which fails if the
+//! epoch has moved. Only then does it commit, that record first and all that it inherited with it.
+//! An inherited record that merely sat on two disks could still lose to a log of a later epoch.
+
+use std::collections::BTreeSet;
+
+use abreast_log::Position;
+
+use super::log::Work;
+use super::{Node, State};
+use crate::message::Message;
+use crate::{LogId, Name, Output, StoreHealth, Time};
+
+#[derive(Debug)]
+pub(super) struct Leader {
+    /// Its first record. It is in office when this is the config's floor.
+    pub(super) first: LogId,
+    /// Never goes back, so a backup that it rests on leaves only once another backs it too.
+    pub(super) lease: Time,
+    /// Backups that a swap of unknown outcome may have dropped from the sync set.
+    pub(super) doubted: BTreeSet<Name>,
+    /// Since when it has been ready to take office.
+    ready: Option<Time>,
+    /// It has stopped taking writes, to hand over to this node, at this time.
+    handover: Option<(Name, Time)>,
+}
+
+impl Node {
+    pub(super) fn leader(&self) -> Option<&Leader> {
+        if let State::Leader(leader) = &self.state { Some(leader) } else { None }
+    }
+
+    pub(super) fn leader_mut(&mut self) -> &mut Leader {
+        let State::Leader(leader) = &mut self.state else { panic!("this node does not lead") };
+        leader
+    }
+
+    pub(super) fn is_in_office(&self) -> bool {
+        self.leader().is_some_and(|leader| leader.first == self.config.floor)
+    }
+
+    pub(super) fn has_lease(&self) -> bool {
+        self.leader().is_some_and(|leader| self.now < leader.lease)
+    }
+
+    /// Whether clients are waiting for this leader to begin or to end.
+    pub(super) fn is_changing_hands(&self) -> bool {
+        self.leader().is_some_and(|leader| leader.lease == Time::ZERO || leader.handover.is_some())
+    }
+
+    pub(super) fn begin_leading(&mut self) {
+        let (epoch, after) = (self.config.epoch, self.log.end());
+        assert!(after.epoch < epoch, "nobody else writes in this epoch");
+        self.follow = None;
+        self.log.work = Work::Appending;
+        self.state = State::Leader(Leader {
+            first: LogId { epoch, position: after.position.next() },
+            lease: Time::ZERO,
+            doubted: BTreeSet::new(),
+            ready: None,
+            handover: None,
+        });
+        self.outbox.push_back(Output::Lead { epoch, after });
+    }
+
+    /// Ends this node's part in the epoch. From here on it commits nothing and confirms nothing
+    /// until it follows a leader again, so its next report is a promise.
+    pub(super) fn step_down(&mut self) {
+        if self.leader().is_some() {
+            self.close();
+            self.resigned = self.config.epoch;
+            self.outbox.push_back(Output::StopLeading);
+        }
+        self.state = State::Backup;
+        self.follow = None;
+        self.stop_feeds();
+    }
+
+    fn close(&mut self) {
+        if self.log.work == Work::Appending {
+            self.log.work = Work::Closing;
+            self.outbox.push_back(Output::Close);
+        }
+    }
+
+    pub(super) fn advance_leader(&mut self) {
+        let Some(leader) = self.leader() else { return };
+        let (first, handover) = (leader.first, leader.handover);
+        if self.log.durable >= first.position {
+            self.become_trusted();
+        }
+        if !self.is_in_office() {
+            return self.take_office(first);
+        }
+        self.decide_who_counts();
+        self.advance_commit();
+        self.advance_lease(first);
+        match handover {
+            Some((to, since)) => self.advance_handover(to, since),
+            None => {
+                self.advance_sync_set();
+                self.give_way_if_stuck();
+            }
+        }
+    }
+
+    fn take_office(&mut self, first: LogId) {
+        let holders = self.peers.iter().filter(|peer| peer.confirmed() >= first.position);
+        let mut sync_set: BTreeSet<Name> = holders.map(|peer| peer.name).collect();
+        if !sync_set.is_empty() && self.log.durable >= first.position {
+            sync_set.insert(self.name);
+            self.swap(|config| (config.floor, config.sync_set) = (first, sync_set));
+            let now = self.now;
+            self.leader_mut().ready.get_or_insert(now);
+        }
+        // Another node may have a better disk, or a way to the coordinator.
+        let ready = self.leader_mut().ready;
+        if self.is_stalled() || ready.is_some_and(|at| !self.is_within(self.timing.poll * 2, at)) {
+            self.step_down();
+        }
+    }
+
+    /// Commits what is durable here and on a backup that counts; on a backup, what the primary has.
+    pub(super) fn advance_commit(&mut self) {
+        let elsewhere = match &self.state {
+            State::Leader(leader) => {
+                let counted = self.peers.iter().filter(|peer| peer.counts);
+                let confirmed = counted.map(|peer| peer.confirmed()).max();
+                confirmed
+                    .filter(|confirmed| *confirmed.min(&self.log.durable) >= leader.first.position)
+            }
+            _ => self.committed_by_source(),
+        };
+        let through = elsewhere.unwrap_or(Position::ZERO).min(self.log.durable);
+        if through <= self.log.committed {
+            return;
+        }
+        self.log.committed = through;
+        self.outbox.push_back(Output::Commit(through));
+        for index in 0..self.peers.len() {
+            if let Some(feed) = &self.peers[index].feed {
+                self.send(self.peers[index].name, Message::Commit { stream: feed.stream, through });
+            }
+        }
+    }
+
+    fn advance_lease(&mut self, first: LogId) {
+        if self.log.committed.min(self.log.readable) < first.position {
+            return;
+        }
+        let counted = self.peers.iter().filter(|peer| peer.counts);
+        let until = counted.map(|peer| peer.backs_lease_until()).max().unwrap_or_default();
+        if until > self.leader_mut().lease.max(self.now) {
+            self.leader_mut().lease = until;
+            self.outbox.push_back(Output::Lease(until));
+        }
+    }
+
+    /// The backups that could take over, with how far each has replayed. There are none while the
+    /// sync set has an unhealthy node in it, which the election might have to wait for.
+    pub(super) fn successors(&self) -> Vec<(Position, Name)> {
+        let backups = || self.peers.iter().filter(|peer| self.config.sync_set.contains(&peer.name));
+        if !backups().all(|peer| self.is_healthy(peer)) {
+            return Vec::new();
+        }
+        let reports = backups().filter_map(|peer| Some((peer.report?, peer.name)));
+        let sound = reports.filter(|(report, _)| report.store == StoreHealth::Sound);
+        sound.map(|(report, name)| (report.readable, name)).collect()
+    }
+
+    fn give_way_if_stuck(&mut self) {
+        // The successor needs a backup other than this node. And this node keeps its lease until
+        // the swap, so that it can go on if the disk comes back before the coordinator does.
+        if self.log.stuck_for(self.now) > self.timing.disk * 3 / 2
+            && self.config.sync_set.len() > 2
+            && let Some((_, successor)) = self.successors().into_iter().max()
+        {
+            self.raise_epoch(successor);
+        }
+    }
+
+    pub(super) fn begin_handover(&mut self, to: Name) {
+        self.close();
+        self.leader_mut().handover = Some((to, self.now));
+    }
+
+    /// Gives the next epoch away once every write has had its answer. Adopting it ends this one.
+    fn advance_handover(&mut self, to: Name, since: Time) {
+        let drained = self.log.work == Work::Idle && self.log.committed == self.log.end().position;
+        if !self.is_within(self.timing.silence * 2, since) {
+            self.step_down();
+        } else if drained || !self.is_within(self.timing.silence, since) {
+            self.raise_epoch(to);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The state machine.
+//!
+//! An input only notes a fact. Then [`Node::advance`] looks at all the facts and does whatever they
+//! now call for. So no step depends on catching an event at the right moment, and one that was
+//! lost or came too early is simply taken at the next tick.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | `coordinator` | announcing a start; reading, swapping and adopting the config |
+//! | `peers` | reports, and which messages count |
+//! | `log` | this node's own log and positions |
+//! | `elect` | when to raise the epoch, the quorum, the campaign |
+//! | `lead` | taking office, commit, the lease, stepping down |
+//! | `sync_set` | which backups count, and changing that |
+//! | `feed`, `follow` | the two ends of a stream; trust |
+//! | `fresh` | when reads may be served |
+//! | `operate` | commands and status |
+
+mod coordinator;
+mod elect;
+mod feed;
+mod follow;
+mod fresh;
+mod lead;
+mod log;
+mod operate;
+mod peers;
+mod sync_set;
+
+use std::collections::VecDeque;
+
+use abreast_log::{Epoch, Position};
+
+use self::coordinator::Coordinator;
+use self::elect::{Candidate, Watch};
+use self::follow::Follow;
+use self::fresh::Freshness;
+use self::lead::Leader;
+use self::log::Log;
+use self::operate::Operation;
+use self::peers::Peer;
+use crate::message::Message;
+use crate::weakening::Weakening;
+use crate::{
+    Config, Halt, Incarnation, Input, Name, Output, Report, Start, StoreHealth, Time, Timing,
+};
+
+/// One process's part in replication. See the [crate] for how to drive it.
+#[derive(Debug)]
+pub struct Node {
+    name: Name,
+    client_address: String,
+    timing: Timing,
+    /// The time of the latest input. Never goes back.
+    now: Time,
+    phase: Phase,
+    /// Zero while starting.
+    incarnation: Incarnation,
+    /// The newest that this process has seen; empty while starting. Its epoch is this node's
+    /// promise: no stream and no leadership of an older one outlives its adoption.
+    config: Config,
+    coordinator: Coordinator,
+    /// Every other member of `config`.
+    peers: Vec<Peer>,
+
+    state: State,
+    /// The last epoch that this process led and has stopped leading.
+    resigned: Epoch,
+    watch: Watch,
+    /// Where records come from. None on a leader.
+    follow: Option<Follow>,
+    /// No new stream is asked for before this, so that one that keeps failing does not spin.
+    follow_at: Time,
+    /// The same for a checkpoint to replace a wrong store.
+    rebuild_at: Time,
+    operation: Option<Operation>,
+
+    log: Log,
+    store: StoreHealth,
+    /// The durable log holds every committed record that any process of this name has confirmed.
+    trusted: bool,
+    /// It is known not to. Never with `trusted`.
+    lost: bool,
+    freshness: Freshness,
+
+    /// The last number given to a message or a stream.
+    numbered: u64,
+    /// The last report sent, and when the next is due.
+    reported: Option<(Report, Time)>,
+    /// Bounded by what one input causes, since the driver empties it after each.
+    outbox: VecDeque<Output>,
+    #[cfg(feature = "weakenings")]
+    weakening: Option<Weakening>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// The coordinator does not know of this process yet, so it talks to nobody else.
+    Starting,
+    Running,
+    Halted,
+}
+
+/// What the node is in the config's epoch. It only moves down this list, or back to the top.
+#[derive(Debug)]
+enum State {
+    Backup,
+    Candidate(Candidate),
+    Leader(Leader),
+}
+
+impl Node {
+    /// A node that has just started. Its first output is to read the coordinator.
+    pub fn new(now: Time, start: Start) -> Self {
+        let mut node = Self {
+            name: start.name,
+            client_address: start.client_address,
+            timing: start.timing,
+            now,
+            phase: Phase::Starting,
+            incarnation: Incarnation::default(),
+            config: Config::empty(),
+            coordinator: Coordinator::default(),
+            peers: Vec::new(),
+            state: State::Backup,
+            resigned: Epoch::default(),
+            watch: Watch::default(),
+            follow: None,
+            follow_at: now,
+            rebuild_at: now,
+            operation: None,
+            log: Log::new(now, start.history, start.checkpoint),
+            store: start.store,
+            trusted: false,
+            lost: start.damaged,
+            freshness: Freshness::default(),
+            numbered: 0,
+            reported: None,
+            outbox: VecDeque::new(),
+            #[cfg(feature = "weakenings")]
+            weakening: None,
+        };
+        node.read_config();
+        node
+    }
+
+    /// Takes in something that happened.
+    pub fn handle(&mut self, now: Time, input: Input) {
+        if self.phase == Phase::Halted {
+            return;
+        }
+        self.set_time(now);
+        // These come thousands of times a second. Whatever else follows from them can wait a tick.
+        let routine = match &input {
+            Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
+            Input::Message(envelope) => {
+                matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
+            }
+            _ => false,
+        };
+        match input {
+            Input::Tick => {}
+            Input::Message(envelope) => self.on_envelope(envelope),
+            Input::Unreachable(name) => self.on_unreachable(name),
+            Input::StreamFailed(stream) => self.on_stream_failed(stream),
+            Input::ConfigRead(config) => self.on_config_read(config),
+            Input::ConfigSwapped => self.on_config_swapped(),
+            Input::CoordinatorFailed => self.on_coordinator_failed(),
+            Input::Appended(end) => self.log.append(self.now, end),
+            Input::Closed => self.log.closed(),
+            Input::Synced(through) => self.on_synced(through),
+            Input::CutDone => self.on_cut_done(),
+            Input::Trimmed(through) => self.log.history.trim(through),
+            Input::Installed => self.on_installed(),
+            Input::Readable(position) => self.log.readable = position,
+            Input::Store(health) => self.on_store_judged(health),
+            Input::DiskFailed => self.halt(Halt::DiskFailed),
+        }
+        if !routine || self.is_changing_hands() {
+            self.advance();
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outbox.pop_front()
+    }
+
+    /// Does whatever the facts now call for.
+    fn advance(&mut self) {
+        if self.phase == Phase::Running {
+            self.expire_feeds();
+            self.advance_election();
+            self.advance_leader();
+            self.advance_follow();
+            self.advance_freshness();
+            self.advance_operation();
+            self.announce();
+        }
+        if self.phase != Phase::Halted {
+            self.poll_coordinator();
+        }
+    }
+
+    fn set_time(&mut self, now: Time) {
+        let gap = now.saturating_sub(self.now);
+        // A process that was not running has not been listening. Without this, a machine that
+        // holds all the nodes would elect a new primary whenever it stalls.
+        if gap > self.timing.heartbeat * 4 {
+            self.watch.heard += gap;
+        }
+        self.now += gap;
+    }
+
+    /// Whether less than `span` has passed since `then`.
+    fn is_within(&self, span: Time, then: Time) -> bool {
+        self.now < then + span
+    }
+
+    fn on_synced(&mut self, through: Position) {
+        if self.log.synced(self.now, through) {
+            self.acknowledge();
+            self.advance_commit();
+        }
+    }
+
+    fn on_store_judged(&mut self, health: StoreHealth) {
+        self.store = health;
+        if health != StoreHealth::Sound {
+            self.stop_serving();
+            if !matches!(self.state, State::Backup) {
+                self.step_down();
+            }
+        }
+    }
+
+    fn halt(&mut self, why: Halt) {
+        self.stop_serving();
+        self.step_down();
+        if self.phase == Phase::Running {
+            // The backups need not wait out the lease.
+            self.announce();
+        }
+        self.abandon_operation();
+        self.phase = Phase::Halted;
+        self.outbox.push_back(Output::Halt(why));
+    }
+
+    #[cfg(not(feature = "weakenings"))]
+    fn is_weakened(&self, _: Weakening) -> bool {
+        false
+    }
+}
+
+#[cfg(feature = "weakenings")]
+impl Node {
+    /// Makes a new node break one rule. `on_disk` is the config that an earlier process left there.
+    pub fn weaken(&mut self, weakening: Weakening, on_disk: Option<Config>) {
+        self.weakening = Some(weakening);
+        if let (Weakening::PromiseFromDisk, Some(mut config)) = (weakening, on_disk) {
+            self.outbox.clear();
+            self.coordinator = Coordinator::resting_until(self.now + self.timing.poll);
+            self.numbered = self.now.as_micros() as u64;
+            config.leader.take_if(|leader| *leader == self.name);
+            self.run(config);
+        }
+    }
+
+    fn is_weakened(&self, weakening: Weakening) -> bool {
+        self.weakening == Some(weakening)
+    }
+}

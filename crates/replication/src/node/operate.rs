@@ -1,0 +1,232 @@
+//! An operator's commands, and the status that tells which are needed.
+
+use abreast_log::{Epoch, Position};
+
+use super::log::Work;
+use super::{Node, Phase, State};
+use crate::{
+    Command, CommandError, Member, MemberStatus, Name, Output, Report, Role, Status, StoreHealth,
+    Time, Trouble,
+};
+
+/// A command under way.
+#[derive(Debug)]
+pub(super) struct Operation {
+    goal: Goal,
+    began: Time,
+    /// The epoch then.
+    epoch: Epoch,
+}
+
+#[derive(Clone, Debug)]
+enum Goal {
+    /// Writes go on until the successor has replayed through the position, so that it has little
+    /// left to do when they stop.
+    Switchover(Name, Position),
+    Add(Member),
+    Remove(Name),
+    AcceptLoss,
+}
+
+type Outcome = Result<(), CommandError>;
+
+impl Node {
+    /// Begins a command. Unless it is refused here, one [`Output::Finished`] follows.
+    pub fn command(&mut self, now: Time, command: Command) -> Outcome {
+        if self.phase != Phase::Running {
+            return Err(CommandError::NotRunning);
+        }
+        if self.operation.is_some() {
+            return Err(CommandError::Busy);
+        }
+        self.set_time(now);
+        let goal = self.goal_of(command)?;
+        self.operation = Some(Operation { goal, began: self.now, epoch: self.config.epoch });
+        // A switchover must not stop writes only to find that the coordinator is down.
+        self.read_config();
+        self.advance();
+        Ok(())
+    }
+
+    fn goal_of(&self, command: Command) -> Result<Goal, CommandError> {
+        match command {
+            Command::Switchover { .. } | Command::RemoveMember { .. } if !self.is_in_office() => {
+                Err(CommandError::NotPrimary)
+            }
+            Command::Switchover { to: Some(to) } => {
+                self.config.member(to).ok_or(CommandError::NotMember(to))?;
+                Ok(Goal::Switchover(to, self.log.committed))
+            }
+            Command::Switchover { to: None } => {
+                let (_, to) = self.successors().into_iter().max().ok_or(CommandError::NoBackup)?;
+                Ok(Goal::Switchover(to, self.log.committed))
+            }
+            Command::AddMember { name, peer_address } => match self.config.member(name) {
+                Some(_) => Err(CommandError::AlreadyMember(name)),
+                None => Ok(Goal::Add(Member::new(name, peer_address))),
+            },
+            Command::RemoveMember { name } if name == self.name => {
+                Err(CommandError::IsPrimary(name))
+            }
+            Command::RemoveMember { name } => {
+                self.config.member(name).ok_or(CommandError::NotMember(name))?;
+                let others =
+                    self.peers.iter().any(|peer| peer.name != name && self.is_healthy(peer));
+                let needed = self.config.sync_set.contains(&name) && !others;
+                if needed { Err(CommandError::NoBackup) } else { Ok(Goal::Remove(name)) }
+            }
+            Command::AcceptLoss => {
+                self.blockage().map(|_| Goal::AcceptLoss).ok_or(CommandError::NotBlocked)
+            }
+        }
+    }
+
+    pub(super) fn is_removing(&self, name: Name) -> bool {
+        matches!(self.operation, Some(Operation { goal: Goal::Remove(leaving), .. }) if leaving == name)
+    }
+
+    pub(super) fn is_accepting_loss(&self) -> bool {
+        matches!(self.operation, Some(Operation { goal: Goal::AcceptLoss, .. }))
+    }
+
+    pub(super) fn advance_operation(&mut self) {
+        let Some(Operation { goal, began, epoch }) = &self.operation else { return };
+        let (goal, began, same_epoch) = (goal.clone(), *began, *epoch == self.config.epoch);
+        let outcome = match goal {
+            Goal::Switchover(to, replayed) => self.advance_switchover(to, replayed, same_epoch),
+            Goal::Add(member) => self.advance_add(member),
+            Goal::Remove(name) => self.advance_remove(name),
+            Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
+        };
+        match outcome {
+            Some(outcome) => self.finish_operation(outcome),
+            None if !self.is_within(self.timing.patience, began) => self.abandon_operation(),
+            None => {}
+        }
+    }
+
+    pub(super) fn abandon_operation(&mut self) {
+        self.finish_operation(Err(CommandError::Unfinished));
+    }
+
+    fn finish_operation(&mut self, outcome: Outcome) {
+        if self.operation.take().is_some() {
+            self.outbox.push_back(Output::Finished(outcome));
+        }
+    }
+
+    fn advance_switchover(
+        &mut self,
+        to: Name,
+        replayed: Position,
+        same_epoch: bool,
+    ) -> Option<Outcome> {
+        match self.primary() {
+            Some(primary) if primary == to => return Some(Ok(())),
+            Some(_) if !same_epoch => return Some(Err(CommandError::Unfinished)),
+            _ => {}
+        }
+        let is_ready = |&(readable, name): &(Position, Name)| name == to && readable >= replayed;
+        if self.has_lease()
+            && self.log.work == Work::Appending
+            && self.coordinator.can_swap()
+            && self.successors().iter().any(is_ready)
+        {
+            self.begin_handover(to);
+        }
+        None
+    }
+
+    fn advance_add(&mut self, member: Member) -> Option<Outcome> {
+        match self.config.member(member.name) {
+            Some(added) if added.peer_address == member.peer_address => Some(Ok(())),
+            Some(_) => Some(Err(CommandError::AlreadyMember(member.name))),
+            None => {
+                self.swap(|config| config.members.push(member));
+                None
+            }
+        }
+    }
+
+    /// The member counts as unhealthy meanwhile, so it leaves the sync set in the usual way.
+    fn advance_remove(&mut self, name: Name) -> Option<Outcome> {
+        if self.config.member(name).is_none() {
+            return Some(Ok(()));
+        }
+        if !self.is_in_office() {
+            return Some(Err(CommandError::Unfinished));
+        }
+        if !self.config.sync_set.contains(&name) {
+            self.swap(|config| config.members.retain(|member| member.name != name));
+        }
+        None
+    }
+
+    fn advance_accept_loss(&mut self, same_epoch: bool) -> Option<Outcome> {
+        match self.state {
+            State::Leader(_) => self.is_in_office().then_some(Ok(())),
+            State::Candidate(_) => None,
+            State::Backup if !same_epoch => Some(Err(CommandError::Unfinished)),
+            State::Backup if self.blockage().is_none() => Some(Err(CommandError::NotBlocked)),
+            State::Backup => {
+                self.raise_epoch(self.name);
+                None
+            }
+        }
+    }
+
+    /// The primary that clients should be sent to: this node if it has a lease, or one that has
+    /// lately shown that it has.
+    pub fn primary(&self) -> Option<Name> {
+        if self.has_lease() { Some(self.name) } else { self.serving_source() }
+    }
+
+    /// Why no election is safe, if no node in reach has a leader.
+    fn blockage(&self) -> Option<Trouble> {
+        let mut voices = self.live_reports();
+        if !voices.iter().all(|(_, report)| report.leaderless) {
+            return None;
+        }
+        voices.retain(|(_, report)| !report.stalled);
+        self.quorum(&voices).err()
+    }
+
+    /// The cluster as it looked at the last input.
+    pub fn status(&self) -> Status {
+        let live = self.live_reports();
+        let member_status = |&Member { name, .. }: &Member| MemberStatus {
+            name,
+            in_sync_set: self.config.sync_set.contains(&name),
+            reachable: live.iter().any(|(reachable, _)| *reachable == name),
+            report: self.peer(name).map_or_else(|| Some(self.report()), |peer| peer.report),
+        };
+        Status {
+            name: self.name,
+            config: self.config.member(self.name).map(|_| self.config.clone()),
+            primary: self.primary(),
+            members: self.config.members.iter().map(member_status).collect(),
+            troubles: self.troubles(&live),
+        }
+    }
+
+    fn troubles(&self, live: &[(Name, Report)]) -> Vec<Trouble> {
+        let mut troubles = Vec::new();
+        if self.phase == Phase::Running {
+            let usable = live.iter().filter(|(_, report)| !report.stalled).count();
+            troubles.extend(self.blockage());
+            if usable < 2 {
+                troubles.push(Trouble::NoBackup);
+            }
+            if troubles.is_empty() && live.iter().all(|(_, report)| report.role != Role::Primary) {
+                troubles.push(Trouble::Electing);
+            }
+        }
+        troubles.extend(self.coordinator.failing.then_some(Trouble::NoCoordinator));
+        for &(name, report) in live {
+            troubles
+                .extend((report.store != StoreHealth::Sound).then_some(Trouble::Diverged(name)));
+            troubles.extend(report.stalled.then_some(Trouble::Stalled(name)));
+        }
+        troubles
+    }
+}

@@ -1,0 +1,185 @@
+//! What a node knows of the others, and what it tells them.
+
+use abreast_log::Position;
+
+use super::feed::Feed;
+use super::log::Work;
+use super::{Node, Phase, State};
+use crate::message::Message;
+use crate::{Envelope, Incarnation, Name, Output, Report, Role, Time};
+
+/// One process of another member. All of it is forgotten when the config names a later one.
+#[derive(Debug)]
+pub(super) struct Peer {
+    pub(super) name: Name,
+    incarnation: Option<Incarnation>,
+    /// The number of its latest message, and when that came.
+    number: u64,
+    heard: Time,
+    /// Its connection has broken since.
+    pub(super) unreachable: bool,
+    pub(super) report: Option<Report>,
+    /// The stream to it.
+    pub(super) feed: Option<Feed>,
+    /// When it last asked for a stream or pinged on one.
+    pub(super) pinged: Time,
+    /// It needs the log after this. Outlives `feed`, so that a broken stream costs no checkpoint.
+    pub(super) needs: Position,
+    /// On a primary: its confirmations count, for commit and for the lease.
+    pub(super) counts: bool,
+}
+
+impl Peer {
+    fn new(name: Name, incarnation: Option<Incarnation>) -> Self {
+        Self {
+            name,
+            incarnation,
+            number: 0,
+            heard: Time::ZERO,
+            unreachable: false,
+            report: None,
+            feed: None,
+            pinged: Time::ZERO,
+            needs: Position::MAX,
+            counts: false,
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn peer(&self, name: Name) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.name == name)
+    }
+
+    /// The peer's report, if it has been heard from lately.
+    pub(super) fn live_report<'a>(&self, peer: &'a Peer) -> Option<&'a Report> {
+        let live = !peer.unreachable && self.is_within(self.timing.silence, peer.heard);
+        peer.report.as_ref().filter(|_| live)
+    }
+
+    /// The reports of this node and of every peer that has been heard from lately.
+    pub(super) fn live_reports(&self) -> Vec<(Name, Report)> {
+        let peers =
+            self.peers.iter().filter_map(|peer| Some((peer.name, *self.live_report(peer)?)));
+        peers.chain([(self.name, self.report())]).collect()
+    }
+
+    /// Makes `peers` match the config.
+    pub(super) fn update_peers(&mut self) {
+        for index in (0..self.peers.len()).rev() {
+            let Peer { name, incarnation, .. } = self.peers[index];
+            if self.config.member(name).is_none_or(|member| member.incarnation != incarnation) {
+                self.stop_feed(index);
+                self.follow.take_if(|follow| follow.source == name);
+                self.peers.remove(index);
+            }
+        }
+        for member in &self.config.members {
+            if member.name != self.name && self.peer(member.name).is_none() {
+                self.peers.push(Peer::new(member.name, member.incarnation));
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, to: Name, message: Message) {
+        self.numbered += 1;
+        let envelope = Envelope {
+            cluster: self.config.cluster,
+            from: self.name,
+            incarnation: self.incarnation,
+            number: self.numbered,
+            message,
+        };
+        self.outbox.push_back(Output::Send { to, envelope });
+    }
+
+    pub(super) fn on_unreachable(&mut self, name: Name) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.name == name) {
+            peer.unreachable = true;
+        }
+    }
+
+    pub(super) fn on_envelope(&mut self, envelope: Envelope) {
+        let Envelope { cluster, from, incarnation, number, message } = envelope;
+        if self.phase != Phase::Running || cluster != self.config.cluster {
+            return;
+        }
+        if let Message::Config(config) = message {
+            // From anyone: this is how a node learns of the sender.
+            return self.adopt(*config);
+        }
+        let Some(index) = self.peers.iter().position(|peer| peer.name == from) else { return };
+        let peer = &mut self.peers[index];
+        if peer.incarnation != Some(incarnation) || number <= peer.number {
+            return;
+        }
+        (peer.number, peer.heard, peer.unreachable) = (number, self.now, false);
+        match message {
+            Message::Config(_) => unreachable!("adopted above"),
+            Message::Report(report) => {
+                peer.report = Some(report);
+                self.watch_report(from, &report);
+            }
+            Message::Follow(stream, request) => self.on_follow(index, stream, &request),
+            Message::Ping { stream, clock, confirms } => {
+                self.on_ping(index, stream, clock, confirms);
+            }
+            Message::Ack { stream, durable } => self.on_ack(index, stream, durable),
+            Message::Accept { stream, plan, end, clock } => {
+                self.on_accept(stream, plan, end, clock)
+            }
+            Message::Pong(stream, pong) => self.on_pong(stream, pong),
+            Message::Commit { stream, through } => self.on_commit(stream, through),
+            Message::Refuse(stream) => self.on_stream_failed(stream),
+        }
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.log.stuck_for(self.now) > self.timing.disk
+    }
+
+    pub(super) fn report(&self) -> Report {
+        Report {
+            version: self.config.version,
+            epoch: self.config.epoch,
+            role: match self.state {
+                State::Backup => Role::Backup,
+                State::Candidate(_) => Role::Candidate,
+                State::Leader(_) if self.is_in_office() => Role::Primary,
+                State::Leader(_) => Role::Elect,
+            },
+            resigned: self.resigned,
+            trusted: self.trusted,
+            lost: self.lost,
+            stalled: self.is_stalled(),
+            store: self.store,
+            rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),
+            bound: self.is_bound(),
+            leaderless: self.is_leaderless(),
+            durable: self.log.durable_id(),
+            committed: self.log.committed,
+            readable: self.log.readable,
+            lag: self.lag(),
+        }
+    }
+
+    /// Reports to every peer, with each heartbeat and whenever more than a position has changed.
+    pub(super) fn announce(&mut self) {
+        let report = self.report();
+        let is_news = |last: Report| {
+            let Report { durable, committed, readable, lag, .. } = report;
+            report != Report { durable, committed, readable, lag, ..last }
+        };
+        if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
+            return;
+        }
+        self.reported = Some((report, self.now + self.timing.heartbeat));
+        for index in 0..self.peers.len() {
+            let Peer { name, report: theirs, .. } = self.peers[index];
+            if theirs.is_none_or(|theirs| theirs.version < report.version) {
+                self.send(name, Message::Config(Box::new(self.config.clone())));
+            }
+            self.send(name, Message::Report(report));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Keeps the sync set to the healthy backups, so that one failure after another is survived.
+//!
+//! An election may use the old set or the new one, depending on whether a swap lands, and the
+//! primary may not know for a long time. So every committed record, and the lease, must rest on a
+//! backup that is in both. One that leaves stops counting first; then the primary waits until one
+//! that stays backs everything; then it swaps. One that joins counts once the swap is seen.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use super::peers::Peer;
+use crate::weakening::Weakening;
+use crate::{Name, Report};
+
+impl Node {
+    /// Whether the peer could be relied on in an election, and is following.
+    pub(super) fn is_healthy(&self, peer: &Peer) -> bool {
+        let is_well = |report: &Report| report.trusted && !report.stalled && !report.rebuilding;
+        self.live_report(peer).is_some_and(is_well)
+            && self.is_within(self.timing.silence, peer.pinged)
+            && !self.is_removing(peer.name)
+    }
+
+    /// Whether the peer is in the sync set, however any swap in doubt has ended.
+    fn is_surely_in(&self, peer: &Peer) -> bool {
+        self.config.sync_set.contains(&peer.name)
+            && self.leader().is_some_and(|leader| !leader.doubted.contains(&peer.name))
+    }
+
+    fn is_staying(&self, peer: &Peer) -> bool {
+        self.is_surely_in(peer) && self.is_healthy(peer)
+    }
+
+    pub(super) fn decide_who_counts(&mut self) {
+        // With no healthy backup, nobody can leave, and an unhealthy one is better than none.
+        let any_stays = self.peers.iter().any(|peer| self.is_staying(peer));
+        for index in 0..self.peers.len() {
+            let peer = &self.peers[index];
+            let in_set = self.config.sync_set.contains(&peer.name);
+            self.peers[index].counts = self.is_staying(peer)
+                || (self.is_surely_in(peer) && !any_stays)
+                || (in_set && self.is_weakened(Weakening::CountLeaving))
+                || (!in_set && self.is_weakened(Weakening::CountOutsiders));
+        }
+    }
+
+    pub(super) fn advance_sync_set(&mut self) {
+        let Some(leader) = self.leader() else { return };
+        let needed = self.log.committed.max(leader.first.position);
+        let backs_everything = |peer: &Peer| {
+            (peer.confirmed() >= needed || self.is_weakened(Weakening::ShrinkEarly))
+                && (peer.backs_lease_until() >= leader.lease || !self.has_lease())
+        };
+        let may_drop =
+            self.peers.iter().any(|peer| self.is_staying(peer) && backs_everything(peer));
+        let is_in = |peer: &Peer| self.config.sync_set.contains(&peer.name);
+        let belongs = |peer: &Peer| {
+            if is_in(peer) {
+                self.is_healthy(peer) || !may_drop
+            } else {
+                self.is_healthy(peer)
+                    && peer.has_caught_up()
+                    && peer.confirmed() >= leader.first.position
+            }
+        };
+        // A swap that changes nothing still settles a doubt.
+        if leader.doubted.is_empty() && self.peers.iter().all(|peer| belongs(peer) == is_in(peer)) {
+            return;
+        }
+        let backups = self.peers.iter().filter(|peer| belongs(peer)).map(|peer| peer.name);
+        let next: BTreeSet<Name> = backups.chain([self.name]).collect();
+        let leaving = &self.config.sync_set - &next;
+        if self.swap(|config| config.sync_set = next) {
+            self.leader_mut().doubted.extend(leaving);
+        }
+    }
+}

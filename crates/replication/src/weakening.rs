@@ -1,0 +1,33 @@
+//! Ways to break the rules on purpose, to show that the simulator notices.
+//!
+//! Only `Node::weaken` turns one on. It exists only with the `weakenings` feature, and only the
+//! simulator calls it: no option, message or file leads there.
+
+/// A change to the rules that looks reasonable and breaks a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "weakenings"), allow(unreachable_pub))]
+pub enum Weakening {
+    /// Count a restarted node's promise like any other.
+    TrustRestarted,
+    /// Elect the longest log.
+    ElectLongest,
+    /// Elect with two of the sync set missing.
+    ElectWithTwoMissing,
+    /// After a restart, go on from the config on disk and do not ask the coordinator.
+    #[cfg(feature = "weakenings")]
+    PromiseFromDisk,
+    /// Trust a restarted node once it reaches the committed position.
+    TrustAtCommitted,
+    /// Count a confirmation from outside the sync set.
+    CountOutsiders,
+    /// Shrink the sync set before a backup that stays holds all that is committed.
+    ShrinkEarly,
+    /// Count a leaving backup while the swap is under way.
+    CountLeaving,
+    /// Lead without holding the best log.
+    LeadWithoutBestLog,
+    /// Answer an election while the primary may still hold a lease.
+    IgnoreLease,
+    /// Vouch for a backup's freshness without a lease.
+    VouchWithoutLease,
+}
