@@ -1,0 +1,11 @@
+//! The Redis wire format, from the server's side: a [`Parser`] of requests, and a [`Reply`] writer
+//! for RESP2 and RESP3. Neither copies or allocates for a request of ordinary size.
+
+mod inline;
+mod number;
+mod parser;
+mod reply;
+
+pub use number::{Double, parse_integer};
+pub use parser::{Limits, Parser, ProtocolError};
+pub use reply::{Aggregate, Pending, Protocol, Reply};

@@ -1,0 +1,58 @@
+//! Numbers as Redis reads and writes them.
+
+use std::io::Write;
+
+/// Reads an integer in its one canonical form: no `+`, no spaces, no leading zeros, no `-0`.
+#[inline]
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    let (negative, digits) = match text {
+        [b'0'] => return Some(0),
+        [b'-', b'1'..=b'9', ..] => (true, &text[1..]),
+        [b'1'..=b'9', ..] => (false, text),
+        _ => return None,
+    };
+    // Summed below zero, where there is room for one number more.
+    let mut value = 0i64;
+    for &byte in digits {
+        let digit = char::from(byte).to_digit(10)?;
+        value = value.checked_mul(10)?.checked_sub(digit.into())?;
+    }
+    if negative { Some(value) } else { value.checked_neg() }
+}
+
+/// The text of a double: the fewest digits that read back exactly, as since Redis 7.2.
+pub struct Double {
+    text: [u8; 32],
+    len: usize,
+}
+
+impl Double {
+    /// Formats `value`.
+    pub fn new(value: f64) -> Self {
+        let mut text = [0; 32];
+        let mut rest = &mut text[..];
+        let whole = value as i64;
+        let written = if whole as f64 == value && whole.unsigned_abs() <= 1 << 62 {
+            rest.write_all(itoa::Buffer::new().format(whole).as_bytes())
+        } else if value.is_nan() {
+            rest.write_all(b"nan")
+        } else {
+            let mut buffer = ryu::Buffer::new();
+            let shortest = buffer.format(value);
+            match shortest.split_once('e') {
+                Some((digits, power)) if !power.starts_with('-') => {
+                    write!(rest, "{digits}e+{power}")
+                }
+                _ => rest.write_all(shortest.as_bytes()),
+            }
+        };
+        written.expect("a double takes at most 25 characters");
+        let len = 32 - rest.len();
+        Self { text, len }
+    }
+
+    /// The text.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.text[..self.len]
+    }
+}

@@ -1,0 +1,180 @@
+//! Finds requests in a connection's input.
+//!
+//! A request is an array of bulk strings, or else one line of words. The parser owns no input: it
+//! notes where each argument lies in the caller's buffer, relative to the request's first byte, so
+//! the caller may move or grow that buffer between calls. It remembers how far it got, and steps
+//! over an argument by its length, so a request costs the same however many pieces it arrives in.
+
+use std::ops::Range;
+
+use crate::{inline, parse_integer};
+
+/// The longest inline request, as in Redis.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+
+/// The longest line that can hold a length: a marker, an `i64` and the line's end.
+const MAX_LENGTH_LINE_BYTES: usize = 23;
+
+/// Room for this many arguments is kept between requests.
+const KEPT_ARGS: usize = 1024;
+
+/// Bounds on one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Its size on the wire. A request is refused as soon as it declares more.
+    pub max_request_bytes: usize,
+    /// Its arguments, counting the command's name.
+    pub max_args: usize,
+}
+
+/// Input that is not a request. Send the text after `ERR ` and close the connection: nothing shows
+/// where the next request starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    /// An inline request is over the limits.
+    #[error("Protocol error: too big inline request")]
+    InlineTooBig,
+    /// An inline request has a quote that is not closed, or not followed by a space.
+    #[error("Protocol error: unbalanced quotes in request")]
+    UnbalancedQuotes,
+    /// The number of arguments is not a number, or is over the limit.
+    #[error("Protocol error: invalid multibulk length")]
+    InvalidCount,
+    /// An argument's length is not a number, or takes the request over the limit.
+    #[error("Protocol error: invalid bulk length")]
+    InvalidLength,
+    /// An argument starts with this byte, so is not a bulk string.
+    #[error("Protocol error: expected '$', got '{}'", .0.escape_ascii())]
+    ExpectedBulk(u8),
+    /// An argument does not end where its length says.
+    #[error("Protocol error: invalid CRLF in request")]
+    MissingLineEnd,
+}
+
+/// One connection's parser.
+#[derive(Debug)]
+pub struct Parser {
+    limits: Limits,
+    args: Vec<Range<usize>>,
+    /// The bytes of the current request that need no second look. Zero between requests.
+    scanned: usize,
+    /// The arguments that the current array still lacks.
+    missing: usize,
+}
+
+impl Parser {
+    /// A parser that stands before a request.
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, args: Vec::new(), scanned: 0, missing: 0 }
+    }
+
+    /// Changes the limits, as when a client has authenticated.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    /// Returns the length of the request at the start of `input`, once it is whole. After `None`,
+    /// call again with the same bytes and more. An inline request is unescaped in place, so it
+    /// cannot be parsed a second time.
+    #[inline]
+    pub fn parse(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
+        if self.scanned == 0 {
+            self.args.clear();
+            self.args.shrink_to(KEPT_ARGS);
+        }
+        let outcome = match input.first() {
+            None => Ok(None),
+            Some(b'*') => self.parse_array(input),
+            Some(_) => self.parse_inline(input),
+        };
+        if !matches!(outcome, Ok(None)) {
+            self.scanned = 0;
+        }
+        outcome
+    }
+
+    /// Where the arguments of the request just parsed lie in its input. A blank request has none.
+    #[inline]
+    pub fn args(&self) -> &[Range<usize>] {
+        &self.args
+    }
+
+    #[inline]
+    fn parse_array(&mut self, input: &[u8]) -> Result<Option<usize>, ProtocolError> {
+        if self.scanned == 0 {
+            let Some((count, len)) = length_line(input, ProtocolError::InvalidCount)? else {
+                return Ok(None);
+            };
+            // Redis takes a negative count for an empty request.
+            self.missing = (usize::try_from(count.max(0)).ok())
+                .filter(|&count| count <= self.limits.max_args)
+                .ok_or(ProtocolError::InvalidCount)?;
+            self.scanned = len;
+        }
+        while self.missing > 0 {
+            let rest = &input[self.scanned..];
+            match rest.first() {
+                None => return Ok(None),
+                Some(b'$') => {}
+                Some(&other) => return Err(ProtocolError::ExpectedBulk(other)),
+            }
+            let Some((length, len)) = length_line(rest, ProtocolError::InvalidLength)? else {
+                return Ok(None);
+            };
+            let start = self.scanned + len;
+            let next = (usize::try_from(length).ok())
+                .and_then(|length| length.checked_add(start + 2))
+                .filter(|&next| next <= self.limits.max_request_bytes)
+                .ok_or(ProtocolError::InvalidLength)?;
+            match input.get(next - 2..next) {
+                None => return Ok(None),
+                Some(b"\r\n") => {}
+                Some(_) => return Err(ProtocolError::MissingLineEnd),
+            }
+            self.args.push(start..next - 2);
+            self.scanned = next;
+            self.missing -= 1;
+        }
+        Ok(Some(self.scanned))
+    }
+
+    #[cold]
+    fn parse_inline(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
+        let limit = MAX_INLINE_BYTES.min(self.limits.max_request_bytes);
+        let allowed = input.len().min(limit);
+        let from = self.scanned.min(allowed);
+        let Some(offset) = memchr::memchr(b'\n', &input[from..allowed]) else {
+            self.scanned = allowed;
+            return if allowed == limit { Err(ProtocolError::InlineTooBig) } else { Ok(None) };
+        };
+        inline::split(&mut input[..from + offset], &mut self.args)?;
+        if self.args.len() > self.limits.max_args {
+            return Err(ProtocolError::InlineTooBig);
+        }
+        Ok(Some(from + offset + 1))
+    }
+}
+
+/// Reads a line such as `$12\r\n`, if it is whole: its number and its length.
+#[inline]
+fn length_line(
+    input: &[u8],
+    invalid: ProtocolError,
+) -> Result<Option<(i64, usize)>, ProtocolError> {
+    let digit = |byte: u8| i64::from(byte - b'0');
+    match *input {
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => return Ok(Some((digit(ones), 4))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            return Ok(Some((digit(tens) * 10 + digit(ones), 5)));
+        }
+        _ => {}
+    }
+    match input.iter().take(MAX_LENGTH_LINE_BYTES).position(|&byte| byte == b'\n') {
+        Some(end) => {
+            let number = input[1..end].strip_suffix(b"\r").and_then(parse_integer);
+            Ok(Some((number.ok_or(invalid)?, end + 1)))
+        }
+        None if input.len() < MAX_LENGTH_LINE_BYTES => Ok(None),
+        None => Err(invalid),
+    }
+}

@@ -1,0 +1,228 @@
+//! Writes replies. The caller says what a value is, and the protocol decides how it looks.
+
+use crate::Double;
+
+/// The version of the protocol that a connection speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    /// What every connection starts with: it has no maps, sets, doubles or null of their own.
+    #[default]
+    Resp2,
+    /// What `HELLO 3` asks for.
+    Resp3,
+}
+
+/// A kind of reply that holds others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    /// Values in order.
+    Array,
+    /// Keys and values by turns. Its length counts pairs.
+    Map,
+    /// Values in no order.
+    Set,
+    /// A message that answers no request.
+    Push,
+}
+
+/// An aggregate that [`Reply::begin`] opened, and whose length is still to be given.
+#[derive(Debug)]
+#[must_use = "an aggregate has no header until it is passed to `Reply::end`"]
+pub struct Pending {
+    kind: Aggregate,
+    start: usize,
+}
+
+/// Appends replies to a connection's output.
+#[derive(Debug)]
+pub struct Reply<'a> {
+    out: &'a mut Vec<u8>,
+    protocol: Protocol,
+    /// No string is written that would take the output past this. Zero once one has been dropped.
+    limit: usize,
+}
+
+impl<'a> Reply<'a> {
+    /// Writes after whatever `out` already holds.
+    #[inline]
+    pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
+        Self { out, protocol, limit: usize::MAX }
+    }
+
+    /// The protocol, for the few replies whose shape depends on it.
+    #[inline]
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
+    }
+
+    /// The length of the output so far.
+    #[inline]
+    pub fn mark(&self) -> usize {
+        self.out.len()
+    }
+
+    /// Takes back all that was written since [`mark`](Self::mark).
+    pub fn rewind(&mut self, mark: usize) {
+        self.out.truncate(mark);
+    }
+
+    /// Lets `write` add about `max_bytes`. If it tries to add more, the answer is `None`, and what
+    /// it did add must be taken back.
+    #[inline]
+    pub fn within<T>(&mut self, max_bytes: usize, write: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let outer = std::mem::replace(&mut self.limit, self.out.len().saturating_add(max_bytes));
+        let result = write(self);
+        (std::mem::replace(&mut self.limit, outer) != 0).then_some(result)
+    }
+
+    /// `+OK`.
+    #[inline]
+    pub fn ok(&mut self) {
+        self.out.extend_from_slice(b"+OK\r\n");
+    }
+
+    /// A status. Line breaks in it become spaces.
+    pub fn simple(&mut self, text: &str) {
+        self.line(b'+', text.as_bytes());
+    }
+
+    /// An error that starts with its code, as `ERR syntax error`. Line breaks become spaces, so it
+    /// may quote a client.
+    pub fn error(&mut self, text: impl AsRef<[u8]>) {
+        self.line(b'-', text.as_ref());
+    }
+
+    /// An integer.
+    #[inline]
+    pub fn integer(&mut self, value: i64) {
+        match u64::try_from(value) {
+            Ok(value) => self.number(b':', value),
+            Err(_) => self.line(b':', itoa::Buffer::new().format(value).as_bytes()),
+        }
+    }
+
+    /// Any bytes.
+    #[inline]
+    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
+        let bytes = bytes.as_ref();
+        if self.out.len() + bytes.len() > self.limit {
+            self.limit = 0;
+            return;
+        }
+        self.out.reserve(bytes.len() + 25);
+        self.number(b'$', bytes.len() as u64);
+        self.out.extend_from_slice(bytes);
+        self.out.extend_from_slice(b"\r\n");
+    }
+
+    /// Any bytes, or null.
+    #[inline]
+    pub fn bulk_or_null(&mut self, bytes: Option<impl AsRef<[u8]>>) {
+        match bytes {
+            Some(bytes) => self.bulk(bytes),
+            None => self.null(),
+        }
+    }
+
+    /// No value, where there might have been a string.
+    #[inline]
+    pub fn null(&mut self) {
+        self.out.extend_from_slice(self.choose(b"$-1\r\n", b"_\r\n"));
+    }
+
+    /// No value, where there might have been an array.
+    pub fn null_array(&mut self) {
+        self.out.extend_from_slice(self.choose(b"*-1\r\n", b"_\r\n"));
+    }
+
+    /// A double, which in RESP2 is a string.
+    pub fn double(&mut self, value: f64) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(Double::new(value).as_bytes()),
+            Protocol::Resp3 => self.line(b',', Double::new(value).as_bytes()),
+        }
+    }
+
+    /// Plain text for a person to read, as from `INFO`.
+    pub fn verbatim(&mut self, text: &str) {
+        if self.protocol == Protocol::Resp2 {
+            return self.bulk(text);
+        }
+        self.number(b'=', text.len() as u64 + 4);
+        for part in ["txt:", text, "\r\n"] {
+            self.out.extend_from_slice(part.as_bytes());
+        }
+    }
+
+    /// Opens an array of the next `len` values.
+    #[inline]
+    pub fn array(&mut self, len: usize) {
+        self.aggregate(Aggregate::Array, len);
+    }
+
+    /// Opens a map of the next `pairs` keys and values.
+    #[inline]
+    pub fn map(&mut self, pairs: usize) {
+        self.aggregate(Aggregate::Map, pairs);
+    }
+
+    /// Opens a set of the next `len` values.
+    #[inline]
+    pub fn set(&mut self, len: usize) {
+        self.aggregate(Aggregate::Set, len);
+    }
+
+    /// Opens a pushed message of the next `len` values.
+    pub fn push(&mut self, len: usize) {
+        self.aggregate(Aggregate::Push, len);
+    }
+
+    /// Opens an aggregate whose length is not yet known. End inner ones before outer ones.
+    pub fn begin(&mut self, kind: Aggregate) -> Pending {
+        Pending { kind, start: self.out.len() }
+    }
+
+    /// Gives an aggregate its length, at the cost of moving its contents once.
+    pub fn end(&mut self, pending: Pending, len: usize) {
+        let end = self.out.len();
+        self.aggregate(pending.kind, len);
+        let header_len = self.out.len() - end;
+        self.out[pending.start..].rotate_right(header_len);
+    }
+
+    #[inline]
+    fn aggregate(&mut self, kind: Aggregate, len: usize) {
+        let (marker, len) = match (self.protocol, kind) {
+            (Protocol::Resp2, Aggregate::Map) => (b'*', len * 2),
+            (Protocol::Resp2, _) | (_, Aggregate::Array) => (b'*', len),
+            (Protocol::Resp3, Aggregate::Map) => (b'%', len),
+            (Protocol::Resp3, Aggregate::Set) => (b'~', len),
+            (Protocol::Resp3, Aggregate::Push) => (b'>', len),
+        };
+        self.number(marker, len as u64);
+    }
+
+    #[inline]
+    fn number(&mut self, marker: u8, value: u64) {
+        let digit = |value: u64| b'0' + value as u8;
+        if value < 10 {
+            self.out.extend_from_slice(&[marker, digit(value), b'\r', b'\n']);
+        } else if value < 100 {
+            let (tens, ones) = (digit(value / 10), digit(value % 10));
+            self.out.extend_from_slice(&[marker, tens, ones, b'\r', b'\n']);
+        } else {
+            self.line(marker, itoa::Buffer::new().format(value).as_bytes());
+        }
+    }
+
+    fn line(&mut self, marker: u8, text: &[u8]) {
+        self.out.push(marker);
+        self.out.extend(text.iter().map(|&b| if b == b'\r' || b == b'\n' { b' ' } else { b }));
+        self.out.extend_from_slice(b"\r\n");
+    }
+
+    #[inline]
+    fn choose(&self, resp2: &'static [u8], resp3: &'static [u8]) -> &'static [u8] {
+        if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
+    }
+}
