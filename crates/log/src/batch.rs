@@ -183,6 +183,20 @@ impl Batch {
             (Position(position), Record(record))
         })
     }
+
+    /// Where each record starts, for a reader that wants them out of order.
+    pub fn offsets(&self) -> impl Iterator<Item = usize> {
+        let mut rest = &self.bytes[BatchHeader::SIZE..];
+        std::iter::from_fn(move || {
+            let offset = self.bytes.len() - rest.len();
+            varint::take_bytes(&mut rest).map(|_| offset)
+        })
+    }
+
+    /// The record that starts at one of the [`offsets`](Self::offsets).
+    pub fn record_at(&self, offset: usize) -> Record<'_> {
+        Record(varint::take_bytes(&mut &self.bytes[offset..]).expect("a record starts there"))
+    }
 }
 
 /// A batch that is still taking records.

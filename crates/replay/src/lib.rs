@@ -4,6 +4,7 @@
 //! any order; the [`window`] publishes the longest finished prefix, and readers ignore everything
 //! past it. The strategies differ only in how they share out the work.
 
+mod graph;
 mod serial;
 mod sharded;
 mod window;
@@ -25,6 +26,9 @@ use crate::window::{Ticket, Window};
 pub enum Strategy {
     /// One thread, one write after another: the reference for every test.
     Serial,
+    /// One analyser links each record to the last writers of its keys, and workers run whole
+    /// records once those have finished. The classic design, kept for comparison.
+    Graph,
     /// Each worker takes a batch of its own, and groups its writes by shard.
     #[default]
     Sharded,
@@ -36,9 +40,20 @@ impl FromStr for Strategy {
     fn from_str(name: &str) -> Result<Self, String> {
         match name {
             "serial" => Ok(Self::Serial),
+            "graph" => Ok(Self::Graph),
             "sharded" => Ok(Self::Sharded),
-            _ => Err(format!("'{name}' is not serial or sharded")),
+            _ => Err(format!("'{name}' is not serial, graph or sharded")),
         }
+    }
+}
+
+impl std::fmt::Display for Strategy {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Serial => "serial",
+            Self::Graph => "graph",
+            Self::Sharded => "sharded",
+        })
     }
 }
 
@@ -65,14 +80,14 @@ impl Default for Options {
 
 impl std::fmt::Debug for Options {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:?} on {} threads", self.strategy, self.threads)
+        write!(f, "{} on {} threads", self.strategy, self.threads)
     }
 }
 
 /// What the strategies have in common. Dropping one finishes what it was given.
 trait Scheduler: Send + Sync {
-    /// Sees to it that the batch is installed, and the ticket then dropped.
-    fn schedule(&self, ticket: Arc<Ticket>);
+    /// Sees to it that the batch is installed, and its ticket then finished.
+    fn schedule(&self, ticket: Ticket);
 }
 
 /// Replays one log into one store. Dropping it waits for what has been submitted.
@@ -89,6 +104,7 @@ impl Replay {
         let mut workers = Workers::default();
         let scheduler: Box<dyn Scheduler> = match options.strategy {
             Strategy::Serial => Box::new(serial::start(options, &mut workers)),
+            Strategy::Graph => Box::new(graph::start(options, &mut workers)),
             Strategy::Sharded => Box::new(sharded::start(options, &mut workers)),
         };
         Self { window: Arc::new(Window::new(store)), scheduler, _workers: workers }
@@ -123,12 +139,18 @@ impl Workers {
         jobs: &Receiver<Job>,
         work: impl FnMut(Job) + Clone + Send + 'static,
     ) {
-        for _ in 0..count.max(1) {
-            let (jobs, work) = (jobs.clone(), work.clone());
-            let thread = std::thread::Builder::new().name("replay".into());
-            let thread = thread.spawn(move || jobs.into_iter().for_each(work));
-            self.0.push(thread.expect("a replay thread can be started"));
-        }
+        (0..count.max(1)).for_each(|_| self.spawn_one("replay", jobs.clone(), work.clone()));
+    }
+
+    fn spawn_one<Job: Send + 'static>(
+        &mut self,
+        name: &str,
+        jobs: Receiver<Job>,
+        work: impl FnMut(Job) + Send + 'static,
+    ) {
+        let thread = std::thread::Builder::new().name(name.into());
+        let thread = thread.spawn(move || jobs.into_iter().for_each(work));
+        self.0.push(thread.expect("a replay thread can be started"));
     }
 }
 

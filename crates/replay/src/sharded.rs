@@ -13,6 +13,7 @@
 //! A batch with a very large record is cut by key into pieces for several workers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_log::{Batch, Write};
 use abreast_store::Change;
@@ -26,9 +27,15 @@ pub(crate) struct Sharded {
     threads: usize,
 }
 
+/// A batch, and how many of its pieces are unfinished.
+struct Whole {
+    ticket: Ticket,
+    unfinished: AtomicU64,
+}
+
 /// The writes of a batch whose keys' hashes leave `index` when divided by `of`.
 struct Piece {
-    ticket: Arc<Ticket>,
+    whole: Arc<Whole>,
     index: u64,
     of: u64,
 }
@@ -42,10 +49,11 @@ pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
 }
 
 impl Scheduler for Sharded {
-    fn schedule(&self, ticket: Arc<Ticket>) {
+    fn schedule(&self, ticket: Ticket) {
         let of = (ticket.batch.bytes().len() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
+        let whole = Arc::new(Whole { ticket, unfinished: of.into() });
         for index in 0..of {
-            let piece = Piece { ticket: ticket.clone(), index, of };
+            let piece = Piece { whole: whole.clone(), index, of };
             self.pieces.send(piece).expect("the replay threads are running");
         }
     }
@@ -57,11 +65,14 @@ impl Piece {
         if let Some(hook) = before_write {
             changes.iter().for_each(|change| hook(change.position()));
         }
-        self.ticket.install(&changes);
+        self.whole.ticket.install(&changes);
+        if self.whole.unfinished.fetch_sub(1, Ordering::AcqRel) == 1 {
+            self.whole.ticket.finish();
+        }
     }
 
     fn changes(&self) -> Vec<Change<'_>> {
-        let batch = &self.ticket.batch;
+        let batch = &self.whole.ticket.batch;
         let mut changes = Vec::with_capacity(batch.header().records as usize * 5);
         for (position, record) in batch.records() {
             let all = record.writes().map(|write| Change::new(position, write));

@@ -6,10 +6,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_log::{Batch, BatchHeader, Position};
+use abreast_log::{Batch, BatchHeader, Position, Record};
 use abreast_store::{Change, Store};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Hook;
 
 /// The most log that workers may run ahead of a slow one: about a second's worth at full load.
 /// Each byte of it is a version that cannot be dropped yet.
@@ -47,8 +50,7 @@ struct InFlight {
     finished: bool,
 }
 
-/// The duty to install one batch. Workers that share a batch share its ticket, and the batch is
-/// finished when the last of them drops it.
+/// The duty to install one batch.
 pub(crate) struct Ticket {
     pub(crate) batch: Batch,
     window: Arc<Window>,
@@ -58,15 +60,19 @@ impl Ticket {
     pub(crate) fn install(&self, changes: &[Change<'_>]) {
         self.window.store.install(self.batch.header(), changes);
     }
-}
 
-impl Drop for Ticket {
-    fn drop(&mut self) {
-        // A worker that panicked has left the batch half done, and it must never be shown.
-        if !std::thread::panicking() {
-            self.window.store.sample(&self.batch);
-            self.window.finish(self.batch.end().position);
-        }
+    /// Installs one whole record, write by write.
+    pub(crate) fn install_record(&self, at: Position, record: Record<'_>, hook: Option<&Hook>) {
+        let changes: SmallVec<[_; 16]> = record.writes().map(|w| Change::new(at, w)).collect();
+        hook.inspect(|hook| changes.iter().for_each(|_| hook(at)));
+        self.install(&changes);
+    }
+
+    /// Says that all of the batch is installed. Dropping the ticket does not, because a batch that
+    /// a panic has left half done must never be shown.
+    pub(crate) fn finish(&self) {
+        self.window.store.sample(&self.batch);
+        self.window.finish(self.batch.end().position);
     }
 }
 
@@ -76,7 +82,7 @@ impl Window {
     }
 
     /// Waits for room, and adds the next batch.
-    pub(crate) fn admit(self: &Arc<Self>, batch: Batch) -> Arc<Ticket> {
+    pub(crate) fn admit(self: &Arc<Self>, batch: Batch) -> Ticket {
         while self.store.is_congested() {
             std::thread::sleep(Duration::from_millis(1));
         }
@@ -88,7 +94,7 @@ impl Window {
         assert_eq!(header.first(), last.position.next(), "batches are submitted in order");
         state.bytes += header.batch_size() as u64;
         state.batches.push_back(InFlight { header, submitted: Instant::now(), finished: false });
-        Arc::new(Ticket { batch, window: self.clone() })
+        Ticket { batch, window: self.clone() }
     }
 
     /// Notes that the batch ending at `end` is installed, and publishes what that completes.
