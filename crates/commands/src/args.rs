@@ -1,0 +1,94 @@
+//! Reads arguments as Redis does, with its errors.
+
+use std::ops::Range;
+
+use abreast_resp::parse_integer;
+use smallvec::SmallVec;
+
+use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, Outcome, SYNTAX, error, formatted};
+
+/// A command's name and then its arguments, of which there are as many as its arity allows.
+pub(crate) type Args<'a> = &'a [&'a [u8]];
+
+/// An option's name in lower case, to match on. What is too long to be one is empty.
+pub(crate) fn keyword(arg: &[u8]) -> SmallVec<[u8; 16]> {
+    let word = if arg.len() <= 16 { arg } else { &[] };
+    word.iter().map(u8::to_ascii_lowercase).collect()
+}
+
+/// Takes the next argument, which an option requires.
+pub(crate) fn value<'a>(rest: &mut Args<'a>) -> Outcome<&'a [u8]> {
+    rest.split_off_first().copied().ok_or(SYNTAX)
+}
+
+/// The command's name, as errors spell it.
+pub(crate) fn name(args: Args) -> String {
+    String::from_utf8_lossy(args[0]).to_lowercase()
+}
+
+pub(crate) fn integer(arg: &[u8]) -> Outcome<i64> {
+    parse_integer(arg).ok_or(NOT_AN_INTEGER)
+}
+
+/// An integer whose sign gives a direction, and so must have an opposite.
+pub(crate) fn signed_count(arg: &[u8]) -> Outcome<i64> {
+    let (count, max) = (integer(arg)?, i64::MAX);
+    if count == i64::MIN {
+        let text = format!("ERR value is out of range, value must between -{max} and {max}");
+        return Err(formatted(text));
+    }
+    Ok(count)
+}
+
+pub(crate) fn at_least(min: usize, arg: &[u8], otherwise: &'static str) -> Outcome<usize> {
+    let count = parse_integer(arg).and_then(|count| usize::try_from(count).ok());
+    count.filter(|&count| count >= min).ok_or(error(otherwise))
+}
+
+/// How many members to pop.
+pub(crate) fn pop_count(arg: &[u8]) -> Outcome<usize> {
+    at_least(0, arg, "ERR value is out of range, must be positive")
+}
+
+pub(crate) fn key_count(arg: &[u8]) -> Outcome<usize> {
+    at_least(1, arg, "ERR numkeys should be greater than 0")
+}
+
+/// A double, which may be infinite if it says so but not by overflowing, and is never NaN.
+pub(crate) fn float(arg: &[u8]) -> Outcome<f64> {
+    // Most scores are whole, and those are read several times faster.
+    if let Some(whole) = parse_integer(arg) {
+        return Ok(whole as f64);
+    }
+    let value: f64 = str::from_utf8(arg).ok().and_then(|s| s.parse().ok()).ok_or(NOT_A_FLOAT)?;
+    let mut mantissa = arg.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+    let out_of_range =
+        (value.is_infinite() || value == 0.0) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
+    if value.is_nan() || out_of_range { Err(NOT_A_FLOAT) } else { Ok(value) }
+}
+
+/// The places from `start` to `stop` inclusive that exist among `len`. Negative ones count from
+/// the end.
+pub(crate) fn span(start: i64, stop: i64, len: usize) -> Range<usize> {
+    let from_front = |index: i64| if index < 0 { index + len as i64 } else { index };
+    let start = from_front(start).max(0);
+    let end = from_front(stop).min(len as i64 - 1) + 1;
+    if start < end { start as usize..end as usize } else { 0..0 }
+}
+
+/// The arguments of `LMPOP` and `ZMPOP`: the keys, the name of an end, and a count.
+pub(crate) fn multi_pop<'a, End>(
+    args: Args<'a>,
+    end: fn(&[u8]) -> Outcome<End>,
+) -> Outcome<(Args<'a>, End, usize)> {
+    let (keys, mut rest) = args[2..].split_at_checked(key_count(args[1])?).ok_or(SYNTAX)?;
+    let end = end(value(&mut rest)?)?;
+    let mut count = None;
+    while let Some(option) = rest.split_off_first() {
+        if count.is_some() || !option.eq_ignore_ascii_case(b"count") {
+            return Err(SYNTAX);
+        }
+        count = Some(at_least(1, value(&mut rest)?, "ERR count should be greater than 0")?);
+    }
+    Ok((keys, end, count.unwrap_or(1)))
+}

@@ -1,0 +1,176 @@
+//! A row of the table, and how it is found and run.
+
+use std::sync::LazyLock;
+
+use abreast_resp::{Reply, parse_integer};
+use abreast_view::{Interrupted, View};
+
+use crate::args::Args;
+use crate::failure::{Failure, Outcome, TOO_LARGE, arity_text};
+use crate::limits::MAX_REPLY_BYTES;
+use crate::table;
+
+pub(crate) type Handler = fn(&mut dyn View, Args, &mut Reply) -> Outcome;
+
+/// What a command needs in order to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Any view.
+    Read,
+    /// A view that can write.
+    Write,
+    /// The connection or the node, so the server answers it.
+    Server,
+}
+
+/// Which arguments are keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Keys {
+    None,
+    /// This many, from the first.
+    Leading(usize),
+    /// The first, and every one this far on.
+    Every(usize),
+    /// The argument here is a number, and so many after it are keys, as is any before it.
+    CountedAt(usize),
+    /// None are, and the command may touch any key.
+    Whole,
+}
+
+/// One command.
+#[derive(Debug)]
+pub struct Command {
+    /// Its name, in lower case.
+    pub name: &'static str,
+    /// What it needs.
+    pub access: Access,
+    /// Its number of arguments, the name included; or, negated, the least number.
+    pub(crate) arity: i8,
+    pub(crate) keys: Keys,
+    pub(crate) summary: &'static str,
+    /// Its cost, where that is not Redis's.
+    pub(crate) cost: Option<&'static str>,
+    /// Present unless the access is [`Access::Server`].
+    pub(crate) handler: Option<Handler>,
+}
+
+/// Several times the number of commands, so that most are found at the first probe.
+const SLOTS: usize = 1024;
+
+static BY_NAME: LazyLock<[Option<&Command>; SLOTS]> = LazyLock::new(|| {
+    let mut slots = [None; SLOTS];
+    for command in Command::all() {
+        let free = probes(command.name.as_bytes()).find(|&slot| slots[slot].is_none());
+        slots[free.expect("probing never ends")] = Some(command);
+    }
+    slots
+});
+
+#[inline]
+fn probes(name: &[u8]) -> impl Iterator<Item = usize> {
+    let mix = |hash: usize, byte: &u8| hash.wrapping_mul(31).wrapping_add((byte | 0x20).into());
+    (name.iter().take(16).fold(0, mix) % SLOTS..).map(|slot| slot % SLOTS)
+}
+
+impl Command {
+    /// The command of this name, in either case.
+    #[inline]
+    pub fn find(name: &[u8]) -> Option<&'static Self> {
+        let slots = &*BY_NAME;
+        let mut candidates = probes(name).map_while(|slot| slots[slot]);
+        candidates.find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
+    }
+
+    /// Every command.
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        table::GROUPS.iter().flat_map(|group| group.commands)
+    }
+
+    /// Whether it takes this many arguments, the name included.
+    #[inline]
+    pub fn accepts(&self, argc: usize) -> bool {
+        let needed = usize::from(self.arity.unsigned_abs());
+        argc == needed || (self.arity < 0 && argc > needed)
+    }
+
+    /// Whether it may touch keys that it does not name, or the totals.
+    #[inline]
+    pub fn needs_whole_keyspace(&self) -> bool {
+        self.keys == Keys::Whole
+    }
+
+    /// Passes on each key that `args` name, perhaps more than once.
+    #[inline]
+    pub fn keys<'a>(&self, args: &[&'a [u8]], each: impl FnMut(&'a [u8])) {
+        let after_name = args.iter().copied().skip(1);
+        match self.keys {
+            Keys::None | Keys::Whole => {}
+            Keys::Leading(count) => after_name.take(count).for_each(each),
+            Keys::Every(step) => after_name.step_by(step).for_each(each),
+            Keys::CountedAt(at) => {
+                // Given a bad count, the handler fails before it touches a key.
+                let count = args.get(at).and_then(|arg| parse_integer(arg)).unwrap_or(0);
+                let counted = after_name.clone().skip(at).take(count.try_into().unwrap_or(0));
+                after_name.take(at - 1).chain(counted).for_each(each);
+            }
+        }
+    }
+
+    /// Runs the command and writes one reply. `args[0]` is its name. If the reply is an error, it
+    /// has written nothing but deletions of expired keys. If interrupted, it writes no reply.
+    ///
+    /// # Panics
+    /// If its access is [`Access::Server`].
+    pub fn run(
+        &self,
+        view: &mut dyn View,
+        args: &[&[u8]],
+        reply: &mut Reply,
+    ) -> Result<(), Interrupted> {
+        let handler = self.handler.expect("the server answers its own commands");
+        if !self.accepts(args.len()) {
+            wrong_arity(self.name, reply);
+            return Ok(());
+        }
+        // A write cannot fail once it has written. What it replies with, it loaded within bounds.
+        let max_bytes = if self.access == Access::Read { MAX_REPLY_BYTES } else { usize::MAX };
+        let start = reply.mark();
+        let outcome = reply.within(max_bytes, |reply| handler(view, args, reply));
+        let Err(failure) = outcome.unwrap_or(Err(TOO_LARGE)) else { return Ok(()) };
+        reply.rewind(start);
+        match failure {
+            Failure::Interrupted => return Err(Interrupted),
+            Failure::Error(text) => reply.error(&*text),
+        }
+        Ok(())
+    }
+}
+
+/// How much of a client's input an error quotes.
+const QUOTED_BYTES: usize = 128;
+
+fn clipped(arg: &[u8], max_bytes: usize) -> &[u8] {
+    &arg[..arg.len().min(max_bytes)]
+}
+
+/// Writes the error for a request whose name, `args[0]`, is no command's.
+pub fn unknown_command(args: &[&[u8]], reply: &mut Reply) {
+    let mut quoted = Vec::new();
+    for arg in &args[1..] {
+        let Some(room @ 1..) = QUOTED_BYTES.checked_sub(quoted.len()) else { break };
+        quoted.extend([b"'", clipped(arg, room), b"' "].concat());
+    }
+    let (before, after) = (b"ERR unknown command '", b"', with args beginning with: ");
+    reply.error([before, clipped(args[0], QUOTED_BYTES), after, &quoted].concat());
+}
+
+/// Writes the error for a request whose `args[1]` is none of its command's subcommands.
+pub fn unknown_subcommand(args: &[&[u8]], reply: &mut Reply) {
+    let (name, unknown) = (args[0].to_ascii_uppercase(), clipped(args[1], QUOTED_BYTES));
+    reply.error([b"ERR unknown subcommand '", unknown, b"'. Try ", &name, b" HELP."].concat());
+}
+
+/// Writes the error for a wrong number of arguments. A subcommand is named as `client|id`.
+pub fn wrong_arity(name: &str, reply: &mut Reply) {
+    reply.error(arity_text(name));
+}

@@ -1,0 +1,143 @@
+//! `COMMAND`: the table, as clients expect to read it.
+
+use abreast_resp::Reply;
+
+use crate::args::{Args, keyword};
+use crate::command::{Access, Command, Keys, unknown_subcommand, wrong_arity};
+use crate::glob::glob_matches;
+use crate::table::{GROUPS, Group};
+
+const HELP: [&str; 6] = [
+    "COMMAND: describes every command.",
+    "COMMAND COUNT: counts the commands.",
+    "COMMAND DOCS [name ...]: says what commands do.",
+    "COMMAND GETKEYS command [arg ...]: lists the keys that a request names.",
+    "COMMAND INFO [name ...]: describes commands.",
+    "COMMAND LIST [FILTERBY ACLCAT category | PATTERN pattern]: lists the commands' names.",
+];
+
+/// Answers `COMMAND` and its subcommands. `args[0]` is the name.
+pub fn describe(args: &[&[u8]], reply: &mut Reply) {
+    let subcommand = keyword(args.get(1).unwrap_or(&&b"info"[..]));
+    match (&subcommand[..], args.get(2..).unwrap_or_default()) {
+        (b"count", []) => reply.integer(Command::all().count() as i64),
+        (b"docs", names) => docs(names, reply),
+        (b"getkeys", request @ [_, ..]) => get_keys(request, reply),
+        (b"help", []) => {
+            reply.array(HELP.len());
+            HELP.iter().for_each(|line| reply.simple(line));
+        }
+        (b"info", []) => {
+            reply.array(Command::all().count());
+            Command::all().for_each(|command| info(command, reply));
+        }
+        (b"info", names) => {
+            reply.array(names.len());
+            for name in names {
+                match Command::find(name) {
+                    Some(command) => info(command, reply),
+                    None => reply.null(),
+                }
+            }
+        }
+        (b"list", filter) => list(filter, reply),
+        (b"count" | b"getkeys" | b"help", _) => {
+            wrong_arity(&format!("command|{}", subcommand.escape_ascii()), reply);
+        }
+        _ => unknown_subcommand(args, reply),
+    }
+}
+
+fn group(command: &Command) -> &'static Group {
+    let holds = |group: &&Group| group.commands.iter().any(|other| other.name == command.name);
+    GROUPS.iter().find(holds).expect("every command is in a group")
+}
+
+fn categories(command: &Command) -> Vec<&'static str> {
+    match command.access {
+        Access::Read => vec!["@read", group(command).category],
+        Access::Write => vec!["@write", group(command).category],
+        Access::Server => vec![group(command).category],
+    }
+}
+
+fn info(command: &Command, reply: &mut Reply) {
+    let mut flags = match command.access {
+        Access::Read => vec!["readonly"],
+        Access::Write => vec!["write"],
+        Access::Server => vec![],
+    };
+    let first_last_and_step = match command.keys {
+        Keys::None | Keys::Whole => [0, 0, 0],
+        Keys::Leading(count) => [1, count as i64, 1],
+        Keys::Every(step) => [1, -1, step as i64],
+        Keys::CountedAt(at) => {
+            flags.push("movablekeys");
+            [at as i64 - 1; 3]
+        }
+    };
+    let words = |reply: &mut Reply, words: &[&str]| {
+        reply.set(words.len());
+        words.iter().for_each(|word| reply.simple(word));
+    };
+    reply.array(10);
+    reply.bulk(command.name);
+    reply.integer(command.arity.into());
+    words(reply, &flags);
+    first_last_and_step.into_iter().for_each(|number| reply.integer(number));
+    words(reply, &categories(command));
+    // Tips, key specifications and subcommands.
+    (0..3).for_each(|_| reply.set(0));
+}
+
+fn docs(names: Args, reply: &mut Reply) {
+    let commands: Vec<_> = match names {
+        [] => Command::all().collect(),
+        _ => names.iter().filter_map(|name| Command::find(name)).collect(),
+    };
+    reply.map(commands.len());
+    for command in commands {
+        reply.bulk(command.name);
+        reply.map(2 + usize::from(command.cost.is_some()));
+        let always = ["summary", command.summary, "group", group(command).name];
+        let cost = command.cost.into_iter().flat_map(|cost| ["complexity", cost]);
+        always.into_iter().chain(cost).for_each(|text| reply.bulk(text));
+    }
+}
+
+fn get_keys(request: Args, reply: &mut Reply) {
+    let Some(command) = Command::find(request[0]) else {
+        return reply.error("ERR Invalid command specified");
+    };
+    if matches!(command.keys, Keys::None | Keys::Whole) {
+        return reply.error("ERR The command has no key arguments");
+    }
+    if !command.accepts(request.len()) {
+        return reply.error("ERR Invalid number of arguments specified for command");
+    }
+    let mut keys = Vec::new();
+    command.keys(request, |key| keys.push(key));
+    if keys.is_empty() {
+        return reply.error("ERR Invalid arguments specified for command");
+    }
+    reply.array(keys.len());
+    keys.into_iter().for_each(|key| reply.bulk(key));
+}
+
+fn list(filter: Args, reply: &mut Reply) {
+    let (kind, wanted) = match filter {
+        [] => (keyword(b"pattern"), b"*".to_vec()),
+        [by, kind, wanted] if by.eq_ignore_ascii_case(b"filterby") => {
+            (keyword(kind), wanted.to_ascii_lowercase())
+        }
+        _ => return reply.error("ERR syntax error"),
+    };
+    let admits: &dyn Fn(&&Command) -> bool = match &kind[..] {
+        b"pattern" => &|command| glob_matches(&wanted, command.name.as_bytes()) == Some(true),
+        b"aclcat" => &|command| categories(command).iter().any(|c| c.as_bytes()[1..] == wanted),
+        b"module" => &|_| false,
+        _ => return reply.error("ERR syntax error"),
+    };
+    reply.array(Command::all().filter(admits).count());
+    Command::all().filter(admits).for_each(|command| reply.bulk(command.name));
+}

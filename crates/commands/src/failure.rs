@@ -1,0 +1,48 @@
+//! Why a command has no ordinary reply.
+
+use std::borrow::Cow;
+
+use abreast_view::Interrupted;
+
+/// What a command, or a step of one, comes to.
+pub(crate) type Outcome<T = ()> = Result<T, Failure>;
+
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// The view cannot go on, and the command will be run again.
+    Interrupted,
+    /// The client gets this error. A handler makes all its checks before its first write.
+    Error(Cow<'static, str>),
+}
+
+impl From<Interrupted> for Failure {
+    fn from(_: Interrupted) -> Self {
+        Self::Interrupted
+    }
+}
+
+pub(crate) const fn error(text: &'static str) -> Failure {
+    Failure::Error(Cow::Borrowed(text))
+}
+
+pub(crate) fn formatted(text: String) -> Failure {
+    Failure::Error(Cow::Owned(text))
+}
+
+pub(crate) fn arity(name: &str) -> Failure {
+    formatted(arity_text(name))
+}
+
+pub(crate) fn arity_text(name: &str) -> String {
+    format!("ERR wrong number of arguments for '{name}' command")
+}
+
+pub(crate) const SYNTAX: Failure = error("ERR syntax error");
+pub(crate) const WRONG_TYPE: Failure =
+    error("WRONGTYPE Operation against a key holding the wrong kind of value");
+pub(crate) const NOT_AN_INTEGER: Failure = error("ERR value is not an integer or out of range");
+pub(crate) const NOT_A_FLOAT: Failure = error("ERR value is not a valid float");
+pub(crate) const OVERFLOW: Failure = error("ERR increment or decrement would overflow");
+pub(crate) const NO_SUCH_KEY: Failure = error("ERR no such key");
+pub(crate) const TOO_LARGE: Failure =
+    error("ERR too much data for one command: work on a part at a time");

@@ -1,0 +1,231 @@
+//! Unions, intersections and differences. Sets take part as sorted sets whose scores are all 1.
+//! `OP` says which operation a command is.
+
+use std::collections::HashMap;
+
+use abreast_resp::Reply;
+use abreast_view::View;
+
+use super::{Shown, answer};
+use crate::args::{self, Args, at_least, float, integer, key_count, keyword, value};
+use crate::failure::{Outcome, SYNTAX, error, formatted};
+use crate::layout::{Entry, Kind, Map, Rows, Score};
+
+pub(crate) const UNION: u8 = 0;
+pub(crate) const INTER: u8 = 1;
+pub(crate) const DIFF: u8 = 2;
+
+/// A source is read this many members at a time.
+const STEP: usize = 256;
+
+struct Source<'k> {
+    map: Map<'k>,
+    weight: f64,
+}
+
+impl Source<'_> {
+    fn weigh(&self, value: &[u8]) -> f64 {
+        self.weight * if value.is_empty() { 1.0 } else { Score::decode(value).value() }
+    }
+
+    /// Gives `each` the rows in turn, with the view free for other reads, until it says no more.
+    fn each(
+        &self,
+        view: &mut dyn View,
+        mut each: impl FnMut(&mut dyn View, &[u8], f64) -> Outcome<bool>,
+    ) -> Outcome {
+        let mut cursor = 0;
+        loop {
+            let rows = Rows::collect(|visit| {
+                self.map.scan(view, cursor, STEP, visit).map(|next| cursor = next)
+            })?;
+            for (member, value) in rows.iter() {
+                if !each(view, member, or_zero(self.weigh(value)))? {
+                    return Ok(());
+                }
+            }
+            if cursor == 0 {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Redis takes the sum of opposite infinities, and an infinity's product with zero, as zero.
+fn or_zero(score: f64) -> f64 {
+    if score.is_nan() { 0.0 } else { score }
+}
+
+/// What a command does with its result, which decides the options it takes.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Show,
+    Store,
+    Count,
+}
+
+struct Query<'k> {
+    operation: u8,
+    /// Never empty.
+    sources: Vec<Source<'k>>,
+    aggregate: fn(f64, f64) -> f64,
+    with_scores: bool,
+    /// The members to stop at. Zero is no limit.
+    limit: usize,
+}
+
+impl<'k> Query<'k> {
+    /// Opens sources, which must be sets or of this `kind`.
+    fn open(view: &mut dyn View, operation: u8, keys: Args<'k>, kind: Kind) -> Outcome<Self> {
+        let mut sources = Vec::new();
+        for key in keys {
+            let entry = Entry::load(view, key)?;
+            let kind = if entry.kind == Kind::Set { Kind::Set } else { kind };
+            sources.push(Source { map: Map::from_entry(entry, kind)?, weight: 1.0 });
+        }
+        let aggregate = |a, b| or_zero(a + b);
+        Ok(Self { operation, sources, aggregate, with_scores: false, limit: 0 })
+    }
+
+    /// Reads a sorted-set command, from its number of keys on.
+    fn parse(view: &mut dyn View, operation: u8, args: Args<'k>, usage: Use) -> Outcome<Self> {
+        let mut rest = &args[if usage == Use::Store { 2 } else { 1 }..];
+        let count @ 1.. = integer(value(&mut rest)?)? else {
+            let name = args::name(args);
+            return Err(formatted(format!(
+                "ERR at least 1 input key is needed for '{name}' command"
+            )));
+        };
+        let keys = rest.split_off(..count as usize).ok_or(SYNTAX)?;
+        let mut query = Self::open(view, operation, keys, Kind::SortedSet)?;
+        query.parse_options(rest, usage)?;
+        Ok(query)
+    }
+
+    fn parse_options(&mut self, mut rest: Args, usage: Use) -> Outcome {
+        let scored = self.operation != DIFF && usage != Use::Count;
+        while let Some(option) = rest.split_off_first() {
+            match &keyword(option)[..] {
+                b"weights" if scored => {
+                    let weights = rest.split_off(..self.sources.len()).ok_or(SYNTAX)?;
+                    for (source, weight) in self.sources.iter_mut().zip(weights) {
+                        source.weight =
+                            float(weight).map_err(|_| error("ERR weight value is not a float"))?;
+                    }
+                }
+                b"aggregate" if scored => match &keyword(value(&mut rest)?)[..] {
+                    b"sum" => self.aggregate = |a, b| or_zero(a + b),
+                    b"min" => self.aggregate = f64::min,
+                    b"max" => self.aggregate = f64::max,
+                    _ => return Err(SYNTAX),
+                },
+                b"withscores" if usage == Use::Show => self.with_scores = true,
+                b"limit" if usage == Use::Count => self.limit = limit(&mut rest)?,
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(())
+    }
+
+    /// The members of the result, and their scores.
+    fn run(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
+        // Smallest first is least work, and is the order in which Redis adds scores.
+        if self.operation != DIFF {
+            self.sources.sort_by_key(|source| source.map.len());
+        }
+        if self.operation == UNION { self.union(view) } else { self.filter_first(view) }
+    }
+
+    fn union(&self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
+        let (mut members, mut scores) = (Rows::default(), Vec::new());
+        let mut places: HashMap<Box<[u8]>, usize> = HashMap::new();
+        for source in &self.sources {
+            source.each(view, |_, member, score| {
+                if let Some(&place) = places.get(member) {
+                    scores[place] = (self.aggregate)(scores[place], score);
+                } else {
+                    members.push(member, &[])?;
+                    places.insert(member.into(), scores.len());
+                    scores.push(score);
+                }
+                Ok(true)
+            })?;
+        }
+        Ok((members, scores))
+    }
+
+    /// The first source's members that are in all the others, or for a difference in none.
+    fn filter_first(&self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
+        let (mut members, mut scores) = (Rows::default(), Vec::new());
+        self.sources[0].each(view, |view, member, mut score| {
+            for other in &self.sources[1..] {
+                match (other.map.get(view, member)?, self.operation) {
+                    (Some(value), INTER) => score = (self.aggregate)(score, other.weigh(&value)),
+                    (None, DIFF) => {}
+                    _ => return Ok(true),
+                }
+            }
+            members.push(member, &[])?;
+            scores.push(score);
+            Ok(scores.len() != self.limit)
+        })?;
+        Ok((members, scores))
+    }
+
+    /// The result as the rows of a sorted set, in its order.
+    fn run_sorted(&mut self, view: &mut dyn View) -> Outcome<Rows> {
+        let (members, scores) = self.run(view)?;
+        let mut order: Vec<_> = scores.into_iter().map(Score::new).zip(members.members()).collect();
+        order.sort_unstable();
+        let mut rows = Rows::default();
+        order.iter().try_for_each(|(score, member)| rows.push(member, score.as_ref()))?;
+        Ok(rows)
+    }
+}
+
+fn limit(rest: &mut Args) -> Outcome<usize> {
+    at_least(0, value(rest)?, "ERR LIMIT can't be negative")
+}
+
+pub(crate) fn sets<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (rows, _) = Query::open(view, OP, &args[1..], Kind::Set)?.run(view)?;
+    reply.set(rows.len());
+    rows.members().for_each(|member| reply.bulk(member));
+    Ok(())
+}
+
+pub(crate) fn sstore<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (rows, _) = Query::open(view, OP, &args[2..], Kind::Set)?.run(view)?;
+    Map::store(view, args[1], Kind::Set, &rows)?;
+    answer(reply, rows.len())
+}
+
+pub(crate) fn sintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (keys, mut rest) = (args[2..].split_at_checked(key_count(args[1])?))
+        .ok_or(error("ERR Number of keys can't be greater than number of args"))?;
+    let mut max = 0;
+    while let Some(option) = rest.split_off_first() {
+        if !option.eq_ignore_ascii_case(b"limit") {
+            return Err(SYNTAX);
+        }
+        max = limit(&mut rest)?;
+    }
+    let mut query = Query { limit: max, ..Query::open(view, INTER, keys, Kind::Set)? };
+    answer(reply, query.run(view)?.0.len())
+}
+
+pub(crate) fn zsets<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let mut query = Query::parse(view, OP, args, Use::Show)?;
+    Shown::with_scores(query.with_scores).rows(reply, &query.run_sorted(view)?);
+    Ok(())
+}
+
+pub(crate) fn zstore<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let rows = Query::parse(view, OP, args, Use::Store)?.run_sorted(view)?;
+    Map::store(view, args[1], Kind::SortedSet, &rows)?;
+    answer(reply, rows.len())
+}
+
+pub(crate) fn zintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, Query::parse(view, INTER, args, Use::Count)?.run(view)?.0.len())
+}

@@ -1,0 +1,147 @@
+//! Deadlines. They are stored as absolute times, whichever way they were given.
+
+use abreast_resp::Reply;
+use abreast_view::View;
+
+use super::answer;
+use crate::args::{self, Args, integer, keyword};
+use crate::failure::{Outcome, error, formatted};
+use crate::layout::Entry;
+
+/// One of the four ways to state a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Clock {
+    unit_ms: i64,
+    from_now: bool,
+}
+
+impl Clock {
+    pub(super) const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
+    pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
+    pub(super) const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
+    pub(super) const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
+
+    /// A `time` of at least `min` on this clock, in milliseconds since 1970.
+    pub(super) fn deadline(
+        self,
+        view: &dyn View,
+        args: Args,
+        time: &[u8],
+        min: i64,
+    ) -> Outcome<i64> {
+        (Some(integer(time)?).filter(|&time| time >= min))
+            .and_then(|time| time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(view)))
+            .ok_or_else(|| {
+                formatted(format!("ERR invalid expire time in '{}' command", args::name(args)))
+            })
+    }
+
+    fn origin_ms(self, view: &dyn View) -> i64 {
+        if self.from_now { view.now_ms() as i64 } else { 0 }
+    }
+
+    fn set(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+        let condition = Condition::parse(&args[3..])?;
+        let deadline = self.deadline(view, args, args[2], i64::MIN)?;
+        let entry = Entry::load(view, args[1])?;
+        let allowed = entry.exists() && condition.allows(entry.deadline, deadline);
+        if allowed {
+            entry.save_until(view, deadline)?;
+        }
+        answer(reply, allowed)
+    }
+
+    fn read(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+        let entry = Entry::load(view, args[1])?;
+        let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
+        reply.integer(match entry.deadline {
+            Some(deadline) => ((deadline.saturating_sub(origin) + unit / 2) / unit) as i64,
+            None if entry.exists() => -1,
+            None => -2,
+        });
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Condition {
+    nx: bool,
+    xx: bool,
+    gt: bool,
+    lt: bool,
+}
+
+impl Condition {
+    fn parse(options: Args) -> Outcome<Self> {
+        let mut this = Self::default();
+        for option in options {
+            match &keyword(option)[..] {
+                b"nx" => this.nx = true,
+                b"xx" => this.xx = true,
+                b"gt" => this.gt = true,
+                b"lt" => this.lt = true,
+                _ => {
+                    let option = String::from_utf8_lossy(option);
+                    return Err(formatted(format!("ERR Unsupported option {option}")));
+                }
+            }
+        }
+        if this.nx && (this.xx || this.gt || this.lt) {
+            return Err(error(
+                "ERR NX and XX, GT or LT options at the same time are not compatible",
+            ));
+        }
+        if this.gt && this.lt {
+            return Err(error("ERR GT and LT options at the same time are not compatible"));
+        }
+        Ok(this)
+    }
+
+    fn allows(&self, old: Option<u64>, new: i64) -> bool {
+        match old.map(|old| old as i64) {
+            Some(old) => !(self.nx || (self.gt && new <= old) || (self.lt && new >= old)),
+            None => !(self.xx || self.gt),
+        }
+    }
+}
+
+pub(crate) fn expire(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::SECONDS.set(view, args, reply)
+}
+
+pub(crate) fn pexpire(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::MILLISECONDS.set(view, args, reply)
+}
+
+pub(crate) fn expireat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::UNIX_SECONDS.set(view, args, reply)
+}
+
+pub(crate) fn pexpireat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::UNIX_MILLISECONDS.set(view, args, reply)
+}
+
+pub(crate) fn ttl(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::SECONDS.read(view, args, reply)
+}
+
+pub(crate) fn pttl(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::MILLISECONDS.read(view, args, reply)
+}
+
+pub(crate) fn expiretime(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::UNIX_SECONDS.read(view, args, reply)
+}
+
+pub(crate) fn pexpiretime(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    Clock::UNIX_MILLISECONDS.read(view, args, reply)
+}
+
+pub(crate) fn persist(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let mut entry = Entry::load(view, args[1])?;
+    let had_deadline = entry.deadline.take().is_some();
+    if had_deadline {
+        entry.save(view);
+    }
+    answer(reply, had_deadline)
+}

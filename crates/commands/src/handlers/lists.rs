@@ -1,0 +1,274 @@
+//! Lists. An end is named by the direction that leads away from it.
+
+use std::iter::{empty, once};
+use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
+
+use abreast_resp::Reply;
+use abreast_view::{Direction, View};
+
+use super::{Shown, answer};
+use crate::args::{
+    self, Args, at_least, integer, keyword, multi_pop, pop_count, signed_count, span, value,
+};
+use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
+use crate::layout::{List, Rows};
+
+const LEFT: Direction = Direction::Forward;
+const RIGHT: Direction = Direction::Backward;
+
+fn end(arg: &[u8]) -> Outcome<Direction> {
+    match &keyword(arg)[..] {
+        b"left" => Ok(LEFT),
+        b"right" => Ok(RIGHT),
+        _ => Err(SYNTAX),
+    }
+}
+
+/// The places of the `count` elements nearest an end, or of all if there are fewer.
+fn nearest(list: &List, end: Direction, count: usize) -> Range<usize> {
+    if end == LEFT {
+        0..count.min(list.len())
+    } else {
+        list.len().saturating_sub(count)..list.len()
+    }
+}
+
+fn push(view: &mut dyn View, list: &mut List, end: Direction, elements: Args) -> Outcome {
+    let (place, elements) = (nearest(list, end, 0), elements.iter().copied());
+    match end {
+        LEFT => list.splice(view, place, elements.rev()),
+        RIGHT => list.splice(view, place, elements),
+    }
+}
+
+fn pop(view: &mut dyn View, list: &mut List, end: Direction, count: usize) -> Outcome<Rows> {
+    let places = nearest(list, end, count);
+    let popped = list.load(view, places.clone(), end)?;
+    list.splice(view, places, empty())?;
+    Ok(popped)
+}
+
+fn push_all(view: &mut dyn View, args: Args, end: Direction, create: bool) -> Outcome<usize> {
+    let mut list = List::open(view, args[1])?;
+    if create || list.len() > 0 {
+        push(view, &mut list, end, &args[2..])?;
+    }
+    let len = list.len();
+    list.save(view)?;
+    Ok(len)
+}
+
+pub(crate) fn lpush(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, push_all(view, args, LEFT, true)?)
+}
+
+pub(crate) fn rpush(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, push_all(view, args, RIGHT, true)?)
+}
+
+pub(crate) fn lpushx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, push_all(view, args, LEFT, false)?)
+}
+
+pub(crate) fn rpushx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, push_all(view, args, RIGHT, false)?)
+}
+
+pub(crate) fn lpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    pop_one_key(view, args, LEFT, reply)
+}
+
+pub(crate) fn rpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    pop_one_key(view, args, RIGHT, reply)
+}
+
+fn pop_one_key(view: &mut dyn View, args: Args, end: Direction, reply: &mut Reply) -> Outcome {
+    let count = match args[2..] {
+        [] => None,
+        [count] => Some(pop_count(count)?),
+        _ => return Err(arity(&args::name(args))),
+    };
+    let mut list = List::open(view, args[1])?;
+    match count {
+        None => reply.bulk_or_null(pop(view, &mut list, end, 1)?.members().next()),
+        Some(_) if list.len() == 0 => reply.null_array(),
+        Some(count) => Shown::Members.rows(reply, &pop(view, &mut list, end, count)?),
+    }
+    list.save(view)
+}
+
+pub(crate) fn lmpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (keys, end, count) = multi_pop(args, end)?;
+    for key in keys {
+        let mut list = List::open(view, key)?;
+        if list.len() > 0 {
+            reply.array(2);
+            reply.bulk(key);
+            Shown::Members.rows(reply, &pop(view, &mut list, end, count)?);
+            return list.save(view);
+        }
+    }
+    reply.null_array();
+    Ok(())
+}
+
+/// Also `RPOPLPUSH`.
+pub(crate) fn lmove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (from, to) = match args[3..] {
+        [from, to] => (end(from)?, end(to)?),
+        _ => (RIGHT, LEFT),
+    };
+    let mut source = List::open(view, args[1])?;
+    if source.len() == 0 {
+        reply.null();
+        return Ok(());
+    }
+    let mut other = (args[1] != args[2]).then(|| List::open(view, args[2])).transpose()?;
+    let popped = pop(view, &mut source, from, 1)?;
+    let (element, _) = popped.get(0);
+    push(view, other.as_mut().unwrap_or(&mut source), to, &[element])?;
+    reply.bulk(element);
+    other.into_iter().chain([source]).try_for_each(|list| list.save(view))
+}
+
+pub(crate) fn llen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, List::open(view, args[1])?.len())
+}
+
+pub(crate) fn lrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (start, stop) = (integer(args[2])?, integer(args[3])?);
+    let list = List::open(view, args[1])?;
+    let places = span(start, stop, list.len());
+    reply.array(places.len());
+    Ok(list.walk(view, places, LEFT, |_, element| {
+        reply.bulk(element);
+        Continue(())
+    })?)
+}
+
+pub(crate) fn lindex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let list = List::open(view, args[1])?;
+    let index = if list.len() == 0 { 0 } else { integer(args[2])? };
+    reply.bulk_or_null(list.load(view, span(index, index, list.len()), LEFT)?.members().next());
+    Ok(())
+}
+
+pub(crate) fn lset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let mut list = List::open(view, args[1])?;
+    if list.len() == 0 {
+        return Err(NO_SUCH_KEY);
+    }
+    let index = integer(args[2])?;
+    let place = span(index, index, list.len());
+    if place.is_empty() {
+        return Err(error("ERR index out of range"));
+    }
+    list.splice(view, place, once(args[3]))?;
+    reply.ok();
+    list.save(view)
+}
+
+pub(crate) fn ltrim(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (start, stop) = (integer(args[2])?, integer(args[3])?);
+    let mut list = List::open(view, args[1])?;
+    list.trim(view, span(start, stop, list.len()))?;
+    reply.ok();
+    list.save(view)
+}
+
+/// A search for elements equal to one.
+struct Search {
+    from: Direction,
+    /// The elements to look at.
+    reach: usize,
+    /// The matches to pass over.
+    skip: usize,
+    /// The matches to stop at. Zero is no limit.
+    count: usize,
+}
+
+impl Search {
+    const FIRST: Self = Self { from: LEFT, reach: usize::MAX, skip: 0, count: 1 };
+
+    /// The places of the matches, in the order found.
+    fn run(mut self, view: &mut dyn View, list: &List, wanted: &[u8]) -> Outcome<Vec<usize>> {
+        let mut found = Vec::new();
+        list.walk(view, nearest(list, self.from, self.reach), self.from, |place, element| {
+            if element != wanted {
+                return Continue(());
+            }
+            if self.skip > 0 {
+                self.skip -= 1;
+                return Continue(());
+            }
+            found.push(place);
+            if found.len() == self.count { Break(()) } else { Continue(()) }
+        })?;
+        Ok(found)
+    }
+}
+
+pub(crate) fn linsert(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let offset = match &keyword(args[2])[..] {
+        b"before" => 0,
+        b"after" => 1,
+        _ => return Err(SYNTAX),
+    };
+    let mut list = List::open(view, args[1])?;
+    let Some(&pivot) = Search::FIRST.run(view, &list, args[3])?.first() else {
+        reply.integer(if list.len() == 0 { 0 } else { -1 });
+        return Ok(());
+    };
+    list.splice(view, pivot + offset..pivot + offset, once(args[4]))?;
+    reply.integer(list.len() as i64);
+    list.save(view)
+}
+
+pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let count = integer(args[2])?;
+    let from = if count < 0 { RIGHT } else { LEFT };
+    let mut list = List::open(view, args[1])?;
+    let search = Search { from, count: count.unsigned_abs() as usize, ..Search::FIRST };
+    let found = search.run(view, &list, args[3])?;
+    if let (Some(&first), Some(&last)) = (found.iter().min(), found.iter().max()) {
+        let between = list.load(view, first..last + 1, LEFT)?;
+        let kept: Vec<_> = between.members().filter(|&element| element != args[3]).collect();
+        list.splice(view, first..last + 1, kept.into_iter())?;
+    }
+    list.save(view)?;
+    answer(reply, found.len())
+}
+
+pub(crate) fn lpos(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (mut search, mut as_array, mut rest) = (Search::FIRST, false, &args[3..]);
+    while let Some(option) = rest.split_off_first() {
+        match (&keyword(option)[..], value(&mut rest)?) {
+            (b"rank", rank) => {
+                let rank = signed_count(rank)?;
+                search.from = if rank < 0 { RIGHT } else { LEFT };
+                search.skip = (rank.unsigned_abs() as usize).checked_sub(1).ok_or(error(
+                    "ERR RANK can't be zero: use 1 to start from the first match, 2 from the \
+                     second ... or use negative to start from the end of the list",
+                ))?;
+            }
+            (b"count", count) => {
+                (search.count, as_array) =
+                    (at_least(0, count, "ERR COUNT can't be negative")?, true);
+            }
+            (b"maxlen", reach) => match at_least(0, reach, "ERR MAXLEN can't be negative")? {
+                0 => search.reach = usize::MAX,
+                reach => search.reach = reach,
+            },
+            _ => return Err(SYNTAX),
+        }
+    }
+    let list = List::open(view, args[1])?;
+    let found = search.run(view, &list, args[2])?;
+    if as_array {
+        reply.array(found.len());
+    } else if found.is_empty() {
+        reply.null();
+    }
+    found.into_iter().try_for_each(|place| answer(reply, place))
+}

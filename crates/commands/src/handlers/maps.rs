@@ -1,0 +1,78 @@
+//! Commands that are the same for hashes, sets and sorted sets. `KIND` is a [`Kind`] as a number,
+//! so that the table can name the one it means.
+
+use abreast_resp::Reply;
+use abreast_view::View;
+
+use super::{Shown, answer};
+use crate::args::{Args, signed_count};
+use crate::failure::{Outcome, SYNTAX, error};
+use crate::layout::{Kind, Map};
+use crate::limits::MAX_DRAWS;
+
+pub(crate) const HASH: u8 = Kind::Hash as u8;
+pub(crate) const SET: u8 = Kind::Set as u8;
+pub(crate) const ZSET: u8 = Kind::SortedSet as u8;
+
+#[inline]
+pub(super) fn open<'k, const KIND: u8>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Map<'k>> {
+    Map::open(view, key, Kind::numbered(KIND))
+}
+
+pub(crate) fn len<const KIND: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, open::<KIND>(view, args[1])?.len())
+}
+
+pub(crate) fn has<const KIND: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, open::<KIND>(view, args[1])?.get(view, args[2])?.is_some())
+}
+
+pub(crate) fn remove<const KIND: u8>(
+    view: &mut dyn View,
+    args: Args,
+    reply: &mut Reply,
+) -> Outcome {
+    let mut map = open::<KIND>(view, args[1])?;
+    let mut removed = 0;
+    for member in &args[2..] {
+        removed += usize::from(map.remove(view, member)?);
+    }
+    map.save(view)?;
+    answer(reply, removed)
+}
+
+pub(crate) fn random<const KIND: u8>(
+    view: &mut dyn View,
+    args: Args,
+    reply: &mut Reply,
+) -> Outcome {
+    let (count, shown) = match (&args[2..], KIND) {
+        ([], _) => {
+            let drawn = open::<KIND>(view, args[1])?.sample_distinct(view, 1)?;
+            reply.bulk_or_null(drawn.members().next());
+            return Ok(());
+        }
+        ([count], _) => (signed_count(count)?, Shown::Members),
+        (_, SET) => return Err(SYNTAX),
+        ([count, options @ ..], _) => {
+            let count = signed_count(count)?;
+            let expected = if KIND == HASH { b"withvalues" } else { b"withscores" };
+            if !matches!(options, [option] if option.eq_ignore_ascii_case(expected)) {
+                return Err(SYNTAX);
+            }
+            (count, Shown::WithValues(Kind::numbered(KIND)))
+        }
+    };
+    let too_many = error("ERR value is out of range");
+    if shown != Shown::Members && count.abs() > i64::MAX / 2 {
+        return Err(too_many);
+    }
+    let map = open::<KIND>(view, args[1])?;
+    let rows = match count.unsigned_abs() as usize {
+        draws if count >= 0 || map.len() == 0 => map.sample_distinct(view, draws)?,
+        draws @ ..=MAX_DRAWS => map.sample_repeating(view, draws)?,
+        _ => return Err(too_many),
+    };
+    shown.rows(reply, &rows);
+    Ok(())
+}

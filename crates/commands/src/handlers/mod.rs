@@ -1,0 +1,61 @@
+//! What each command means. Checks come in Redis's order, so that of two faults the same one is
+//! reported, and all of them come before the first write.
+
+pub(crate) mod algebra;
+pub(crate) mod expiry;
+pub(crate) mod hashes;
+pub(crate) mod keys;
+pub(crate) mod lists;
+pub(crate) mod maps;
+pub(crate) mod ranges;
+pub(crate) mod scans;
+pub(crate) mod sets;
+pub(crate) mod sorted_sets;
+pub(crate) mod strings;
+
+use abreast_resp::{Protocol, Reply};
+
+use crate::failure::Outcome;
+use crate::layout::{Kind, Rows, Score};
+
+/// Replies with a count or a yes or no, as most commands end.
+fn answer(reply: &mut Reply, count: impl Into<usize>) -> Outcome {
+    reply.integer(count.into() as i64);
+    Ok(())
+}
+
+/// How the rows of a map are shown in an array.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    Members,
+    /// Each member with its value: in RESP3 as a pair, in RESP2 one after the other.
+    WithValues(Kind),
+}
+
+impl Shown {
+    fn with_scores(wanted: bool) -> Self {
+        if wanted { Self::WithValues(Kind::SortedSet) } else { Self::Members }
+    }
+
+    fn array_len(self, reply: &Reply, rows: usize) -> usize {
+        if self != Self::Members && reply.protocol() == Protocol::Resp2 { 2 * rows } else { rows }
+    }
+
+    #[inline]
+    fn row(self, reply: &mut Reply, member: &[u8], value: &[u8]) {
+        let Self::WithValues(kind) = self else { return reply.bulk(member) };
+        if reply.protocol() == Protocol::Resp3 {
+            reply.array(2);
+        }
+        reply.bulk(member);
+        match kind {
+            Kind::SortedSet => reply.double(Score::decode(value).value()),
+            _ => reply.bulk(value),
+        }
+    }
+
+    fn rows(self, reply: &mut Reply, rows: &Rows) {
+        reply.array(self.array_len(reply, rows.len()));
+        rows.iter().for_each(|(member, value)| self.row(reply, member, value));
+    }
+}

@@ -1,0 +1,146 @@
+//! Ranges of a sorted set. `BY` says how a command's bounds are read.
+
+use std::ops::ControlFlow::Continue;
+
+use abreast_resp::{Aggregate, Reply};
+use abreast_view::Direction::{self, Backward, Forward};
+use abreast_view::View;
+
+use super::maps::{ZSET, open};
+use super::{Shown, answer};
+use crate::args::{Args, integer, keyword};
+use crate::failure::{Outcome, SYNTAX, error};
+use crate::layout::{Interval, Kind, LexEdge, Map, Score, Selection};
+
+pub(crate) const RANK: u8 = 0;
+pub(crate) const SCORE: u8 = 1;
+pub(crate) const LEX: u8 = 2;
+
+fn interval(by: u8, min: &[u8], max: &[u8]) -> Outcome<Interval> {
+    Ok(match by {
+        SCORE => Interval::Scores(score_edge(min, false)?, score_edge(max, true)?),
+        LEX => Interval::Members(lex_edge(min, false)?, lex_edge(max, true)?),
+        _ => Interval::Ranks(integer(min)?, integer(max)?),
+    })
+}
+
+fn score_edge(bound: &[u8], is_upper: bool) -> Outcome<Score> {
+    let (is_open, text) = bound.strip_prefix(b"(").map_or((false, bound), |text| (true, text));
+    // Redis is laxer here than with scores: nothing is zero, and too much is infinite.
+    let text = if text.is_empty() { b"0" } else { text };
+    let value = str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok());
+    let value = value.filter(|value| !value.is_nan());
+    let score = Score::new(value.ok_or(error("ERR min or max is not a float"))?);
+    Ok(if is_open == is_upper { score } else { score.successor() })
+}
+
+fn lex_edge(bound: &[u8], is_upper: bool) -> Outcome<LexEdge> {
+    Ok(match (bound, is_upper) {
+        (b"-", _) => LexEdge::Before(Vec::new()),
+        (b"+", _) => LexEdge::End,
+        ([b'[', member @ ..], false) | ([b'(', member @ ..], true) => {
+            LexEdge::Before(member.into())
+        }
+        ([b'[' | b'(', member @ ..], _) => LexEdge::Before([member, &[0]].concat()),
+        _ => return Err(error("ERR min or max not valid string range item")),
+    })
+}
+
+/// Reads two bounds and the options after them, and says whether scores are wanted. The older
+/// commands have `fixed` by their names what `ZRANGE` takes as options.
+fn parse(args: Args, fixed: Option<(u8, Direction)>, stores: bool) -> Outcome<(Selection, bool)> {
+    let (mut by, mut direction) = fixed.unzip();
+    let (mut with_scores, mut offset, mut limit) = (false, 0, -1);
+    let mut rest = &args[2..];
+    while let Some(option) = rest.split_off_first() {
+        match (&keyword(option)[..], rest) {
+            (b"withscores", _) if !stores => with_scores = true,
+            (b"limit", [first, second, after @ ..]) => {
+                (offset, limit, rest) = (integer(first)?, integer(second)?, after);
+            }
+            (b"rev", _) if direction.is_none() => direction = Some(Backward),
+            (b"byscore", _) if by.is_none() => by = Some(SCORE),
+            (b"bylex", _) if by.is_none() => by = Some(LEX),
+            _ => return Err(SYNTAX),
+        }
+    }
+    let (by, direction) = (by.unwrap_or(RANK), direction.unwrap_or(Forward));
+    if by == RANK && limit != -1 {
+        return Err(error(
+            "ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX",
+        ));
+    }
+    if by == LEX && with_scores {
+        return Err(error("ERR syntax error, WITHSCORES not supported in combination with BYLEX"));
+    }
+    let swapped = by != RANK && direction == Backward;
+    let (min, max) = if swapped { (args[1], args[0]) } else { (args[0], args[1]) };
+    // A negative offset selects nothing, and a negative limit is none.
+    let limit = if offset < 0 { 0 } else { limit.try_into().unwrap_or(usize::MAX) };
+    let offset = offset.try_into().unwrap_or(0);
+    Ok((Selection { interval: interval(by, min, max)?, direction, offset, limit }, with_scores))
+}
+
+fn read(
+    view: &mut dyn View,
+    args: Args,
+    fixed: Option<(u8, Direction)>,
+    reply: &mut Reply,
+) -> Outcome {
+    let (selection, with_scores) = parse(&args[2..], fixed, false)?;
+    let set = open::<ZSET>(view, args[1])?;
+    let shown = Shown::with_scores(with_scores);
+    let (array, mut rows) = (reply.begin(Aggregate::Array), 0);
+    set.select(view, &selection, &mut |member, score| {
+        shown.row(reply, member, score);
+        rows += 1;
+        Continue(())
+    })?;
+    reply.end(array, shown.array_len(reply, rows));
+    Ok(())
+}
+
+pub(crate) fn zrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    read(view, args, None, reply)
+}
+
+pub(crate) fn up<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    read(view, args, Some((BY, Forward)), reply)
+}
+
+pub(crate) fn down<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    read(view, args, Some((BY, Backward)), reply)
+}
+
+pub(crate) fn zrangestore(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (selection, _) = parse(&args[3..], None, true)?;
+    let rows = open::<ZSET>(view, args[2])?.load(view, &selection)?;
+    Map::store(view, args[1], Kind::SortedSet, &rows)?;
+    answer(reply, rows.len())
+}
+
+pub(crate) fn count<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let interval = interval(BY, args[2], args[3])?;
+    let set = open::<ZSET>(view, args[1])?;
+    if set.is_covered_by(&interval) {
+        return answer(reply, set.len());
+    }
+    let mut count = 0usize;
+    set.select(view, &Selection::new(interval, Forward), &mut |_, _| {
+        count += 1;
+        Continue(())
+    })?;
+    answer(reply, count)
+}
+
+pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let interval = interval(BY, args[2], args[3])?;
+    let set = open::<ZSET>(view, args[1])?;
+    if set.is_covered_by(&interval) {
+        reply.integer(set.len() as i64);
+        return set.delete(view);
+    }
+    let rows = set.load(view, &Selection::new(interval, Forward))?;
+    set.remove_rows(view, &rows)?;
+    answer(reply, rows.len())
+}

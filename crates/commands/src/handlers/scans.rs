@@ -1,0 +1,170 @@
+//! Walks over the keyspace or a map. A cursor is a hash, so no node remembers anything of a scan.
+
+use abreast_resp::{Aggregate, Double, Reply};
+use abreast_view::View;
+use rand::seq::IndexedRandom;
+use rand::{Rng, rng};
+
+use crate::args::{Args, integer, keyword, value};
+use crate::failure::{Outcome, SYNTAX, error};
+use crate::glob::glob_matches;
+use crate::layout::{Entry, Kind, Map, Rows, Score};
+use crate::limits::MAX_SCAN_COUNT;
+
+/// `KEYS` asks the view for this many at a time.
+const KEYS_STEP: usize = 1024;
+
+/// `RANDOMKEY` takes one of about this many after a random cursor, which evens out their gaps.
+const RANDOM_WINDOW: usize = 16;
+
+struct Options<'a> {
+    pattern: &'a [u8],
+    count: usize,
+    type_name: Option<&'a [u8]>,
+    members_only: bool,
+}
+
+impl<'a> Options<'a> {
+    const DEFAULT: Self = Self { pattern: b"*", count: 10, type_name: None, members_only: false };
+
+    /// Reads the options for a scan of a map of this kind, or of the keyspace.
+    fn parse(mut rest: Args<'a>, of: Option<Kind>) -> Outcome<Self> {
+        let mut options = Self::DEFAULT;
+        while let Some(option) = rest.split_off_first() {
+            match (&keyword(option)[..], of) {
+                (b"match", _) => options.pattern = value(&mut rest)?,
+                (b"count", _) => match integer(value(&mut rest)?)? {
+                    count @ 1.. => options.count = MAX_SCAN_COUNT.min(count as usize),
+                    _ => return Err(SYNTAX),
+                },
+                (b"type", None) => options.type_name = Some(value(&mut rest)?),
+                (b"novalues", Some(Kind::Hash)) | (b"noscores", Some(Kind::SortedSet)) => {
+                    options.members_only = true;
+                }
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(options)
+    }
+
+    fn matches(&self, text: &[u8]) -> Outcome<bool> {
+        glob_matches(self.pattern, text).ok_or(error("ERR pattern is too costly to match"))
+    }
+
+    fn admits_key(&self, view: &mut dyn View, key: &[u8]) -> Outcome<bool> {
+        if !self.matches(key)? {
+            return Ok(false);
+        }
+        // A header may be on disk, so it is read only if it could matter.
+        if self.type_name.is_none() && view.totals().expiring == 0 {
+            return Ok(true);
+        }
+        let entry = Entry::load(view, key)?;
+        let is_kind = |name: &[u8]| name.eq_ignore_ascii_case(entry.kind.name().as_bytes());
+        Ok(entry.exists() && self.type_name.is_none_or(is_kind))
+    }
+
+    /// Takes one step from `cursor`, and returns the keys that it admits and the next cursor.
+    fn step(&self, view: &mut dyn View, cursor: u64) -> Outcome<(Vec<Vec<u8>>, u64)> {
+        let (mut found, mut admitted) = (Vec::new(), Vec::new());
+        let next = view.keys(cursor, self.count, &mut found)?;
+        for key in found {
+            if self.admits_key(view, &key)? {
+                admitted.push(key);
+            }
+        }
+        Ok((admitted, next))
+    }
+}
+
+fn cursor(arg: &[u8]) -> Outcome<u64> {
+    str::from_utf8(arg).ok().and_then(|text| text.parse().ok()).ok_or(error("ERR invalid cursor"))
+}
+
+fn begin_page(reply: &mut Reply, next: u64) {
+    reply.array(2);
+    reply.bulk(itoa::Buffer::new().format(next));
+}
+
+pub(crate) fn scan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let cursor = cursor(args[1])?;
+    let (keys, next) = Options::parse(&args[2..], None)?.step(view, cursor)?;
+    begin_page(reply, next);
+    reply.array(keys.len());
+    keys.iter().for_each(|key| reply.bulk(key));
+    Ok(())
+}
+
+pub(crate) fn keys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let options = Options { pattern: args[1], count: KEYS_STEP, ..Options::DEFAULT };
+    let (array, mut len, mut cursor) = (reply.begin(Aggregate::Array), 0, 0);
+    loop {
+        let (keys, next) = options.step(view, cursor)?;
+        keys.iter().for_each(|key| reply.bulk(key));
+        (len, cursor) = (len + keys.len(), next);
+        if cursor == 0 {
+            reply.end(array, len);
+            return Ok(());
+        }
+    }
+}
+
+pub(crate) fn randomkey(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outcome {
+    let options = Options { count: RANDOM_WINDOW, ..Options::DEFAULT };
+    let mut window = Vec::new();
+    for mut cursor in [rng().random(), 0] {
+        while window.len() < RANDOM_WINDOW {
+            let (keys, next) = options.step(view, cursor)?;
+            window.extend(keys);
+            cursor = next;
+            if cursor == 0 {
+                break;
+            }
+        }
+    }
+    // In a small keyspace the second pass meets keys of the first.
+    window.sort_unstable();
+    window.dedup();
+    reply.bulk_or_null(window.choose(&mut rng()));
+    Ok(())
+}
+
+pub(crate) fn hscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    scan_map(view, args, Kind::Hash, reply)
+}
+
+pub(crate) fn sscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    scan_map(view, args, Kind::Set, reply)
+}
+
+pub(crate) fn zscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    scan_map(view, args, Kind::SortedSet, reply)
+}
+
+fn scan_map(view: &mut dyn View, args: Args, kind: Kind, reply: &mut Reply) -> Outcome {
+    let cursor = cursor(args[2])?;
+    let map = Map::open(view, args[1], kind)?;
+    // Redis does not look at the options for a key that is absent.
+    let options = Options::parse(if map.len() == 0 { &[] } else { &args[3..] }, Some(kind))?;
+    let mut next = 0;
+    let rows =
+        Rows::collect(|visit| map.scan(view, cursor, options.count, visit).map(|n| next = n))?;
+    begin_page(reply, next);
+    let (array, mut len) = (reply.begin(Aggregate::Array), 0);
+    for (member, value) in rows.iter() {
+        if !options.matches(member)? {
+            continue;
+        }
+        reply.bulk(member);
+        len += 1;
+        match kind {
+            _ if options.members_only => continue,
+            Kind::Hash => reply.bulk(value),
+            Kind::SortedSet => reply.bulk(Double::new(Score::decode(value).value()).as_bytes()),
+            _ => continue,
+        }
+        len += 1;
+    }
+    reply.end(array, len);
+    Ok(())
+}

@@ -1,0 +1,290 @@
+//! Strings.
+
+use abreast_resp::Reply;
+use abreast_view::View;
+
+use super::answer;
+use super::expiry::Clock;
+use crate::args::{self, Args, integer, keyword, value};
+use crate::failure::{NOT_A_FLOAT, OVERFLOW, Outcome, SYNTAX, arity, error};
+use crate::float::Extended;
+use crate::layout::{Entry, Kind};
+use crate::limits::MAX_STRING_BYTES;
+
+#[inline]
+fn open<'k>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Entry<'k>> {
+    Entry::load(view, key)?.of_kind(Kind::String)
+}
+
+fn contents<'a>(entry: &'a Entry) -> Option<&'a [u8]> {
+    (entry.exists() && entry.kind == Kind::String).then_some(&entry.body)
+}
+
+/// Makes a key of any kind a string with no deadline. It must then be saved.
+#[inline]
+fn overwrite(view: &mut dyn View, entry: &mut Entry, value: &[u8]) -> Outcome {
+    entry.reset(view, Kind::String)?;
+    // With room for the rest of the header, so that a large value is not copied again.
+    entry.body.reserve(value.len() + 9);
+    entry.body.extend_from_slice(value);
+    Ok(())
+}
+
+/// Gives a string another value, and keeps its deadline.
+fn update(view: &mut dyn View, mut entry: Entry, value: &str) {
+    entry.body.clear();
+    entry.body.extend_from_slice(value.as_bytes());
+    entry.save(view);
+}
+
+/// What `SET` and `GETEX` are told to do about a key's deadline.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Lifetime<'a> {
+    #[default]
+    Unsaid,
+    Keep,
+    Persist,
+    Until(Clock, &'a [u8]),
+}
+
+impl<'a> Lifetime<'a> {
+    /// Takes in an option such as `EX 10`. An option may be repeated, but not contradicted.
+    fn parse(&mut self, option: &[u8], rest: &mut Args<'a>) -> Outcome {
+        let new = match option {
+            b"keepttl" => Self::Keep,
+            b"persist" => Self::Persist,
+            b"ex" => Self::Until(Clock::SECONDS, value(rest)?),
+            b"px" => Self::Until(Clock::MILLISECONDS, value(rest)?),
+            b"exat" => Self::Until(Clock::UNIX_SECONDS, value(rest)?),
+            b"pxat" => Self::Until(Clock::UNIX_MILLISECONDS, value(rest)?),
+            _ => return Err(SYNTAX),
+        };
+        match (std::mem::replace(self, new), new) {
+            (Self::Until(old, _), Self::Until(new, _)) if old == new => Ok(()),
+            (old, _) if old == Self::Unsaid || old == new => Ok(()),
+            _ => Err(SYNTAX),
+        }
+    }
+
+    fn deadline(self, view: &dyn View, args: Args) -> Outcome<Option<i64>> {
+        let Self::Until(clock, time) = self else { return Ok(None) };
+        clock.deadline(view, args, time, 1).map(Some)
+    }
+}
+
+#[derive(Default)]
+struct SetOptions<'a> {
+    /// Whether the key must exist, or must not.
+    only_if_exists: Option<bool>,
+    get: bool,
+    lifetime: Lifetime<'a>,
+}
+
+pub(crate) fn set(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (mut options, mut rest) = (SetOptions::default(), &args[3..]);
+    while let Some(option) = rest.split_off_first() {
+        match &keyword(option)[..] {
+            b"nx" if options.only_if_exists != Some(true) => options.only_if_exists = Some(false),
+            b"xx" if options.only_if_exists != Some(false) => options.only_if_exists = Some(true),
+            b"get" => options.get = true,
+            b"persist" => return Err(SYNTAX),
+            other => options.lifetime.parse(other, &mut rest)?,
+        }
+    }
+    set_with(view, args, args[2], options, reply)
+}
+
+pub(crate) fn setex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let lifetime = Lifetime::Until(Clock::SECONDS, args[2]);
+    set_with(view, args, args[3], SetOptions { lifetime, ..SetOptions::default() }, reply)
+}
+
+pub(crate) fn psetex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let lifetime = Lifetime::Until(Clock::MILLISECONDS, args[2]);
+    set_with(view, args, args[3], SetOptions { lifetime, ..SetOptions::default() }, reply)
+}
+
+pub(crate) fn getset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    set_with(view, args, args[2], SetOptions { get: true, ..SetOptions::default() }, reply)
+}
+
+fn set_with(
+    view: &mut dyn View,
+    args: Args,
+    value: &[u8],
+    options: SetOptions,
+    reply: &mut Reply,
+) -> Outcome {
+    let deadline = options.lifetime.deadline(view, args)?;
+    let mut entry = Entry::load(view, args[1])?;
+    let allowed = options.only_if_exists.is_none_or(|exists| exists == entry.exists());
+    if options.get {
+        entry = entry.of_kind(Kind::String)?;
+        reply.bulk_or_null(contents(&entry));
+    } else if allowed {
+        reply.ok();
+    } else {
+        reply.null();
+    }
+    if !allowed {
+        return Ok(());
+    }
+    let kept = entry.deadline.filter(|_| options.lifetime == Lifetime::Keep);
+    overwrite(view, &mut entry, value)?;
+    if let Some(deadline) = deadline {
+        return entry.save_until(view, deadline);
+    }
+    entry.deadline = kept;
+    entry.save(view);
+    Ok(())
+}
+
+pub(crate) fn mset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    set_all(view, pairs(args)?)?;
+    reply.ok();
+    Ok(())
+}
+
+/// Also `SETNX`.
+pub(crate) fn msetnx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let pairs = pairs(args)?;
+    for [key, _] in pairs {
+        if Entry::load(view, key)?.exists() {
+            return answer(reply, false);
+        }
+    }
+    set_all(view, pairs)?;
+    answer(reply, true)
+}
+
+fn pairs<'a>(args: Args<'a>) -> Outcome<&'a [[&'a [u8]; 2]]> {
+    match args[1..].as_chunks() {
+        (pairs, []) => Ok(pairs),
+        _ => Err(arity(&args::name(args))),
+    }
+}
+
+fn set_all(view: &mut dyn View, pairs: &[[&[u8]; 2]]) -> Outcome {
+    for [key, value] in pairs {
+        let mut entry = Entry::load(view, key)?;
+        overwrite(view, &mut entry, value)?;
+        entry.save(view);
+    }
+    Ok(())
+}
+
+pub(crate) fn get(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    reply.bulk_or_null(contents(&open(view, args[1])?));
+    Ok(())
+}
+
+pub(crate) fn mget(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    reply.array(args.len() - 1);
+    for key in &args[1..] {
+        reply.bulk_or_null(contents(&Entry::load(view, key)?));
+    }
+    Ok(())
+}
+
+pub(crate) fn getdel(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let mut entry = open(view, args[1])?;
+    reply.bulk_or_null(contents(&entry));
+    Ok(entry.delete(view)?)
+}
+
+pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (mut lifetime, mut rest) = (Lifetime::Unsaid, &args[2..]);
+    while let Some(option) = rest.split_off_first() {
+        lifetime.parse(&keyword(option), &mut rest)?;
+    }
+    if lifetime == Lifetime::Keep {
+        return Err(SYNTAX);
+    }
+    let mut entry = open(view, args[1])?;
+    reply.bulk_or_null(contents(&entry));
+    if !entry.exists() {
+        return Ok(());
+    }
+    if let Some(deadline) = lifetime.deadline(view, args)? {
+        return entry.save_until(view, deadline);
+    }
+    if lifetime == Lifetime::Persist && entry.deadline.take().is_some() {
+        entry.save(view);
+    }
+    Ok(())
+}
+
+pub(crate) fn strlen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    answer(reply, open(view, args[1])?.body.len())
+}
+
+pub(crate) fn getrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let (start, stop) = (integer(args[2])?, integer(args[3])?);
+    let body = open(view, args[1])?.body;
+    // Unlike in a list, a stop before the first byte means the first byte.
+    let backwards = stop < start && start < 0;
+    let stop = stop.max(-(body.len() as i64));
+    reply.bulk(&body[if backwards { 0..0 } else { args::span(start, stop, body.len()) }]);
+    Ok(())
+}
+
+pub(crate) fn append(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let entry = open(view, args[1])?;
+    let end = entry.body.len();
+    write_at(view, entry, end, args[2], reply)
+}
+
+pub(crate) fn setrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let offset = integer(args[2])?.try_into().map_err(|_| error("ERR offset is out of range"))?;
+    let entry = open(view, args[1])?;
+    if args[3].is_empty() {
+        return answer(reply, entry.body.len());
+    }
+    write_at(view, entry, offset, args[3], reply)
+}
+
+fn write_at(
+    view: &mut dyn View,
+    mut entry: Entry,
+    offset: usize,
+    bytes: &[u8],
+    reply: &mut Reply,
+) -> Outcome {
+    let end = offset.saturating_add(bytes.len());
+    if end > MAX_STRING_BYTES {
+        return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
+    }
+    let len = end.max(entry.body.len());
+    entry.body.resize(len, 0);
+    entry.body[offset..end].copy_from_slice(bytes);
+    entry.save(view);
+    answer(reply, len)
+}
+
+/// Also `INCR`.
+pub(crate) fn incrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    add(view, args[1], args.get(2).map_or(Ok(1), |by| integer(by))?, reply)
+}
+
+/// Also `DECR`.
+pub(crate) fn decrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let by = args.get(2).map_or(Ok(1), |by| integer(by))?;
+    add(view, args[1], by.checked_neg().ok_or(error("ERR decrement would overflow"))?, reply)
+}
+
+fn add(view: &mut dyn View, key: &[u8], by: i64, reply: &mut Reply) -> Outcome {
+    let entry = open(view, key)?;
+    let sum = contents(&entry).map_or(Ok(0), integer)?.checked_add(by).ok_or(OVERFLOW)?;
+    update(view, entry, itoa::Buffer::new().format(sum));
+    reply.integer(sum);
+    Ok(())
+}
+
+pub(crate) fn incrbyfloat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    let entry = open(view, args[1])?;
+    let old = contents(&entry).map_or(Some(Extended::ZERO), Extended::parse).ok_or(NOT_A_FLOAT)?;
+    let sum = old.add(Extended::parse(args[2]).ok_or(NOT_A_FLOAT)?)?;
+    update(view, entry, &sum);
+    reply.bulk(sum);
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! A key's header, and with it the key's life: creation, expiry, deletion and the totals.
+//!
+//! The bytes are a body, then a deadline of eight bytes if there is one, then a tag. With the
+//! fixed parts last, reading and writing a header never moves its body.
+
+use std::ops::Bound::Unbounded;
+use std::ops::ControlFlow::Continue;
+
+use abreast_log::varint;
+use abreast_view::{Direction, HEADER, Interrupted, Totals, View};
+
+use super::Rows;
+use crate::failure::{Outcome, WRONG_TYPE};
+use crate::limits::MAX_SINGLE_DELETES;
+
+const KIND_MASK: u8 = 0x07;
+const SPILLED: u8 = 0x08;
+const HAS_DEADLINE: u8 = 0x10;
+
+/// Room for a small body and what follows it, so that most commands allocate once.
+const USUAL_BYTES: usize = 128;
+
+/// A key's type. The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    String = 0,
+    Hash = 1,
+    Set = 2,
+    SortedSet = 3,
+    List = 4,
+}
+
+impl Kind {
+    #[inline]
+    pub(crate) fn numbered(number: u8) -> Self {
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List][usize::from(number)]
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        ["string", "hash", "set", "zset", "list"][self as usize]
+    }
+}
+
+/// A key, which need not exist, and its header. Changes reach the view when it is saved. At most
+/// one entry of a key may be changed at a time.
+pub(crate) struct Entry<'k> {
+    pub(super) key: &'k [u8],
+    /// Means nothing until the key exists or [`of_kind`](Self::of_kind) has been called.
+    pub(crate) kind: Kind,
+    pub(crate) deadline: Option<u64>,
+    /// A string's value, or what `collection` makes of it.
+    pub(crate) body: Vec<u8>,
+    /// Whether the key has members. If so, the body starts with the collection's length.
+    pub(super) spilled: bool,
+    /// What the header now in the view adds to the totals.
+    counted: Totals,
+}
+
+impl<'k> Entry<'k> {
+    /// Reads a key. One that has expired is absent, and is deleted if the view can write.
+    #[inline]
+    pub(crate) fn load(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
+        let mut entry = Self::load_even_if_expired(view, key)?;
+        if entry.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
+            if view.is_writable() {
+                entry.delete(view)?;
+            }
+            entry.forget();
+        }
+        Ok(entry)
+    }
+
+    #[inline]
+    fn load_even_if_expired(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
+        let (body, counted) = (Vec::with_capacity(USUAL_BYTES), Totals::default());
+        let mut entry =
+            Self { key, kind: Kind::String, deadline: None, body, spilled: false, counted };
+        if !view.get(key, HEADER, &mut entry.body)? {
+            entry.body.clear();
+            return Ok(entry);
+        }
+        let tag = entry.body.pop().expect("a header ends with its tag");
+        entry.kind = Kind::numbered(tag & KIND_MASK);
+        entry.spilled = tag & SPILLED != 0;
+        if tag & HAS_DEADLINE != 0 {
+            let (body, deadline) = entry.body.split_last_chunk().expect("the tag says so");
+            entry.deadline = Some(u64::from_le_bytes(*deadline));
+            entry.body.truncate(body.len());
+        }
+        entry.counted = Totals { keys: 1, expiring: entry.deadline.is_some().into() };
+        Ok(entry)
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.counted.keys == 1
+    }
+
+    /// Fails if the key is of another kind. If it is absent, it will be of this one.
+    #[inline]
+    pub(crate) fn of_kind(mut self, kind: Kind) -> Outcome<Self> {
+        if self.exists() && self.kind != kind {
+            return Err(WRONG_TYPE);
+        }
+        self.kind = kind;
+        Ok(self)
+    }
+
+    /// Writes the header.
+    pub(crate) fn save(mut self, view: &mut dyn View) {
+        let mut tag = self.kind as u8 | if self.spilled { SPILLED } else { 0 };
+        if let Some(deadline) = self.deadline {
+            self.body.extend_from_slice(&deadline.to_le_bytes());
+            tag |= HAS_DEADLINE;
+        }
+        self.body.push(tag);
+        view.put(self.key, HEADER, &self.body);
+        self.count_as(view, Totals { keys: 1, expiring: self.deadline.is_some().into() });
+    }
+
+    /// Saves the key with this deadline, or deletes it if that is not in the future.
+    pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: i64) -> Outcome {
+        if deadline_ms <= view.now_ms() as i64 {
+            return Ok(self.delete(view)?);
+        }
+        self.deadline = Some(deadline_ms as u64);
+        self.save(view);
+        Ok(())
+    }
+
+    /// Deletes the key, if it exists.
+    pub(crate) fn delete(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
+        self.reset(view, self.kind)?;
+        if self.exists() {
+            view.delete(self.key, HEADER);
+            self.count_as(view, Totals::default());
+        }
+        Ok(())
+    }
+
+    /// Drops the key's contents and deadline, to make way for others. It must then be saved.
+    #[inline]
+    pub(crate) fn reset(&mut self, view: &mut dyn View, kind: Kind) -> Result<(), Interrupted> {
+        if self.spilled {
+            self.delete_members(view)?;
+        }
+        (self.kind, self.deadline, self.spilled) = (kind, None, false);
+        self.body.clear();
+        Ok(())
+    }
+
+    /// Replaces another key with a copy of this one.
+    pub(crate) fn copy_to(&self, view: &mut dyn View, mut target: Entry) -> Outcome {
+        let members = self.members(view)?;
+        target.reset(view, self.kind)?;
+        members.iter().for_each(|(field, value)| view.put(target.key, field, value));
+        (target.deadline, target.spilled) = (self.deadline, self.spilled);
+        target.body.clone_from(&self.body);
+        target.save(view);
+        Ok(())
+    }
+
+    fn members(&self, view: &mut dyn View) -> Outcome<Rows> {
+        if !self.spilled {
+            return Ok(Rows::default());
+        }
+        Rows::collect(|visit| {
+            view.scan(self.key, (Unbounded, Unbounded), Direction::Forward, visit)
+        })
+    }
+
+    fn delete_members(&self, view: &mut dyn View) -> Result<(), Interrupted> {
+        let len = varint::take(&mut &self.body[..]).expect("a spilled body starts with its length");
+        let objects = if self.kind == Kind::SortedSet { 2 * len } else { len };
+        if objects > MAX_SINGLE_DELETES as u64 {
+            view.clear_members(self.key);
+            return Ok(());
+        }
+        let mut fields = Vec::new();
+        view.scan(self.key, (Unbounded, Unbounded), Direction::Forward, &mut |field, _| {
+            fields.push(field.to_vec());
+            Continue(())
+        })?;
+        fields.iter().for_each(|field| view.delete(self.key, field));
+        Ok(())
+    }
+
+    /// Makes this the entry of an absent key.
+    fn forget(&mut self) {
+        (self.deadline, self.spilled, self.counted) = (None, false, Totals::default());
+        self.body.clear();
+    }
+
+    fn count_as(&mut self, view: &mut dyn View, now: Totals) {
+        let was = std::mem::replace(&mut self.counted, now);
+        if now != was {
+            let (keys, expiring) = (now.keys - was.keys, now.expiring - was.expiring);
+            view.add_to_totals(Totals { keys, expiring });
+        }
+    }
+}
+
+/// A key's stored deadline in milliseconds since 1970, even if it has passed.
+pub fn deadline(view: &mut dyn View, key: &[u8]) -> Result<Option<u64>, Interrupted> {
+    Ok(Entry::load_even_if_expired(view, key)?.deadline)
+}
+
+/// Deletes a key if it has expired and the view can write.
+pub fn reap(view: &mut dyn View, key: &[u8]) -> Result<(), Interrupted> {
+    Entry::load(view, key).map(drop)
+}

@@ -1,0 +1,45 @@
+//! How Redis's values are made of a view's objects.
+//!
+//! Every object written is logged, shipped and replayed on each backup, so the aim is few objects
+//! and few bytes. A key's *header* holds its type, its deadline, and then one of three things:
+//!
+//! - a string's value;
+//! - a small collection, *packed* whole, so that any change to it is one object;
+//! - the count of a large collection, which has *spilled* into members and never packs again.
+//!
+//! | type | field of a member | its value |
+//! | --- | --- | --- |
+//! | set | hash, member | nothing |
+//! | hash | hash, field | value |
+//! | sorted set | hash, member | score |
+//! | | `0x80`, score, member | nothing |
+//! | list | index | element |
+//!
+//! The hash is 31 bits in four bytes. Members in its order make a scan's cursor a plain number
+//! that means the same on any node, and a random member one seek away. Scores and indexes are
+//! encoded to sort as bytes. A list's indexes have no gaps, and grow outwards from zero.
+//!
+//! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
+//!
+//! Left out: nothing counts the members below a score, so a rank is found by walking from an end.
+//!
+//! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
+//! the checksums of the log and the disk, so they are a bug.
+
+mod collection;
+mod header;
+mod list;
+mod map;
+mod packed;
+mod rows;
+mod sample;
+mod score;
+mod sorted;
+
+pub(crate) use header::{Entry, Kind};
+pub use header::{deadline, reap};
+pub(crate) use list::List;
+pub(crate) use map::Map;
+pub(crate) use rows::Rows;
+pub(crate) use score::Score;
+pub(crate) use sorted::{Interval, LexEdge, Selection};

@@ -1,0 +1,61 @@
+//! Rows copied out of a view, which cannot be used for anything else while it is being scanned.
+
+use std::ops::ControlFlow;
+
+use abreast_view::{Interrupted, Visitor};
+
+use crate::failure::{Outcome, TOO_LARGE};
+use crate::limits::MAX_LOADED_BYTES;
+
+/// Pairs of a member and a value, in two allocations of about [`MAX_LOADED_BYTES`] at most.
+#[derive(Default)]
+pub(crate) struct Rows {
+    bytes: Vec<u8>,
+    /// Where each member starts, its value starts, and its value ends.
+    bounds: Vec<[u32; 3]>,
+}
+
+impl Rows {
+    /// All that `scan` visits.
+    pub(crate) fn collect(
+        scan: impl FnOnce(&mut Visitor) -> Result<(), Interrupted>,
+    ) -> Outcome<Self> {
+        let (mut rows, mut outcome) = (Self::default(), Ok(()));
+        scan(&mut |member, value| {
+            outcome = rows.push(member, value);
+            if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        outcome.map(|()| rows)
+    }
+
+    pub(crate) fn push(&mut self, member: &[u8], value: &[u8]) -> Outcome {
+        let start = self.bytes.len();
+        let bounds = [start, start + member.len(), start + member.len() + value.len()];
+        if bounds[2] + size_of_val(&self.bounds[..]) > MAX_LOADED_BYTES {
+            return Err(TOO_LARGE);
+        }
+        self.bytes.extend_from_slice(member);
+        self.bytes.extend_from_slice(value);
+        self.bounds.push(bounds.map(|bound| bound as u32));
+        Ok(())
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bounds.len()
+    }
+
+    pub(crate) fn get(&self, index: usize) -> (&[u8], &[u8]) {
+        let [member, value, end] = self.bounds[index].map(|bound| bound as usize);
+        (&self.bytes[member..value], &self.bytes[value..end])
+    }
+
+    pub(crate) fn iter(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub(crate) fn members(&self) -> impl DoubleEndedIterator<Item = &[u8]> + ExactSizeIterator {
+        self.iter().map(|(member, _)| member)
+    }
+}

@@ -1,0 +1,24 @@
+//! Redis's commands: a [`Command`] and a view in, a reply and writes out.
+//!
+//! `table` defines every command. `handlers` says what each one means, in terms of the strings
+//! and collections that `layout` builds from a view's objects. Nothing here knows of threads,
+//! logs or roles, and a command touches nothing but its view and its reply, so it may be
+//! abandoned and run again.
+
+mod args;
+mod command;
+mod describe;
+mod failure;
+mod float;
+mod glob;
+mod handlers;
+mod layout;
+pub mod limits;
+mod reference;
+mod table;
+
+pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
+pub use describe::describe;
+pub use glob::glob_matches;
+pub use layout::{deadline, reap};
+pub use reference::reference_page;

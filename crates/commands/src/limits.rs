@@ -1,0 +1,34 @@
+//! Every size that the commands are tuned or bounded by.
+
+/// How large a collection may be while it is packed into its header.
+#[derive(Clone, Copy, Debug)]
+pub struct Packing {
+    /// Its members. Zero turns packing off.
+    pub members: u8,
+    /// Its members and their values, as encoded.
+    pub bytes: usize,
+}
+
+/// For sets, sorted sets and lists. Any values can read what any others wrote.
+pub const PACKING: Packing = Packing { members: 16, bytes: 512 };
+
+/// For hashes, which are mostly rows that are written and read whole.
+pub const HASH_PACKING: Packing = Packing { members: 24, bytes: 768 };
+
+/// Up to this many objects are deleted one by one, which spares the disk a range tombstone.
+pub const MAX_SINGLE_DELETES: usize = 64;
+
+/// The longest string that `APPEND` or `SETRANGE` will build. No record could hold a longer one.
+pub const MAX_STRING_BYTES: usize = abreast_log::MAX_RECORD_BYTES;
+
+/// The largest reply to a read.
+pub const MAX_REPLY_BYTES: usize = 512 << 20;
+
+/// The most that a command loads of a collection in order to copy, combine or pop from it.
+pub const MAX_LOADED_BYTES: usize = 512 << 20;
+
+/// The most members that one command draws with repetition.
+pub const MAX_DRAWS: usize = 1 << 20;
+
+/// The most that one step of a scan looks at, whatever its `COUNT`.
+pub const MAX_SCAN_COUNT: usize = 1 << 20;

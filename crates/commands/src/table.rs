@@ -1,0 +1,257 @@
+//! Every command. Lookup, locking, `COMMAND` and the reference page all come from here.
+//!
+//! A row is a name, an arity (see [`Command::arity`]), the keys, a handler and a summary.
+
+use crate::command::{Access, Command, Handler, Keys};
+use crate::handlers::algebra::{self, DIFF, INTER, UNION};
+use crate::handlers::maps::{self, HASH, SET, ZSET};
+use crate::handlers::ranges::{self, LEX, RANK, SCORE};
+use crate::handlers::{expiry, hashes, keys, lists, scans, sets, sorted_sets, strings};
+
+/// Commands that belong together.
+pub(crate) struct Group {
+    pub(crate) title: &'static str,
+    /// Its name in `COMMAND DOCS`.
+    pub(crate) name: &'static str,
+    /// Its name among Redis's access categories.
+    pub(crate) category: &'static str,
+    pub(crate) commands: &'static [Command],
+}
+
+#[rustfmt::skip]
+pub(crate) static GROUPS: [Group; 8] = [
+    Group { title: "Strings", name: "string", category: "@string", commands: STRINGS },
+    Group { title: "Hashes", name: "hash", category: "@hash", commands: HASHES },
+    Group { title: "Sets", name: "set", category: "@set", commands: SETS },
+    Group { title: "Sorted sets", name: "sorted-set", category: "@sortedset", commands: SORTED_SETS },
+    Group { title: "Lists", name: "list", category: "@list", commands: LISTS },
+    Group { title: "Keys", name: "generic", category: "@keyspace", commands: KEYS },
+    Group { title: "Transactions and positions", name: "transactions", category: "@transaction", commands: TRANSACTIONS },
+    Group { title: "The connection and the cluster", name: "connection", category: "@connection", commands: CONNECTION },
+];
+
+const ONE: Keys = Keys::Leading(1);
+const TWO: Keys = Keys::Leading(2);
+const ALL: Keys = Keys::Every(1);
+const PAIRS: Keys = Keys::Every(2);
+const COUNTED: Keys = Keys::CountedAt(1);
+const ONE_AND_COUNTED: Keys = Keys::CountedAt(2);
+const WHOLE: Keys = Keys::Whole;
+
+const READS_STRING: &str = "Reads the whole string.";
+const REWRITES_STRING: &str = "Writes the whole string again.";
+const REWRITES_IF_STRING: &str = "A string is written again whole.";
+const CONSTANT: &str = "The same for a collection of any size.";
+const COPIES: &str = "Writes every member again, and must fit in one record.";
+const STORES: &str = "The result must fit in one record.";
+const FROM_NEARER_END: &str = "Walks from the nearer end to the rank.";
+const COUNTS: &str = "Walks the members that it counts, unless they are all.";
+const DRAWS: &str = "A negative count draws at most 1,048,576.";
+const SHIFTS: &str = "Writes again the elements between the change and the nearer end.";
+
+#[rustfmt::skip]
+const STRINGS: &[Command] = &[
+    write("append", 3, ONE, strings::append, "Adds to the end of a string.").costs(REWRITES_STRING),
+    write("decr", 2, ONE, strings::decrby, "Subtracts one from an integer."),
+    write("decrby", 3, ONE, strings::decrby, "Subtracts from an integer."),
+    read("get", 2, ONE, strings::get, "Reads a string."),
+    write("getdel", 2, ONE, strings::getdel, "Reads a string and deletes it."),
+    write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline.").costs(REWRITES_STRING),
+    read("getrange", 4, ONE, strings::getrange, "Reads part of a string.").costs(READS_STRING),
+    write("getset", 3, ONE, strings::getset, "Sets a string and gives its old value."),
+    write("incr", 2, ONE, strings::incrby, "Adds one to an integer."),
+    write("incrby", 3, ONE, strings::incrby, "Adds to an integer."),
+    write("incrbyfloat", 3, ONE, strings::incrbyfloat, "Adds to a decimal number."),
+    read("mget", -2, ALL, strings::mget, "Reads several strings."),
+    write("mset", -3, PAIRS, strings::mset, "Sets several strings."),
+    write("msetnx", -3, PAIRS, strings::msetnx, "Sets several strings, if none of the keys exists."),
+    write("psetex", 4, ONE, strings::psetex, "Sets a string that lasts some milliseconds."),
+    write("set", -3, ONE, strings::set, "Sets a string. Takes NX, XX, GET, EX, PX, EXAT, PXAT and KEEPTTL."),
+    write("setex", 4, ONE, strings::setex, "Sets a string that lasts some seconds."),
+    write("setnx", 3, ONE, strings::msetnx, "Sets a string, if the key does not exist."),
+    write("setrange", 4, ONE, strings::setrange, "Overwrites part of a string.").costs(REWRITES_STRING),
+    read("strlen", 2, ONE, strings::strlen, "Gives a string's length.").costs(READS_STRING),
+    read("substr", 4, ONE, strings::getrange, "The old name of GETRANGE.").costs(READS_STRING),
+];
+
+#[rustfmt::skip]
+const HASHES: &[Command] = &[
+    write("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields."),
+    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists."),
+    read("hget", 3, ONE, hashes::hget, "Reads a field."),
+    read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
+    write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field."),
+    write("hincrbyfloat", 4, ONE, hashes::hincrbyfloat, "Adds to a decimal number in a field."),
+    read("hkeys", 2, ONE, hashes::hkeys, "Lists the fields."),
+    read("hlen", 2, ONE, maps::len::<HASH>, "Counts the fields."),
+    read("hmget", -3, ONE, hashes::hmget, "Reads several fields."),
+    write("hmset", -4, ONE, hashes::hmset, "Sets fields, and answers OK."),
+    read("hrandfield", -2, ONE, maps::random::<HASH>, "Draws fields at random.").costs(DRAWS),
+    read("hscan", -3, ONE, scans::hscan, "Reads some fields, from a cursor."),
+    write("hset", -4, ONE, hashes::hset, "Sets fields."),
+    write("hsetnx", 4, ONE, hashes::hsetnx, "Sets a field, if it does not exist."),
+    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value."),
+    read("hvals", 2, ONE, hashes::hvals, "Lists the values."),
+];
+
+#[rustfmt::skip]
+const SETS: &[Command] = &[
+    write("sadd", -3, ONE, sets::sadd, "Adds members."),
+    read("scard", 2, ONE, maps::len::<SET>, "Counts the members."),
+    read("sdiff", -2, ALL, algebra::sets::<DIFF>, "Lists what is in the first set and no other."),
+    write("sdiffstore", -3, ALL, algebra::sstore::<DIFF>, "Stores a difference.").costs(STORES),
+    read("sinter", -2, ALL, algebra::sets::<INTER>, "Lists what is in every set."),
+    read("sintercard", -3, COUNTED, algebra::sintercard, "Counts what is in every set."),
+    write("sinterstore", -3, ALL, algebra::sstore::<INTER>, "Stores an intersection.").costs(STORES),
+    read("sismember", 3, ONE, maps::has::<SET>, "Says whether something is a member."),
+    read("smembers", 2, ONE, sets::smembers, "Lists the members."),
+    read("smismember", -3, ONE, sets::smismember, "Says which of several are members."),
+    write("smove", 4, TWO, sets::smove, "Moves a member to another set."),
+    write("spop", -2, ONE, sets::spop, "Removes members at random."),
+    read("srandmember", -2, ONE, maps::random::<SET>, "Draws members at random.").costs(DRAWS),
+    write("srem", -3, ONE, maps::remove::<SET>, "Removes members."),
+    read("sscan", -3, ONE, scans::sscan, "Reads some members, from a cursor."),
+    read("sunion", -2, ALL, algebra::sets::<UNION>, "Lists what is in any of the sets."),
+    write("sunionstore", -3, ALL, algebra::sstore::<UNION>, "Stores a union.").costs(STORES),
+];
+
+#[rustfmt::skip]
+const SORTED_SETS: &[Command] = &[
+    write("zadd", -4, ONE, sorted_sets::zadd, "Adds members or sets their scores. Takes NX, XX, GT, LT, CH and INCR."),
+    read("zcard", 2, ONE, maps::len::<ZSET>, "Counts the members."),
+    read("zcount", 4, ONE, ranges::count::<SCORE>, "Counts the members between two scores.").costs(COUNTS),
+    read("zdiff", -3, COUNTED, algebra::zsets::<DIFF>, "Lists what is in the first set and no other."),
+    write("zdiffstore", -4, ONE_AND_COUNTED, algebra::zstore::<DIFF>, "Stores a difference.").costs(STORES),
+    write("zincrby", 4, ONE, sorted_sets::zincrby, "Adds to a member's score."),
+    read("zinter", -3, COUNTED, algebra::zsets::<INTER>, "Lists what is in every set."),
+    read("zintercard", -3, COUNTED, algebra::zintercard, "Counts what is in every set."),
+    write("zinterstore", -4, ONE_AND_COUNTED, algebra::zstore::<INTER>, "Stores an intersection.").costs(STORES),
+    read("zlexcount", 4, ONE, ranges::count::<LEX>, "Counts the members between two strings.").costs(COUNTS),
+    write("zmpop", -4, COUNTED, sorted_sets::zmpop, "Pops from the first set that has members."),
+    read("zmscore", -3, ONE, sorted_sets::zmscore, "Reads several scores."),
+    write("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members."),
+    write("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members."),
+    read("zrandmember", -2, ONE, maps::random::<ZSET>, "Draws members at random.").costs(DRAWS),
+    read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").costs(FROM_NEARER_END),
+    read("zrangebylex", -4, ONE, ranges::up::<LEX>, "Reads the members between two strings."),
+    read("zrangebyscore", -4, ONE, ranges::up::<SCORE>, "Reads the members between two scores."),
+    write("zrangestore", -5, TWO, ranges::zrangestore, "Stores a range.").costs(STORES),
+    read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").costs(FROM_NEARER_END),
+    write("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members."),
+    write("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings."),
+    write("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks.").costs(FROM_NEARER_END),
+    write("zremrangebyscore", 4, ONE, ranges::remove::<SCORE>, "Removes the members between two scores."),
+    read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").costs(FROM_NEARER_END),
+    read("zrevrangebylex", -4, ONE, ranges::down::<LEX>, "Reads between two strings, highest first."),
+    read("zrevrangebyscore", -4, ONE, ranges::down::<SCORE>, "Reads between two scores, highest first."),
+    read("zrevrank", -3, ONE, sorted_sets::zrevrank, "Gives a member's rank from the highest.").costs(FROM_NEARER_END),
+    read("zscan", -3, ONE, scans::zscan, "Reads some members, from a cursor."),
+    read("zscore", 3, ONE, sorted_sets::zscore, "Reads a score."),
+    read("zunion", -3, COUNTED, algebra::zsets::<UNION>, "Lists what is in any of the sets."),
+    write("zunionstore", -4, ONE_AND_COUNTED, algebra::zstore::<UNION>, "Stores a union.").costs(STORES),
+];
+
+#[rustfmt::skip]
+const LISTS: &[Command] = &[
+    read("lindex", 3, ONE, lists::lindex, "Reads an element.").costs("The same at any index."),
+    write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(SHIFTS),
+    read("llen", 2, ONE, lists::llen, "Counts the elements."),
+    write("lmove", 5, TWO, lists::lmove, "Moves an element from an end of one list to an end of another."),
+    write("lmpop", -4, COUNTED, lists::lmpop, "Pops from the first list that has elements."),
+    write("lpop", -2, ONE, lists::lpop, "Removes the first elements."),
+    read("lpos", -3, ONE, lists::lpos, "Finds where an element is."),
+    write("lpush", -3, ONE, lists::lpush, "Adds elements at the front."),
+    write("lpushx", -3, ONE, lists::lpushx, "Adds elements at the front, if the list exists."),
+    read("lrange", 4, ONE, lists::lrange, "Reads a range.").costs("The same from any index."),
+    write("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(SHIFTS),
+    write("lset", 4, ONE, lists::lset, "Replaces an element.").costs("The same at any index."),
+    write("ltrim", 4, ONE, lists::ltrim, "Keeps only a range.").costs("The lesser of what goes and what stays."),
+    write("rpop", -2, ONE, lists::rpop, "Removes the last elements."),
+    write("rpoplpush", 3, TWO, lists::lmove, "Moves the last element to the front of another list."),
+    write("rpush", -3, ONE, lists::rpush, "Adds elements at the back."),
+    write("rpushx", -3, ONE, lists::rpushx, "Adds elements at the back, if the list exists."),
+];
+
+#[rustfmt::skip]
+const KEYS: &[Command] = &[
+    write("copy", -3, TWO, keys::copy, "Copies a key.").costs(COPIES),
+    read("dbsize", 1, WHOLE, keys::dbsize, "Counts the keys, with expired ones that are not yet deleted."),
+    write("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT),
+    read("exists", -2, ALL, keys::exists, "Counts the given keys that exist."),
+    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now.").costs(REWRITES_IF_STRING),
+    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970.").costs(REWRITES_IF_STRING),
+    read("expiretime", 2, ONE, expiry::expiretime, "Reads a deadline, in seconds since 1970."),
+    write("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record."),
+    write("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record."),
+    read("keys", 2, WHOLE, scans::keys, "Lists the keys that match a pattern.").costs("Reads every key, from disk if need be."),
+    write("persist", 2, ONE, expiry::persist, "Removes a deadline.").costs(REWRITES_IF_STRING),
+    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now.").costs(REWRITES_IF_STRING),
+    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970.").costs(REWRITES_IF_STRING),
+    read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
+    read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
+    read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random."),
+    write("rename", 3, TWO, keys::rename, "Renames a key.").costs(COPIES),
+    write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(COPIES),
+    read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor."),
+    read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
+    read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
+    read("type", 2, ONE, keys::kind, "Gives a key's type."),
+    write("unlink", -2, ALL, keys::del, "The same as DEL.").costs(CONSTANT),
+];
+
+#[rustfmt::skip]
+const TRANSACTIONS: &[Command] = &[
+    server("at", -4, "Runs a command at a position of at least some number, and gives the position with its reply."),
+    server("discard", 1, "Drops the queued commands."),
+    server("exec", 1, "Runs the queued commands as one."),
+    server("multi", 1, "Starts to queue commands."),
+    server("position", 1, "Gives the position of this connection's last data command."),
+    server("unwatch", 1, "Stops watching keys."),
+    server("wait", 3, "Counts the backups that have this connection's writes."),
+    server("waitaof", 4, "Counts the nodes that have this connection's writes on disk."),
+    Command { keys: ALL, ..server("watch", -2, "Makes the next EXEC fail if any of these keys changes first.") },
+];
+
+#[rustfmt::skip]
+const CONNECTION: &[Command] = &[
+    server("abreast", -2, "Administers the cluster."),
+    server("auth", -2, "Signs in."),
+    server("client", -2, "Names and describes connections."),
+    server("command", -1, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST."),
+    server("config", -2, "Reads settings."),
+    server("echo", 2, "Answers with its argument."),
+    server("hello", -1, "Chooses RESP2 or RESP3, and may sign in."),
+    server("info", -1, "Describes the node."),
+    server("ping", -1, "Answers PONG."),
+    server("quit", -1, "Closes the connection."),
+    server("readonly", 1, "Does nothing: a backup always serves reads."),
+    server("readwrite", 1, "Does nothing."),
+    server("reset", 1, "Makes the connection as new."),
+    server("role", 1, "Says whether the node is the primary."),
+    server("select", 2, "Chooses database 0, the only one."),
+    server("sentinel", -2, "Finds the primary and the backups, as Redis Sentinel does."),
+    server("subscribe", -2, "Listens for Sentinel's news of a failover."),
+    server("time", 1, "Gives the node's time."),
+    server("unsubscribe", -1, "Stops listening."),
+];
+
+type Text = &'static str;
+
+const fn server(name: Text, arity: i8, summary: Text) -> Command {
+    let (access, keys) = (Access::Server, Keys::None);
+    Command { name, access, arity, keys, summary, cost: None, handler: None }
+}
+
+const fn read(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
+    Command { access: Access::Read, keys, handler: Some(handler), ..server(name, arity, summary) }
+}
+
+const fn write(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
+    Command { access: Access::Write, ..read(name, arity, keys, handler, summary) }
+}
+
+impl Command {
+    const fn costs(self, cost: Text) -> Self {
+        Self { cost: Some(cost), ..self }
+    }
+}
