@@ -1,0 +1,236 @@
+//! The state machine, and the carrying out of its outputs. All of it runs under one lock, so none
+//! of it waits: slow work is queued for a thread, in the order of the outputs.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::{Batch, Epoch, Mark, Position};
+use abreast_replication::{
+    CommandError, Envelope, Input, LogId, Name, Output, StoreHealth, StreamId, Time, Timing,
+};
+use abreast_store::Store;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+
+use crate::coordination::Call;
+use crate::leadership::Leadership;
+use crate::peers::{Note, Peers};
+use crate::shared::Shared;
+use crate::status::Failovers;
+use crate::worker::Worker;
+use crate::{clock, shipping, transfer};
+
+/// Ticks between two looks at the whole cluster.
+const TICKS_PER_REVIEW: u64 = 5;
+/// If the sealer is held by the disk for this long, the ticker seals, so that overload is noticed.
+const MAX_UNSEALED: Duration = Duration::from_millis(50);
+
+pub(crate) struct Driver {
+    pub(crate) machine: abreast_replication::Node,
+    pub(crate) store: Arc<Store>,
+    /// The end of the log, written yet or not. Out of date between a cut's start and its end.
+    pub(crate) end: Mark,
+    pub(crate) leadership: Option<Leadership>,
+    pub(crate) peers: Peers,
+    pub(crate) failovers: Failovers,
+    /// Whoever waits for the command under way.
+    pub(crate) commander: Option<oneshot::Sender<Result<(), CommandError>>>,
+    /// The last [`Output::Fresh`], unless serving has stopped since.
+    fresh: Option<Time>,
+    /// The one stream to each peer.
+    streams: HashMap<Name, (StreamId, Worker)>,
+    /// Holds one call at most, since the state machine waits for each answer.
+    coordinator: mpsc::UnboundedSender<Call>,
+    /// Once set, outputs are dropped.
+    stopped: bool,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        machine: abreast_replication::Node,
+        store: Arc<Store>,
+        end: Mark,
+        coordinator: mpsc::UnboundedSender<Call>,
+    ) -> Self {
+        Self {
+            machine,
+            store,
+            end,
+            leadership: None,
+            peers: Peers::default(),
+            failovers: Failovers::default(),
+            commander: None,
+            fresh: None,
+            streams: HashMap::new(),
+            coordinator,
+            stopped: false,
+        }
+    }
+
+    /// Carries out every output, except that messages for `divert` are returned.
+    pub(crate) fn dispatch(&mut self, shared: &Arc<Shared>, divert: Option<Name>) -> Vec<Envelope> {
+        let mut diverted = Vec::new();
+        while let Some(output) = self.machine.poll() {
+            match output {
+                _ if self.stopped => {}
+                Output::Send { to, envelope } if Some(to) == divert => diverted.push(envelope),
+                output => self.carry_out(shared, output),
+            }
+        }
+        diverted
+    }
+
+    fn carry_out(&mut self, shared: &Arc<Shared>, output: Output) {
+        match output {
+            Output::Send { to, envelope } => self.peers.send(to, Note::Protocol(envelope)),
+            Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
+            Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config))),
+            Output::Configured(config) => self.peers.configure(shared, &config),
+            Output::Ship { to, stream, after } => {
+                let worker = shipping::start(shared, self.peers.contact(to), stream, after);
+                self.streams.insert(to, (stream, worker));
+            }
+            Output::SendCheckpoint { to, stream } => {
+                let worker = transfer::start(shared, self.peers.contact(to), stream, &self.store);
+                self.streams.insert(to, (stream, worker));
+            }
+            Output::StopShipping { stream, .. } => self.streams.retain(|_, (id, _)| *id != stream),
+            Output::Cut(position) => {
+                tracing::info!(%position, "cutting the log");
+                shared.tail.cut(position);
+                shared.disk.queue_cut(position);
+            }
+            Output::Lead { epoch, after } => self.lead(shared, epoch, after),
+            Output::Lease(until) => self.renew_lease(shared, until),
+            Output::Close => {
+                self.leadership.as_mut().expect("only a leader closes").close();
+                self.seal(shared);
+                self.machine.handle(clock::now(), Input::Closed);
+            }
+            Output::StopLeading => self.stop_leading(shared),
+            Output::Commit(position) => {
+                if !self.leadership.as_mut().is_some_and(|l| l.publish(position)) {
+                    shared.replayer.allow(position);
+                }
+            }
+            Output::Fresh(time) => self.set_fresh(shared, Some(time)),
+            Output::StopServing => self.set_fresh(shared, None),
+            Output::Finished(outcome) => drop(self.commander.take().map(|c| c.send(outcome))),
+            Output::Halt(halt) => {
+                shared.fail(halt.into());
+                self.stop_serving(shared);
+            }
+        }
+    }
+
+    /// Adds a batch that the state machine knows of to the log. The caller sees to the flush.
+    pub(crate) fn append(&mut self, shared: &Shared, batch: Batch) {
+        assert!(batch.follows(self.end), "{:?} does not follow {:?}", batch.header(), self.end);
+        self.end = batch.end();
+        shared.disk.queue_batch(batch.clone());
+        shared.tail.push(batch);
+    }
+
+    /// Moves the sequencer's records, if this node has one, to the log.
+    pub(crate) fn seal(&mut self, shared: &Shared) {
+        let now = clock::now();
+        let batches = self.leadership.as_mut().map(|l| l.seal(now)).unwrap_or_default();
+        if let Some(last) = batches.last() {
+            self.machine.handle(now, Input::Appended(last.end().into()));
+        }
+        batches.into_iter().for_each(|batch| self.append(shared, batch));
+    }
+
+    fn lead(&mut self, shared: &Shared, epoch: Epoch, after: LogId) {
+        assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
+        tracing::info!(%epoch, position = %after.position, "elected");
+        let interval = shared.options.tuning.checkpoint_interval;
+        self.leadership = Some(Leadership::begin(self.end, epoch, interval));
+        shared.disk.wake_sealer();
+    }
+
+    fn renew_lease(&mut self, shared: &Shared, until: Time) {
+        let leadership = self.leadership.as_mut().expect("only a leader has a lease");
+        if let Some(service) = &leadership.service {
+            return service.renew(until);
+        }
+        assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");
+        tracing::info!(epoch = %self.end.epoch, "serving as primary");
+        let services = &shared.outlets.services;
+        leadership.service = Some(services.lead(&self.store, &leadership.sequencer, until));
+    }
+
+    fn stop_leading(&mut self, shared: &Shared) {
+        tracing::info!("no longer leading");
+        if self.leadership.take().is_some_and(|leadership| leadership.service.is_some()) {
+            // The service ends first. Replay will reach its uncertain positions with other records.
+            self.set_fresh(shared, self.fresh);
+            shared.replayer.roll_back();
+        }
+    }
+
+    fn set_fresh(&mut self, shared: &Shared, fresh: Option<Time>) {
+        self.fresh = fresh;
+        let is_primary = self.leadership.as_ref().is_some_and(|l| l.service.is_some());
+        match fresh {
+            Some(_) if is_primary => {}
+            Some(time) => shared.outlets.services.follow(&self.store, time),
+            None => shared.outlets.services.withdraw(),
+        }
+    }
+
+    fn stop_serving(&mut self, shared: &Shared) {
+        self.stopped = true;
+        self.commander = None;
+        self.leadership.take().iter_mut().for_each(Leadership::close);
+        shared.outlets.services.withdraw();
+    }
+
+    /// Ends all serving and sending for good, and gives up the threads to be joined.
+    pub(crate) fn stop(&mut self, shared: &Shared) -> Vec<Worker> {
+        self.stop_serving(shared);
+        let streams = self.streams.drain().map(|(_, (_, worker))| worker);
+        streams.chain(self.peers.disconnect()).collect()
+    }
+
+    fn tick(&mut self, shared: &Arc<Shared>) {
+        let readable = Input::Readable(self.store.readable().position);
+        let failure = shared.has_failed().then_some(Input::DiskFailed);
+        for input in failure.into_iter().chain([readable, Input::Tick]) {
+            self.machine.handle(clock::now(), input);
+            self.dispatch(shared, None);
+        }
+        if self.leadership.as_ref().is_some_and(|l| clock::now() > l.sealed_at + MAX_UNSEALED) {
+            self.seal(shared);
+        }
+    }
+
+    fn review(&mut self) {
+        let status = self.machine.status();
+        self.failovers.observe(&status);
+        let backups = status.members.iter().filter(|m| m.reachable && m.name != status.name);
+        let replaying = backups
+            .filter_map(|member| member.report)
+            .filter(|report| report.store == StoreHealth::Sound && !report.rebuilding);
+        let replayed: Option<Position> = replaying.map(|report| report.readable).max();
+        if let Some(leadership) = self.leadership.as_mut().filter(|l| l.service.is_some()) {
+            leadership.review(clock::now(), self.store.readable().position, replayed);
+        }
+    }
+}
+
+/// Tells the state machine that time passes.
+pub(crate) async fn run_ticker(shared: &Arc<Shared>) {
+    let mut interval = tokio::time::interval(Timing::TICK);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for count in 0.. {
+        interval.tick().await;
+        shared.drive(|driver| {
+            driver.tick(shared);
+            if count % TICKS_PER_REVIEW == 0 {
+                driver.review();
+            }
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! What can go wrong.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use abreast_coordinator::Unreachable;
+use abreast_log::DiskError;
+use abreast_replication::{CommandError, Halt, NameError};
+use serde::{Deserialize, Serialize};
+
+use crate::Url;
+
+/// Why a cluster could not be made, or a node could not start or go on.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// There is a cluster at this coordinator already.
+    #[error("the cluster already exists")]
+    AlreadyExists,
+    /// There is none.
+    #[error("there is no cluster at {0}: create one with `abreast init`")]
+    NoCluster(Url),
+    /// The list of members makes no sense.
+    #[error("a cluster needs at least two members, each with its own name and address")]
+    Members,
+    /// A member's name makes no sense.
+    #[error(transparent)]
+    Name(#[from] NameError),
+    /// The coordinator did not answer.
+    #[error(transparent)]
+    Coordinator(#[from] Unreachable),
+    /// The peer port could not be opened.
+    #[error("cannot listen for peers on {0}: {1}")]
+    Listen(String, Arc<io::Error>),
+    /// Another process holds the data folder's lock.
+    #[error("{} is in use by another process", .0.display())]
+    FolderInUse(PathBuf),
+    /// The data folder was made for another cluster.
+    #[error("{} holds the data of another cluster", .0.display())]
+    WrongCluster(PathBuf),
+    /// The data folder was made for another member.
+    #[error("{} holds the data of the member {}", .0.display(), .1)]
+    WrongMember(PathBuf, String),
+    /// Something was not written by this version of the program.
+    #[error("{0} is not in a format that this version can read")]
+    Format(String),
+    /// The data folder could not be read or changed.
+    #[error("the data folder failed: {0}")]
+    Folder(Arc<io::Error>),
+    /// The log failed.
+    #[error(transparent)]
+    Log(Arc<DiskError>),
+    /// The store failed.
+    #[error(transparent)]
+    Store(Arc<abreast_store::Error>),
+    /// The rules of replication say that this process must stop.
+    #[error(transparent)]
+    Halted(#[from] Halt),
+    /// A bug.
+    #[error("the thread {0} panicked")]
+    Panicked(String),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Folder(error.into())
+    }
+}
+
+impl From<DiskError> for Error {
+    fn from(error: DiskError) -> Self {
+        Self::Log(error.into())
+    }
+}
+
+impl From<abreast_store::Error> for Error {
+    fn from(error: abreast_store::Error) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+/// Why an operator's request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// The node that had to do it would not, or did not finish.
+    #[error(transparent)]
+    Refused(#[from] CommandError),
+    /// It needs a primary.
+    #[error("there is no primary at present: see the status")]
+    NoPrimary,
+    /// It named something that cannot be a member.
+    #[error("{0:?} is not a valid name")]
+    Name(String),
+    /// The node that had to do it did not answer, and may have done it.
+    #[error("{name} did not answer: {reason}")]
+    Unreachable {
+        /// That node.
+        name: String,
+        /// What happened instead.
+        reason: String,
+    },
+}

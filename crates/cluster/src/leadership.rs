@@ -1,0 +1,180 @@
+//! What a node holds while it leads: when to seal, what to mark, and when to refuse writes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer};
+use abreast_replication::Time;
+
+use crate::{Service, clock};
+
+/// How often an idle primary moves the log's time on, while any key has a deadline.
+pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
+/// Under load, sealing waits up to this long after the last, so that per-batch costs stay small.
+const MAX_PACE: Duration = Duration::from_micros(750);
+/// The rate, in records a second, that earns the whole [`MAX_PACE`]. Lower rates wait in proportion,
+/// so a light load waits less than a sync takes anyway.
+const FULL_PACE_RATE: f64 = 200_000.0;
+/// More than the largest batch, so that one large record is no overload.
+const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
+/// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.
+const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
+/// Only a checkpoint relieves a congested store, so one is marked after this long.
+const CONGESTED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Leadership {
+    pub(crate) sequencer: Arc<Sequencer>,
+    /// From the first lease on. Before that, commits are replayed as on a backup.
+    pub(crate) service: Option<Arc<Service>>,
+    closed: bool,
+    /// Batches sealed since the first lease and not yet committed, and their size.
+    uncommitted: VecDeque<BatchHeader>,
+    uncommitted_bytes: usize,
+    sealed: Position,
+    pub(crate) sealed_at: Time,
+    /// What the next seal must end in, at least.
+    due: Point,
+    checkpoint_interval: Duration,
+    /// When the first batch after the last checkpoint was sealed, and the size of all since.
+    unchecked_since: Time,
+    unchecked_bytes: u64,
+    pace: Duration,
+    /// The committed position at each review, back to the last that is [`MAX_REPLAY_LAG`] old.
+    reviews: VecDeque<(Time, Position)>,
+    replay_is_behind: bool,
+}
+
+impl Leadership {
+    /// Appends the epoch's first record. It is a checkpoint, since nobody knows how overdue one is.
+    pub(crate) fn begin(end: Mark, epoch: Epoch, checkpoint_interval: Duration) -> Self {
+        let sequencer = Arc::new(Sequencer::new(end, epoch));
+        sequencer.append(Draft::tick(clock::wall_ms())).expect("a new sequencer takes a tick");
+        Self {
+            sequencer,
+            service: None,
+            closed: false,
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            sealed: end.position,
+            sealed_at: clock::now(),
+            due: Point::Checkpoint,
+            checkpoint_interval,
+            unchecked_since: clock::now(),
+            unchecked_bytes: 0,
+            pace: Duration::ZERO,
+            reviews: VecDeque::new(),
+            replay_is_behind: false,
+        }
+    }
+
+    /// Where records will appear, and the earliest time to seal them, unless no more will.
+    pub(crate) fn head(&self) -> Option<(Arc<Sequencer>, Time)> {
+        (!self.closed).then(|| (Arc::clone(&self.sequencer), self.sealed_at + self.pace))
+    }
+
+    /// Has the next seal end in [`Point::Verify`], if this node is serving.
+    pub(crate) fn ask_to_verify(&mut self) -> bool {
+        let serving = self.service.is_some() && !self.closed;
+        if serving {
+            self.due = Point::Verify;
+        }
+        serving
+    }
+
+    pub(crate) fn close(&mut self) {
+        self.closed = true;
+        self.service.iter().for_each(|service| service.refuse_writes());
+        self.sequencer.close();
+    }
+
+    /// Takes all records so far. With none, it makes one if a point or an expiry needs it.
+    pub(crate) fn seal(&mut self, now: Time) -> Vec<Batch> {
+        if let Some(service) = self.service.as_ref().filter(|_| !self.closed) {
+            if self.is_checkpoint_due(service, now) {
+                self.due = self.due.max(Point::Checkpoint);
+            }
+            let idle = now >= self.sealed_at + IDLE_TICK;
+            let wanted =
+                self.due != Point::Plain || idle && self.sequencer.end().totals.expiring > 0;
+            if wanted && self.sequencer.assigned() == self.sealed {
+                self.sequencer.append(Draft::tick(clock::wall_ms())).expect("it is open");
+            }
+        }
+        let batches = self.sequencer.seal(self.due);
+        let Some(last) = batches.last() else { return batches };
+        (self.sealed, self.sealed_at) = (last.end().position, now);
+        let bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
+        if self.unchecked_bytes == 0 {
+            self.unchecked_since = now;
+        }
+        self.unchecked_bytes = match std::mem::take(&mut self.due) {
+            Point::Plain => self.unchecked_bytes + bytes as u64,
+            Point::Checkpoint | Point::Verify => 0,
+        };
+        if self.service.is_some() {
+            self.uncommitted.extend(batches.iter().map(Batch::header));
+            self.uncommitted_bytes += bytes;
+            self.update_overload();
+        }
+        batches
+    }
+
+    fn is_checkpoint_due(&self, service: &Service, now: Time) -> bool {
+        let interval = match service.store.is_congested() {
+            true => self.checkpoint_interval.min(CONGESTED_CHECKPOINT_INTERVAL),
+            false => self.checkpoint_interval,
+        };
+        self.unchecked_bytes > 0
+            && (self.unchecked_bytes >= service.store.checkpoint_bytes()
+                || now >= self.unchecked_since + interval)
+    }
+
+    /// Makes committed writes readable, which acknowledges them. False if replay has to.
+    pub(crate) fn publish(&mut self, through: Position) -> bool {
+        let Some(service) = &self.service else { return false };
+        while let Some(header) = self.uncommitted.front().filter(|h| h.end.position <= through) {
+            service.store.publish(header);
+            self.uncommitted_bytes -= header.batch_size();
+            self.uncommitted.pop_front();
+        }
+        self.update_overload();
+        true
+    }
+
+    /// Sets the pace, and slows down for replay. `replayed` is the best backup's position.
+    pub(crate) fn review(&mut self, now: Time, committed: Position, replayed: Option<Position>) {
+        if let Some((then, before)) = self.reviews.back().filter(|(then, _)| *then < now) {
+            let rate = (committed.0 - before.0) as f64 / (now - *then).as_secs_f64();
+            self.pace = MAX_PACE.mul_f64((rate / FULL_PACE_RATE).min(1.0));
+        }
+        self.reviews.push_back((now, committed));
+        let is_old = |(then, _): &(Time, Position)| now - *then >= MAX_REPLAY_LAG;
+        while self.reviews.get(1).is_some_and(is_old) {
+            self.reviews.pop_front();
+        }
+        let oldest = &self.reviews[0];
+        self.replay_is_behind = is_old(oldest) && replayed.is_some_and(|best| best < oldest.1);
+        self.update_overload();
+    }
+
+    /// Why writes are being refused, if they are.
+    pub(crate) fn overload(&self) -> Option<&'static str> {
+        if self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
+            Some("the log's disks or the network are not keeping up: check them, or write less")
+        } else if self.replay_is_behind {
+            Some("every backup's replay is over a second behind: give them more replay threads")
+        } else if self.service.as_ref().is_some_and(|service| service.store.is_congested()) {
+            Some("checkpoints are not keeping up: give the primary more memory or a faster disk")
+        } else {
+            None
+        }
+    }
+
+    /// The service asks the store about congestion itself.
+    fn update_overload(&self) {
+        let overloaded = self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES || self.replay_is_behind;
+        self.service.iter().for_each(|service| service.set_overloaded(overloaded));
+    }
+}

@@ -1,0 +1,59 @@
+//! One node of a cluster: `abreast-replication`'s state machine on real sockets, threads and disks.
+//!
+//! The state machine sits behind one lock, in `driver`. Whichever thread has news takes the lock,
+//! tells the machine, and carries out what it answers. Nothing waits for a disk or a socket under
+//! that lock. So a write changes threads only where it changes machines, or goes two ways at once:
+//!
+//! ```text
+//! primary                                              backup
+//! client ─► sealer ─► sync
+//!              └► shipper ═══════ batches ═══════════► receiver: sync, and confirm
+//! client ◄─────── shipper: commit ◄── confirmation ───────┘
+//!                    └► control ───── commit ────────► control ─► replayer ─► readable
+//! ```
+//!
+//! | thread | module | does |
+//! | --- | --- | --- |
+//! | sealer | `disk`, `leadership` | closes batches on the primary, and writes them |
+//! | one for each connection | `peers`, `shipping`, `transfer`, `requests` | messages, log, checkpoints, an operator's requests |
+//! | replayer | `replayer` | feeds committed batches to replay |
+//! | ticker | `driver` | time, and the coordinator; it never waits for a disk |
+//! | chores | `chores` | trims the log, and compares digests |
+//!
+//! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
+//! The server sees none of this. It asks the [`Node`] for the present [`Service`].
+
+mod chores;
+mod clock;
+mod coordination;
+mod digests;
+mod disk;
+mod driver;
+mod error;
+mod folder;
+mod leadership;
+mod link;
+mod node;
+mod options;
+mod peers;
+mod replayer;
+mod requests;
+mod service;
+mod shared;
+mod shipping;
+mod status;
+mod tail;
+mod transfer;
+mod worker;
+
+pub use abreast_coordinator::Url;
+pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
+pub use coordination::init;
+pub use digests::DigestCheck;
+pub use error::{Error, RequestError};
+pub use link::Secret;
+pub use node::Node;
+pub use options::{Options, Tuning};
+pub use requests::{MemberDigest, Verification};
+pub use service::{Progress, Service, Unavailable};
+pub use status::{Failover, MemberStatus, Status};

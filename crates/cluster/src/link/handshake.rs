@@ -1,0 +1,141 @@
+//! Before anything else is said, each end shows that it has the same version, cluster and secret.
+//!
+//! Each end picks a nonce, and proves the secret by a keyed hash over both nonces and all that the
+//! caller claimed. The caller goes first, so a stranger learns nothing by calling. This keeps out
+//! those who can reach the port, not those who can read or alter the traffic.
+
+use std::time::Duration;
+use std::{fmt, io};
+
+use abreast_replication::Name;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::Link;
+
+const VERSION: u32 = 1;
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the nodes of a cluster know, and strangers do not.
+#[derive(Clone)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    /// Any bytes will do, if they are hard to guess.
+    pub fn new(bytes: impl AsRef<[u8]>) -> Self {
+        Self(blake3::derive_key("abreast 2027 peer secret", bytes.as_ref()))
+    }
+
+    /// Comparing the result takes constant time.
+    fn prove(&self, end: &str, hello: &Hello, challenge: u128) -> blake3::Hash {
+        let claims = postcard::to_allocvec(&(end, hello, challenge)).expect("plain data");
+        blake3::keyed_hash(&self.0, &claims)
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The caller's messages to the other end, which never wait behind data.
+    Control,
+    /// The caller sends its log, and gets confirmations back.
+    Log,
+    /// The caller sends a checkpoint.
+    Checkpoint,
+    /// The caller passes on an operator's request.
+    Request,
+}
+
+impl Purpose {
+    /// How long the other end may take nothing. A checkpoint is dear to start again.
+    fn patience(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Control => 2,
+            Self::Log | Self::Request => 5,
+            Self::Checkpoint => 60,
+        })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Hello {
+    cluster: u64,
+    from: Name,
+    to: Name,
+    purpose: Purpose,
+    nonce: u128,
+}
+
+/// A step's value, or the reason for hanging up.
+type Answer<T> = Result<T, String>;
+
+/// Who this node is, to its peers.
+#[derive(Clone, Debug)]
+pub(crate) struct Identity {
+    pub(crate) cluster: u64,
+    pub(crate) name: Name,
+    /// The empty secret, if none was given.
+    pub(crate) secret: Secret,
+}
+
+impl Identity {
+    /// Connects to the member `to`.
+    pub(crate) async fn call(&self, to: Name, address: &str, purpose: Purpose) -> io::Result<Link> {
+        let (cluster, from) = (self.cluster, self.name);
+        let hello = Hello { cluster, from, to, purpose, nonce: rand::random() };
+        let steps = async {
+            let mut link = Link::new(TcpStream::connect(address).await?)?;
+            link.give_up_after(purpose.patience())?;
+            link.sender.send(&VERSION).await?;
+            link.sender.send(&hello).await?;
+            let challenge = link.receiver.receive::<Answer<u128>>().await?.map_err(refused)?;
+            link.sender.send(self.secret.prove("caller", &hello, challenge).as_bytes()).await?;
+            let proof = link.receiver.receive::<Answer<[u8; 32]>>().await?.map_err(refused)?;
+            let genuine = self.secret.prove("called", &hello, challenge) == proof;
+            genuine.then_some(link).ok_or_else(|| refused("it does not know the secret".into()))
+        };
+        timeout(TIMEOUT, steps).await?
+    }
+
+    /// Takes a call, and says who it is from.
+    pub(crate) async fn answer(&self, stream: TcpStream) -> io::Result<(Name, Purpose, Link)> {
+        let steps = async {
+            let mut link = Link::new(stream)?;
+            if link.receiver.receive::<u32>().await? != VERSION {
+                return refuse(link, format!("only peer protocol {VERSION} is spoken here")).await;
+            }
+            let hello: Hello = link.receiver.receive().await?;
+            let challenge: u128 = rand::random();
+            link.sender.send(&Answer::Ok(challenge)).await?;
+            let proof: [u8; 32] = link.receiver.receive().await?;
+            if self.secret.prove("caller", &hello, challenge) != proof {
+                return refuse(link, "the peer secrets differ".into()).await;
+            }
+            if (hello.cluster, hello.to) != (self.cluster, self.name) {
+                let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
+                return refuse(link, reason).await;
+            }
+            let proof = self.secret.prove("called", &hello, challenge);
+            link.sender.send(&Answer::Ok(proof.as_bytes())).await?;
+            link.give_up_after(hello.purpose.patience())?;
+            Ok((hello.from, hello.purpose, link))
+        };
+        timeout(TIMEOUT, steps).await?
+    }
+}
+
+async fn refuse<T>(mut link: Link, reason: String) -> io::Result<T> {
+    link.sender.send(&Answer::<()>::Err(reason.clone())).await?;
+    Err(refused(reason))
+}
+
+fn refused(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason)
+}

@@ -1,0 +1,52 @@
+use tokio::net::TcpListener;
+
+use super::*;
+
+fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
+    Identity { cluster, name: name.parse().unwrap(), secret: Secret::new(secret) }
+}
+
+/// `caller` calls the member `to`, and reaches `b` of cluster 1.
+async fn connect(caller: Identity, to: &str) -> (io::Result<Link>, io::Result<Link>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let answer = async {
+        let (stream, _) = listener.accept().await?;
+        Ok(identity(1, "b", "secret").answer(stream).await?.2)
+    };
+    tokio::join!(caller.call(to.parse().unwrap(), &address, Purpose::Log), answer)
+}
+
+async fn pair() -> (Sender, Receiver) {
+    let (caller, called) = connect(identity(1, "a", "secret"), "b").await;
+    (caller.unwrap().sender, called.unwrap().receiver)
+}
+
+#[tokio::test]
+async fn the_wrong_secret_cluster_or_name_is_refused_at_both_ends() {
+    for (cluster, secret, to) in [(1, "guess", "b"), (2, "secret", "b"), (1, "secret", "c")] {
+        let (caller, called) = connect(identity(cluster, "a", secret), to).await;
+        assert_eq!(caller.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+        assert_eq!(called.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+    }
+}
+
+#[tokio::test]
+async fn data_arrives_whether_or_not_it_compresses() {
+    let (mut sender, mut receiver) = pair().await;
+    sender.compress = true;
+    let noise: Vec<u8> = (0..5000).map(|_| rand::random()).collect();
+    for data in [&[][..], &[7; 5000], &noise] {
+        sender.send_data(&[data, data]).await.unwrap();
+        assert_eq!(receiver.receive_data().await.unwrap(), [data, data].concat());
+    }
+}
+
+#[tokio::test]
+async fn an_oversized_or_damaged_frame_is_an_error() {
+    for frame in [&[255; 12][..], &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7]] {
+        let (mut sender, mut receiver) = pair().await;
+        sender.stream.write_all(frame).await.unwrap();
+        assert!(receiver.receive_data().await.is_err());
+    }
+}

@@ -1,0 +1,230 @@
+//! A node's life, from its start to its stop, and what the server can ask of it.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use abreast_log::{DiskError, Mark, Position, Writer};
+use abreast_replication::{Command, Halt, History, LogId, Name, Start};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::disk::{self, Disk};
+use crate::driver::{self, Driver};
+use crate::folder::Folder;
+use crate::link::Identity;
+use crate::requests::{self, Request};
+use crate::shared::{Outlets, Shared};
+use crate::tail::Tail;
+use crate::worker::{Worker, block_on};
+use crate::{Error, Options, RequestError, Secret, Service, Status, Verification};
+use crate::{chores, clock, coordination, peers};
+
+/// How long a stopping primary tries to hand over.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
+/// How long a stop waits for threads, which a hung disk may hold for ever.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
+/// Lets a failed node's last messages out, which make the failover quicker.
+const LAST_WORDS: Duration = Duration::from_millis(50);
+
+/// One running member of a cluster. Dropping it stops it without handing over.
+pub struct Node {
+    shared: Arc<Shared>,
+    /// None once stopped.
+    workers: Mutex<Option<Vec<Worker>>>,
+}
+
+impl Node {
+    /// Opens the data folder and joins the cluster; [`Self::service`] says when it can serve.
+    /// Blocks, for as long as the coordinator is down, and must not be called from a runtime's thread.
+    pub fn start(options: Options) -> Result<Arc<Self>, Error> {
+        let name: Name = options.name.parse()?;
+        let folder = Folder::lock(&options.dir)?;
+        let listener = TcpListener::bind(&options.peer_listen)
+            .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+            .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
+        let config = block_on(coordination::first_read(&options.coordinator))?;
+        config.member(name).ok_or(Halt::NotMember)?;
+        folder.claim(config.cluster, name)?;
+
+        let outlets = Arc::<Outlets>::default();
+        let store = outlets.open_store(&folder, &options)?;
+        let writer = open_log(&folder, &options, store.checkpointed())?;
+        let start = Start {
+            name,
+            client_address: options.client_address.clone(),
+            history: outline(&writer.log().history()),
+            checkpoint: store.checkpointed().position,
+            damaged: folder.has_loss(),
+            store: folder.health()?,
+            timing: options.tuning.timing,
+        };
+        tracing::info!(checkpoint = %start.checkpoint, log_end = %writer.end().position, "starting");
+        let machine = abreast_replication::Node::new(clock::now(), start);
+        let (coordinator, calls) = mpsc::unbounded_channel();
+        let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
+        let shared = Arc::new(Shared {
+            name,
+            identity: Identity { cluster: config.cluster, name, secret },
+            folder,
+            outlets,
+            tail: Tail::new(Arc::clone(writer.log()), options.memory),
+            replayer: Default::default(),
+            driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
+            disk: Disk::new(writer),
+            swapping: Mutex::new(()),
+            stopping: false.into(),
+            options,
+        });
+        shared.replayer.start(&shared, &store);
+        let workers = vec![
+            shared.spawn("peer-port", async |shared| peers::listen(shared, listener).await),
+            shared.spawn("ticker", async |shared| {
+                tokio::join!(driver::run_ticker(shared), coordination::serve(shared, calls));
+            }),
+            shared.spawn("sealer", async |shared| disk::run_sealer(shared)),
+            shared.spawn("chores", chores::run),
+        ];
+        Ok(Arc::new(Self { shared, workers: Some(workers).into() }))
+    }
+
+    /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
+    pub fn service(&self) -> Option<Arc<Service>> {
+        self.shared.outlets.services.current.load_full()
+    }
+
+    /// Fires when [`Self::service`] changes.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.shared.outlets.services.changes.subscribe()
+    }
+
+    /// The cluster as this node sees it. It does no I/O.
+    pub fn status(&self) -> Status {
+        Status::gather(&self.shared)
+    }
+
+    /// Has every member digest its whole state at one position.
+    pub async fn verify(&self) -> Result<Verification, RequestError> {
+        requests::verify(&self.shared).await
+    }
+
+    /// Has the primary hand over, losing nothing: by default to the backup that has replayed most.
+    pub async fn switchover(&self, to: Option<String>) -> Result<(), RequestError> {
+        let command = Command::Switchover { to: to.map(parse).transpose()? };
+        requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+    }
+
+    /// Lets a new node join. Start it afterwards.
+    pub async fn add_member(&self, name: String, peer_address: String) -> Result<(), RequestError> {
+        let command = Command::AddMember { name: parse(name)?, peer_address };
+        requests::ask(&self.shared, self.shared.name, Request::Command(command)).await.map(drop)
+    }
+
+    /// Takes a backup out of the cluster. It stops when it learns of that.
+    pub async fn remove_member(&self, name: String) -> Result<(), RequestError> {
+        let command = Command::RemoveMember { name: parse(name)? };
+        requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+    }
+
+    /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
+    /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
+    pub async fn accept_loss(&self) -> Result<(), RequestError> {
+        let request = Request::Command(Command::AcceptLoss);
+        requests::ask(&self.shared, self.shared.name, request).await.map(drop)
+    }
+
+    /// Declares a member's data wrong, so that it is replaced by a copy of the primary's. Its old
+    /// data is kept. Returns when the rebuild has been ordered.
+    pub async fn rebuild(&self, name: String) -> Result<(), RequestError> {
+        requests::rebuild(&self.shared, parse(name)?).await
+    }
+
+    /// Resolves on a fatal error. The node no longer serves, and the process should exit.
+    pub async fn failed(&self) -> Error {
+        let mut failure = self.shared.outlets.failure.subscribe();
+        let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        let error = error.expect("the node outlives this call");
+        if matches!(&error, Error::Store(error) if error.is_damage())
+            && let Err(error) = self.shared.folder.condemn_store()
+        {
+            tracing::warn!("the damage could not be noted for the next start: {error}");
+        }
+        tokio::time::sleep(LAST_WORDS).await;
+        error
+    }
+
+    /// Hands over if this node is primary, and stops. Blocks for a bounded time.
+    pub fn stop(&self) {
+        self.shut_down(true);
+    }
+
+    fn shut_down(&self, hand_over: bool) {
+        let Some(workers) = self.workers.lock().take() else { return };
+        let shared = Arc::clone(&self.shared);
+        let (done, finished) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            if hand_over {
+                let request = Request::Command(Command::Switchover { to: None });
+                let switchover = requests::ask(&shared, shared.name, request);
+                // A backup is refused at once. If a primary is, there will be an election.
+                drop(block_on(async { tokio::time::timeout(HANDOVER_LIMIT, switchover).await }));
+            }
+            shared.stopping.store(true, Ordering::SeqCst);
+            let senders = shared.driver.lock().stop(&shared);
+            workers.into_iter().chain(senders).for_each(Worker::join);
+            let store = Arc::clone(&shared.driver.lock().store);
+            shared.replayer.stop(&store);
+            done.send(shared.folder.unlock())
+        });
+        if !matches!(finished.recv_timeout(SHUTDOWN_LIMIT), Ok(Ok(()))) {
+            tracing::warn!("the node did not stop cleanly");
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.shut_down(false);
+    }
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
+    }
+}
+
+fn parse(name: String) -> Result<Name, RequestError> {
+    name.parse().map_err(|_| RequestError::Name(name))
+}
+
+/// Opens a log that reaches `checkpoint`. One that is damaged or does not is set aside.
+fn open_log(folder: &Folder, options: &Options, checkpoint: Mark) -> Result<Writer, Error> {
+    let open = || Writer::open(&folder.log(), options.tuning.segment_bytes);
+    match open() {
+        Ok(writer) => {
+            let history = writer.log().history();
+            if history.epoch_at(checkpoint.position) == Some(checkpoint.epoch) {
+                return Ok(writer);
+            }
+            tracing::warn!(?history, ?checkpoint, "the log does not hold the store's checkpoint");
+        }
+        Err(error @ DiskError::Damaged { .. }) => tracing::error!("{error}"),
+        Err(error) => return Err(error.into()),
+    }
+    folder.give_up_log()?;
+    let mut writer = open()?;
+    writer.reset(checkpoint)?;
+    Ok(writer)
+}
+
+/// The state machine knows epochs by their last records, and the log by their first.
+fn outline(log: &abreast_log::History) -> History {
+    let lasts = log.epochs.iter().skip(1).map(|(_, first)| Position(first.0 - 1));
+    let mut history = History::new(log.start.into());
+    for ((epoch, _), position) in log.epochs.iter().zip(lasts.chain([log.end.position])) {
+        history.push(LogId { epoch: *epoch, position });
+    }
+    history
+}

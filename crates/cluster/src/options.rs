@@ -1,0 +1,55 @@
+//! How a node is set up.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::{Secret, Timing, Url};
+
+/// What [`Node::start`](crate::Node::start) needs to know.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// This member's name.
+    pub name: String,
+    /// The data folder. It is created if need be.
+    pub dir: PathBuf,
+    /// `HOST:PORT` to listen on for peers.
+    pub peer_listen: String,
+    /// `HOST:PORT` at which clients reach this node.
+    pub client_address: String,
+    /// `HOST:PORT` at which it answers as a Sentinel, if it has a port for that.
+    pub sentinel_address: Option<String>,
+    /// Where the cluster's members and epoch are kept.
+    pub coordinator: Url,
+    /// Bytes for the store and the end of the log together.
+    pub memory: u64,
+    /// How a backup replays.
+    pub replay: abreast_replay::Options,
+    /// The same on every node. Without one, whoever reaches the peer port is believed.
+    pub peer_secret: Option<Secret>,
+    /// Normally the default.
+    pub tuning: Tuning,
+}
+
+/// Limits that tests shrink, to make rare paths common.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Leases and timeouts.
+    pub timing: Timing,
+    /// The size of the log's files.
+    pub segment_bytes: u64,
+    /// How much log is kept for a member that is behind. Past that, it gets a checkpoint.
+    pub max_log_bytes: u64,
+    /// The longest that a write waits for a checkpoint, and so for a comparison of digests.
+    pub checkpoint_interval: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            timing: Timing::default(),
+            segment_bytes: 64 << 20,
+            max_log_bytes: 4 << 30,
+            checkpoint_interval: Duration::from_secs(10),
+        }
+    }
+}

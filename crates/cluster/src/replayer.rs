@@ -1,0 +1,100 @@
+//! Feeds committed batches to replay. It reads them from the log, so however far behind replay is,
+//! nothing piles up in memory and no confirmation waits.
+
+use std::sync::Arc;
+
+use abreast_log::{DiskError, Point, Position};
+use abreast_replay::Replay;
+use abreast_store::Store;
+use parking_lot::{Condvar, Mutex};
+
+use crate::shared::Shared;
+use crate::worker::Worker;
+
+#[derive(Debug, Default)]
+pub(crate) struct Replayer {
+    orders: Mutex<Orders>,
+    changed: Condvar,
+    worker: Mutex<Option<Worker>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Orders {
+    /// Committed and durable here. It stands still while this node serves as primary.
+    through: Position,
+    roll_back: bool,
+    stop: bool,
+}
+
+impl Replayer {
+    /// Goes on from where `store` stands.
+    pub(crate) fn start(&self, shared: &Arc<Shared>, store: &Arc<Store>) {
+        *self.orders.lock() = Orders::default();
+        let store = Arc::clone(store);
+        *self.worker.lock() = Some(shared.spawn("replayer", async move |shared| {
+            run(shared, &store).unwrap_or_else(|error| shared.fail(error.into()));
+        }));
+    }
+
+    pub(crate) fn allow(&self, through: Position) {
+        self.order(|orders| orders.through = through);
+    }
+
+    /// Drops what a former primary wrote and did not commit, before anything more is replayed.
+    pub(crate) fn roll_back(&self) {
+        self.order(|orders| orders.roll_back = true);
+    }
+
+    /// Closes the store, which frees a replay that waits for its checkpoints, and ends replay.
+    pub(crate) fn stop(&self, store: &Store) {
+        self.order(|orders| orders.stop = true);
+        store.close();
+        let worker = self.worker.lock().take();
+        worker.into_iter().for_each(Worker::join);
+    }
+
+    fn order(&self, change: impl FnOnce(&mut Orders)) {
+        change(&mut self.orders.lock());
+        self.changed.notify_one();
+    }
+
+    fn next_orders(&self, submitted: Position) -> Orders {
+        let mut orders = self.orders.lock();
+        self.changed.wait_while(&mut orders, |o| !o.stop && !o.roll_back && o.through <= submitted);
+        let taken = *orders;
+        orders.roll_back = false;
+        taken
+    }
+}
+
+fn run(shared: &Shared, store: &Arc<Store>) -> Result<(), DiskError> {
+    loop {
+        let replay = Replay::start(Arc::clone(store), shared.options.replay.clone());
+        let orders = feed(shared, &replay, store.readable().position)?;
+        replay.finish();
+        if orders.stop {
+            return Ok(());
+        }
+        store.roll_back();
+    }
+}
+
+/// Submits batches until there are other orders.
+fn feed(shared: &Shared, replay: &Replay, mut submitted: Position) -> Result<Orders, DiskError> {
+    loop {
+        let orders = shared.replayer.next_orders(submitted);
+        if orders.stop || orders.roll_back {
+            return Ok(orders);
+        }
+        let batches = shared.tail.read(submitted)?;
+        let committed = batches.first().is_some_and(|b| b.end().position <= orders.through);
+        assert!(committed, "the log holds what is committed");
+        for batch in batches.into_iter().take_while(|b| b.end().position <= orders.through) {
+            submitted = batch.end().position;
+            if batch.header().point == Point::Verify {
+                shared.outlets.digests.lock().expect_whole(submitted);
+            }
+            replay.submit(batch);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! What an operator asks for. Any node takes a request, and passes it to the one that must do it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::Position;
+use abreast_replication::{Command, CommandError, MemberStatus, Name, StoreHealth, Time};
+use abreast_store::Digest;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::link::{Link, Purpose};
+use crate::shared::Shared;
+use crate::{RequestError, chores, clock};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Command(Command),
+    /// To the primary: mark a point at which all digest their whole state.
+    Verify,
+    /// An operator's verdict on this node's store.
+    Judge(StoreHealth),
+}
+
+/// With the position of the point, for [`Request::Verify`].
+type Reply = Result<Option<Position>, CommandError>;
+
+/// Every member's digest of its whole state at one position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// The position.
+    pub position: Position,
+    /// Every member.
+    pub members: Vec<MemberDigest>,
+}
+
+/// One member's part in a [`Verification`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberDigest {
+    /// The member.
+    pub name: String,
+    /// Its digest, or why there is none.
+    pub digest: Result<Digest, String>,
+}
+
+impl Verification {
+    /// Whether every member answered, and all agree.
+    pub fn passed(&self) -> bool {
+        self.members.iter().all(|m| m.digest.is_ok() && m.digest == self.members[0].digest)
+    }
+}
+
+/// Has the primary do `request`.
+pub(crate) async fn ask_primary(
+    shared: &Arc<Shared>,
+    request: Request,
+) -> Result<Option<Position>, RequestError> {
+    let primary = shared.driver.lock().machine.primary();
+    ask(shared, primary.ok_or(RequestError::NoPrimary)?, request).await
+}
+
+/// Has the member `name` do `request`.
+pub(crate) async fn ask(
+    shared: &Arc<Shared>,
+    name: Name,
+    request: Request,
+) -> Result<Option<Position>, RequestError> {
+    if name == shared.name {
+        return Ok(perform(shared, request).await?);
+    }
+    let contact = shared.driver.lock().peers.contact(name);
+    let exchange = async {
+        let mut link = contact.call(shared, Purpose::Request).await?;
+        link.sender.send(&request).await?;
+        // The other node gives up on a command first, unless it is frozen.
+        let patience = 2 * shared.options.tuning.timing.patience;
+        tokio::time::timeout(patience, link.receiver.receive::<Reply>()).await?
+    };
+    let unreachable = |error: io::Error| RequestError::Unreachable {
+        name: name.to_string(),
+        reason: error.to_string(),
+    };
+    Ok(exchange.await.map_err(unreachable)??)
+}
+
+pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
+    let reply = perform(shared, link.receiver.receive().await?).await;
+    link.sender.send(&reply).await
+}
+
+async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
+    if !shared.is_running() {
+        return Err(CommandError::NotRunning);
+    }
+    match request {
+        Request::Command(command) => {
+            let (commander, finished) = oneshot::channel();
+            shared.drive(|driver| {
+                driver
+                    .machine
+                    .command(clock::now(), command)
+                    .map(|()| driver.commander = Some(commander))
+            })?;
+            finished.await.unwrap_or(Err(CommandError::Unfinished)).map(|()| None)
+        }
+        Request::Verify => shared.drive(|driver| {
+            if !driver.leadership.as_mut().is_some_and(|l| l.ask_to_verify()) {
+                return Err(CommandError::NotPrimary);
+            }
+            driver.seal(shared);
+            shared.outlets.digests.lock().expect_whole(driver.end.position);
+            Ok(Some(driver.end.position))
+        }),
+        Request::Judge(health) => {
+            let shared = Arc::clone(shared);
+            let judge = move || {
+                let _swapping = shared.swapping.lock();
+                chores::set_health(&shared, health).unwrap_or_else(|e| shared.fail(e.into()));
+            };
+            let judged = tokio::task::spawn_blocking(judge).await;
+            judged.map(|()| None).map_err(|_| CommandError::Unfinished)
+        }
+    }
+}
+
+/// Marks a member's store as wrong. If that is the primary's, and every backup is under suspicion
+/// only for differing from it, they are cleared: otherwise nobody could take over.
+pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), RequestError> {
+    let status = shared.driver.lock().machine.status();
+    let (named, others): (Vec<_>, Vec<_>) = status.members.iter().partition(|m| m.name == name);
+    if named.is_empty() {
+        return Err(CommandError::NotMember(name).into());
+    }
+    let with = |health| {
+        let present = others.iter().filter(|member| member.reachable);
+        present.filter(|m| m.report.is_some_and(|r| r.store == health)).map(|m| m.name).collect()
+    };
+    let (sound, suspects): (Vec<Name>, Vec<Name>) =
+        (with(StoreHealth::Sound), with(StoreHealth::Suspect));
+    let leads = status.config.as_ref().is_some_and(|config| config.leader == Some(name));
+    match (leads, sound.is_empty()) {
+        (false, false) => {}
+        (true, false) => return Err(CommandError::IsPrimary(name).into()),
+        (true, true) if !suspects.is_empty() => {}
+        (_, true) => return Err(CommandError::NoBackup.into()),
+    }
+    ask(shared, name, Request::Judge(StoreHealth::Wrong)).await?;
+    for suspect in suspects.into_iter().filter(|_| leads) {
+        ask(shared, suspect, Request::Judge(StoreHealth::Sound)).await?;
+    }
+    Ok(())
+}
+
+/// Waits for each member's digest for as long as it is at work on it, or moving towards it.
+pub(crate) async fn verify(shared: &Arc<Shared>) -> Result<Verification, RequestError> {
+    let position = ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?;
+    let names: Vec<Name> = members(shared).iter().map(|member| member.name).collect();
+    let mut members = Vec::new();
+    for name in names {
+        let digest = wait_for_digest(shared, name, position).await.map_err(str::to_owned);
+        members.push(MemberDigest { name: name.to_string(), digest });
+    }
+    Ok(Verification { position, members })
+}
+
+fn members(shared: &Shared) -> Vec<MemberStatus> {
+    shared.driver.lock().machine.status().members
+}
+
+async fn wait_for_digest(
+    shared: &Shared,
+    name: Name,
+    position: Position,
+) -> Result<Digest, &'static str> {
+    let mut moved: (Time, Position) = (clock::now(), Position::ZERO);
+    while shared.is_running() {
+        let bulletin = shared.outlets.digests.lock().of(name, shared.name).cloned();
+        let bulletin = bulletin.unwrap_or_default();
+        if let Some(digest) = bulletin.whole_at(position) {
+            return Ok(digest);
+        }
+        let member = members(shared).into_iter().find(|m| m.name == name && m.reachable);
+        let report = member.and_then(|member| member.report).ok_or("it cannot be reached")?;
+        if report.rebuilding {
+            return Err("it is being rebuilt");
+        }
+        let approaching = report.readable < position && report.readable > moved.1;
+        if approaching || bulletin.verifying == position && report.readable >= position {
+            moved = (clock::now(), report.readable);
+        } else if clock::now() > moved.0 + shared.options.tuning.timing.patience {
+            return Err("it did not reach that position, or did not digest it");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Err("the node that was asked is stopping")
+}

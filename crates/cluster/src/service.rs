@@ -1,0 +1,202 @@
+//! What the server may do at present, in a form that costs next to nothing to check.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use abreast_log::{Position, Sequencer};
+use abreast_replication::Time;
+use abreast_store::Store;
+use arc_swap::ArcSwapOption;
+use tokio::sync::watch;
+
+use crate::clock;
+
+/// The promised 2 s, less a margin for clocks that run at different rates.
+const MAX_LAG: Duration = Duration::from_millis(1950);
+
+/// Why a request must be refused. Nothing was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// This node is a backup, or a primary that is handing over.
+    #[error("this node is not the primary")]
+    ReadOnly,
+    /// A backup is too far behind, or a primary has no lease.
+    #[error("this node cannot show that it is up to date")]
+    Stale,
+    /// No backup has confirmed this primary lately.
+    #[error("the primary has no backup to save a write on")]
+    NoReplicas,
+    /// Disks or replay are not keeping up.
+    #[error("writes are coming faster than they can be saved")]
+    Overloaded,
+    /// Ask the node for its next service.
+    #[error("this node's role has changed")]
+    Ended,
+}
+
+/// How far a [`Service`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Only grows, and stands still once `ended`. On the primary, a write is saved when this
+    /// reaches its position.
+    pub readable: Position,
+    /// Writes past `readable` are uncertain for ever.
+    pub ended: bool,
+}
+
+/// One store in one role.
+pub struct Service {
+    /// The data.
+    pub store: Arc<Store>,
+    /// Where writes go, on the primary.
+    pub sequencer: Option<Arc<Sequencer>>,
+    /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
+    valid_until: AtomicU64,
+    ended: AtomicBool,
+    read_only: AtomicBool,
+    overloaded: AtomicBool,
+    progress: watch::Sender<Progress>,
+}
+
+impl Service {
+    /// Whether to serve a read. Call it after the request has arrived, and before taking the
+    /// readable position.
+    pub fn may_read(&self) -> Result<(), Unavailable> {
+        let valid = (clock::now().as_nanos() as u64) < self.valid_until.load(SeqCst);
+        if self.has_ended() {
+            return Err(Unavailable::Ended);
+        }
+        valid.then_some(()).ok_or(Unavailable::Stale)
+    }
+
+    /// Whether to take a write. Call it after the request has arrived.
+    pub fn may_write(&self) -> Result<(), Unavailable> {
+        match self.may_read() {
+            Err(Unavailable::Ended) => Err(Unavailable::Ended),
+            _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
+            Err(_) => Err(Unavailable::NoReplicas),
+            _ if self.overloaded.load(SeqCst) || self.store.is_congested() => {
+                Err(Unavailable::Overloaded)
+            }
+            Ok(()) => Ok(()),
+        }
+    }
+
+    /// Whether the node has moved on to another service, or to none.
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(SeqCst)
+    }
+
+    /// Follows the readable position, and the end.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    pub(crate) fn renew(&self, until: Time) {
+        self.valid_until.fetch_max(until.as_nanos() as u64, SeqCst);
+    }
+
+    pub(crate) fn refuse_writes(&self) {
+        self.read_only.store(true, SeqCst);
+    }
+
+    pub(crate) fn set_overloaded(&self, overloaded: bool) {
+        // Every client thread reads this line of memory, so leave it alone when nothing changes.
+        if self.overloaded.load(SeqCst) != overloaded {
+            self.overloaded.store(overloaded, SeqCst);
+        }
+    }
+
+    fn advance(&self, readable: Position) {
+        self.progress.send_if_modified(|progress| {
+            let moves = !progress.ended && readable > progress.readable;
+            if moves {
+                progress.readable = readable;
+            }
+            moves
+        });
+    }
+
+    fn end(&self) {
+        self.ended.store(true, SeqCst);
+        self.progress.send_modify(|progress| progress.ended = true);
+    }
+}
+
+impl std::fmt::Debug for Service {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Service")
+            .field("progress", &*self.progress.borrow())
+            .finish_non_exhaustive()
+    }
+}
+
+/// The node's present service. Only the driver changes it, under its lock.
+#[derive(Debug, Default)]
+pub(crate) struct Services {
+    pub(crate) current: ArcSwapOption<Service>,
+    pub(crate) changes: watch::Sender<()>,
+}
+
+impl Services {
+    /// Serves as primary, with a lease `until`.
+    pub(crate) fn lead(
+        &self,
+        store: &Arc<Store>,
+        sequencer: &Arc<Sequencer>,
+        until: Time,
+    ) -> Arc<Service> {
+        self.begin(store, Some(Arc::clone(sequencer)), until)
+    }
+
+    /// Serves as a backup that was up to date at `fresh`, going on with that service if it has one.
+    pub(crate) fn follow(&self, store: &Arc<Store>, fresh: Time) {
+        match &*self.current.load() {
+            Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
+            _ => drop(self.begin(store, None, fresh + MAX_LAG)),
+        }
+    }
+
+    pub(crate) fn withdraw(&self) {
+        self.replace(None);
+    }
+
+    /// The store's readable position has moved. Called from any thread.
+    pub(crate) fn advance(&self, readable: Position) {
+        if let Some(service) = &*self.current.load() {
+            service.advance(readable);
+        }
+    }
+
+    fn begin(
+        &self,
+        store: &Arc<Store>,
+        sequencer: Option<Arc<Sequencer>>,
+        until: Time,
+    ) -> Arc<Service> {
+        let progress = Progress { readable: store.readable().position, ended: false };
+        let service = Arc::new(Service {
+            store: Arc::clone(store),
+            read_only: sequencer.is_none().into(),
+            sequencer,
+            valid_until: (until.as_nanos() as u64).into(),
+            ended: false.into(),
+            overloaded: false.into(),
+            progress: watch::Sender::new(progress),
+        });
+        self.replace(Some(Arc::clone(&service)));
+        // Replay may have told the last service of a move in the meantime.
+        service.advance(store.readable().position);
+        service
+    }
+
+    /// The new one is in place before the old one ends, so whoever sees the end finds it.
+    fn replace(&self, service: Option<Arc<Service>>) {
+        if let Some(old) = self.current.swap(service) {
+            old.end();
+        }
+        self.changes.send_replace(());
+    }
+}

@@ -1,0 +1,123 @@
+//! The log's way from one node to another, and the confirmations' way back.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use abreast_log::{Batch, DiskError, Position};
+use abreast_replication::{Input, Name, StreamId};
+
+use crate::link::{Link, Purpose, Receiver, Sender};
+use crate::peers::Contact;
+use crate::shared::Shared;
+use crate::worker::Worker;
+use crate::{clock, disk};
+
+/// Starts sending the batches that follow `after`.
+pub(crate) fn start(
+    shared: &Arc<Shared>,
+    to: Contact,
+    stream: StreamId,
+    after: Position,
+) -> Worker {
+    let generation = shared.tail.generation();
+    shared.spawn("shipper", async move |shared| {
+        let ship = async {
+            let Link { mut sender, receiver } = to.call(shared, Purpose::Log).await?;
+            sender.send(&stream).await?;
+            tokio::select! {
+                biased;
+                failed = take_confirmations(shared, receiver) => failed,
+                failed = send_batches(shared, sender, after, generation) => failed,
+            }
+        };
+        let Err(error) = ship.await;
+        tracing::debug!(peer = %to.name, "shipping ended: {error}");
+        shared.handle(Input::StreamFailed(stream));
+    })
+}
+
+async fn take_confirmations(
+    shared: &Arc<Shared>,
+    mut receiver: Receiver,
+) -> io::Result<Infallible> {
+    loop {
+        shared.handle(Input::Message(receiver.receive().await?));
+    }
+}
+
+async fn send_batches(
+    shared: &Shared,
+    mut sender: Sender,
+    mut after: Position,
+    generation: u64,
+) -> io::Result<Infallible> {
+    let mut changes = shared.tail.changes();
+    loop {
+        changes.mark_unchanged();
+        let read = shared.tail.read(after);
+        if shared.tail.generation() != generation {
+            return Err(io::Error::other("the log was cut"));
+        }
+        let batches = read.map_err(|error| {
+            let ended = io::Error::other(error.to_string());
+            if !matches!(error, DiskError::NotHeld(_)) {
+                shared.fail(error.into());
+            }
+            ended
+        })?;
+        let Some(last) = batches.last() else {
+            changes.changed().await.map_err(io::Error::other)?;
+            continue;
+        };
+        after = last.end().position;
+        let parts: Vec<&[u8]> = batches.iter().map(|batch| &batch.bytes()[..]).collect();
+        sender.send_data(&parts).await?;
+        // While catching up there is always more to send, and confirmations must get their turn.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Takes a stream of batches for as long as the state machine wants it.
+pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
+    let stream: StreamId = link.receiver.receive().await?;
+    let Err(error) = save_batches(shared, from, stream, link).await;
+    shared.handle(Input::StreamFailed(stream));
+    Err(error)
+}
+
+/// What arrives during one sync waits in the socket, and shares the next.
+async fn save_batches(
+    shared: &Arc<Shared>,
+    from: Name,
+    stream: StreamId,
+    mut link: Link,
+) -> io::Result<Infallible> {
+    loop {
+        let mut batches = Vec::new();
+        let mut frame = Some(link.receiver.receive_data().await?);
+        while let Some(bytes) = frame {
+            batches.extend(Batch::decode_all(bytes).map_err(io::Error::other)?);
+            frame = link.receiver.buffered_data()?;
+        }
+        let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
+        for confirmation in disk::flush(shared, Some(from)) {
+            link.sender.send(&confirmation).await?;
+        }
+        if !wanted {
+            return Err(io::Error::other("the stream is no longer wanted"));
+        }
+    }
+}
+
+fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {
+    shared.drive(|driver| {
+        let (first, end) = (batch.header().first(), batch.end().into());
+        let wanted =
+            shared.is_running() && driver.machine.accept_batch(clock::now(), stream, first, end);
+        if wanted {
+            driver.append(shared, batch);
+        }
+        wanted
+    })
+}

@@ -1,0 +1,163 @@
+//! The cluster as one node sees it, for people and for Sentinel's clients.
+
+use std::collections::VecDeque;
+
+use abreast_log::{Epoch, Position};
+use abreast_replication::{Member, Role, StoreHealth};
+use serde::{Deserialize, Serialize};
+
+use crate::driver::Driver;
+use crate::shared::Shared;
+use crate::{DigestCheck, clock};
+
+const FAILOVERS_REMEMBERED: usize = 16;
+
+/// What one node knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that was asked.
+    pub name: String,
+    /// The newest epoch that it has heard of.
+    pub epoch: Epoch,
+    /// The primary, if one is known to be working.
+    pub primary: Option<String>,
+    /// Every member, this one too. Empty until the node has reached the coordinator.
+    pub members: Vec<MemberStatus>,
+    /// The last few changes of primary that this process has seen, oldest first.
+    pub failovers: Vec<Failover>,
+    /// What is wrong and what to do about it, the gravest first.
+    pub troubles: Vec<String>,
+    /// Why this node, as primary, is refusing writes for now.
+    pub throttled: Option<String>,
+    /// The size of this node's log on disk.
+    pub log_bytes: u64,
+}
+
+/// What one node last heard of a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its name.
+    pub name: String,
+    /// `HOST:PORT` for its peers.
+    pub peer_address: String,
+    /// `HOST:PORT` for clients, once it has started.
+    pub client_address: Option<String>,
+    /// `HOST:PORT` at which it answers as a Sentinel.
+    pub sentinel_address: Option<String>,
+    /// Whether it has been heard from lately.
+    pub reachable: bool,
+    /// Whether it may confirm writes.
+    pub in_sync_set: bool,
+    /// None if its present process has not been heard from. The positions are then 0.
+    pub role: Option<Role>,
+    /// The epoch that it is in.
+    pub epoch: Epoch,
+    /// The end of the log on its disk.
+    pub durable: Position,
+    /// What it holds and knows to be committed.
+    pub committed: Position,
+    /// What its reads see.
+    pub readable: Position,
+    /// How long ago it was last known to be up to date. None if it serves no reads.
+    pub lag_ms: Option<u64>,
+    /// Whether it is taking a checkpoint from another node.
+    pub rebuilding: bool,
+    /// Whether its store can be believed.
+    pub store: StoreHealth,
+    /// How its last digests compare with the primary's.
+    pub digests: DigestCheck,
+}
+
+/// A change of primary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failover {
+    /// When it was seen, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The new primary's epoch.
+    pub epoch: Epoch,
+    /// The old primary.
+    pub from: String,
+    /// The new one, which may be the same.
+    pub to: String,
+}
+
+impl Status {
+    /// The member called `name`.
+    pub fn member(&self, name: &str) -> Option<&MemberStatus> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    pub(crate) fn gather(shared: &Shared) -> Self {
+        let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
+        let driver = shared.driver.lock();
+        let seen = driver.machine.status();
+        let members = seen.config.iter().flat_map(|config| &config.members);
+        Self {
+            name: shared.name.to_string(),
+            epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
+            primary: seen.primary.map(|name| name.to_string()),
+            members: members.map(|member| describe(shared, &driver, &seen, member)).collect(),
+            failovers: driver.failovers.recent.iter().cloned().collect(),
+            troubles: seen.troubles.iter().map(ToString::to_string).collect(),
+            throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
+            log_bytes,
+        }
+    }
+}
+
+fn describe(
+    shared: &Shared,
+    driver: &Driver,
+    seen: &abreast_replication::Status,
+    member: &Member,
+) -> MemberStatus {
+    let name = member.name;
+    let heard = seen.members.iter().find(|heard| heard.name == name);
+    let report = heard.and_then(|heard| heard.report);
+    let check = |primary| shared.outlets.digests.lock().check(name, primary, shared.name);
+    MemberStatus {
+        name: name.to_string(),
+        peer_address: member.peer_address.clone(),
+        client_address: member.client_address.clone(),
+        sentinel_address: match name == shared.name {
+            true => shared.options.sentinel_address.clone(),
+            false => driver.peers.sentinel_address(name),
+        },
+        reachable: heard.is_some_and(|heard| heard.reachable),
+        in_sync_set: heard.is_some_and(|heard| heard.in_sync_set),
+        role: report.map(|r| r.role),
+        epoch: report.map(|r| r.epoch).unwrap_or_default(),
+        durable: report.map(|r| r.durable.position).unwrap_or_default(),
+        committed: report.map(|r| r.committed).unwrap_or_default(),
+        readable: report.map(|r| r.readable).unwrap_or_default(),
+        lag_ms: report.and_then(|r| r.lag).map(|lag| lag.as_millis() as u64),
+        rebuilding: report.is_some_and(|r| r.rebuilding),
+        store: report.map(|r| r.store).unwrap_or_default(),
+        digests: seen.primary.map_or(DigestCheck::Unknown, check),
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Failovers {
+    last: Option<(Epoch, String)>,
+    recent: VecDeque<Failover>,
+}
+
+impl Failovers {
+    pub(crate) fn observe(&mut self, status: &abreast_replication::Status) {
+        let primary = status.members.iter().find(|member| Some(member.name) == status.primary);
+        let Some((name, report)) = primary.and_then(|p| Some((p.name, p.report?))) else { return };
+        let epoch = report.epoch;
+        if report.role != Role::Primary || self.last.as_ref().is_some_and(|l| l.0 >= epoch) {
+            return;
+        }
+        tracing::info!(%epoch, primary = %name, "the cluster has a primary");
+        if let Some((_, from)) = self.last.replace((epoch, name.to_string())) {
+            if self.recent.len() == FAILOVERS_REMEMBERED {
+                self.recent.pop_front();
+            }
+            let (time_ms, to) = (clock::wall_ms(), name.to_string());
+            self.recent.push_back(Failover { time_ms, epoch, from, to });
+        }
+    }
+}

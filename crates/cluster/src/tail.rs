@@ -1,0 +1,95 @@
+//! The newest batches in memory, in front of the log on disk. Shippers and replay all read here,
+//! each at its own pace, and one that falls behind costs the others nothing.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use abreast_log::{Batch, DiskError, Log, Position};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// A read takes no more batches once it has this many bytes.
+const READ_SIZE: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Tail {
+    pub(crate) log: Arc<Log>,
+    /// Exceeded only by batches that are not yet synced, which overload bounds.
+    max_bytes: usize,
+    state: Mutex<State>,
+    changes: watch::Sender<()>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// Consecutive. Whatever the log has before the first is on disk.
+    batches: VecDeque<Batch>,
+    bytes: usize,
+    generation: u64,
+}
+
+/// What a batch costs in memory, roughly.
+fn weight(batch: &Batch) -> usize {
+    batch.bytes().len() + 2 * size_of::<Batch>()
+}
+
+impl Tail {
+    /// Takes a small share of the node's `memory`.
+    pub(crate) fn new(log: Arc<Log>, memory: u64) -> Self {
+        let max_bytes = (memory / 32).min(64 << 20) as usize;
+        Self { log, max_bytes, state: Default::default(), changes: Default::default() }
+    }
+
+    pub(crate) fn push(&self, batch: Batch) {
+        let mut state = self.state.lock();
+        state.bytes += weight(&batch);
+        state.batches.push_back(batch);
+        drop(state);
+        self.changes.send_replace(());
+    }
+
+    /// Makes room, now that the disk has everything through `position`.
+    pub(crate) fn synced(&self, position: Position) {
+        let mut state = self.state.lock();
+        while state.bytes > self.max_bytes && state.batches[0].end().position <= position {
+            let oldest = state.batches.pop_front().expect("bytes belong to batches");
+            state.bytes -= weight(&oldest);
+        }
+    }
+
+    /// Begins a new generation, because the log is about to lose what follows `position`.
+    pub(crate) fn cut(&self, position: Position) {
+        let mut state = self.state.lock();
+        state.batches.retain(|batch| batch.end().position <= position);
+        state.bytes = state.batches.iter().map(weight).sum();
+        state.generation += 1;
+        self.changes.send_replace(());
+    }
+
+    /// Within one generation, a position always names the same record.
+    pub(crate) fn generation(&self) -> u64 {
+        self.state.lock().generation
+    }
+
+    /// Fires after each push or cut.
+    pub(crate) fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Some of the batches after `after`, or none if that is the end. It may wait for the disk.
+    pub(crate) fn read(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
+        let state = self.state.lock();
+        if state.batches.front().is_none_or(|oldest| oldest.header().first() > after.next()) {
+            drop(state);
+            return self.log.read(after);
+        }
+        let skip = state.batches.partition_point(|batch| batch.end().position <= after);
+        let mut size = 0;
+        let wanted = state.batches.range(skip..).take_while(|batch| {
+            let has_room = size < READ_SIZE;
+            size += batch.bytes().len();
+            has_room
+        });
+        Ok(wanted.cloned().collect())
+    }
+}

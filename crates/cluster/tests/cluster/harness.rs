@@ -1,0 +1,192 @@
+//! Four nodes in one process, on real sockets and files.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_cluster::{Node, Options, Secret, Service, Tuning, Url};
+use abreast_log::Position;
+use abreast_store::{Pace, Scope};
+use abreast_view::{HEADER, View};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub(crate) struct Cluster {
+    nodes: Vec<Option<Arc<Node>>>,
+    pub(crate) addresses: Vec<String>,
+    pub(crate) runtime: Runtime,
+    /// The keys `0..saved` have been acknowledged.
+    saved: u64,
+    dir: TempDir,
+}
+
+/// Polls until there is an answer. The limit is only there to end a test that has failed.
+#[track_caller]
+pub(crate) fn eventually<T>(mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(answer) = check() {
+            return answer;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+pub(crate) fn name(index: usize) -> String {
+    format!("n{index}")
+}
+
+/// Appends a write, without waiting for it.
+pub(crate) fn put(service: &Service, key: &[u8], value: &[u8]) -> Option<Position> {
+    let mut scope = Scope::default();
+    scope.add(key);
+    let sequencer = service.sequencer.as_ref()?;
+    let mut transaction = service.store.begin(sequencer, scope, 0, Pace::Patient).ok()?;
+    transaction.put(key, HEADER, value);
+    transaction.commit().ok()
+}
+
+pub(crate) fn get(service: &Service, key: &[u8]) -> Option<Vec<u8>> {
+    let mut value = Vec::new();
+    let found = service.store.snapshot(Pace::Patient).get(key, HEADER, &mut value).ok()?;
+    found.then_some(value)
+}
+
+fn value(key: u64) -> Vec<u8> {
+    key.to_le_bytes().repeat(64)
+}
+
+impl Cluster {
+    /// Four members, all in the sync set, and an address for a fifth.
+    pub(crate) fn start() -> Self {
+        drop(tracing_subscriber::fmt().with_test_writer().with_thread_names(true).try_init());
+        // A loopback address of its own, so that no other test takes the port of a stopped node.
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let listeners = [(); 5].map(|()| TcpListener::bind(format!("127.{a}.{b}.{c}:0")).unwrap());
+        let mut cluster = Self {
+            nodes: vec![None; 5],
+            addresses: listeners.map(|l| l.local_addr().unwrap().to_string()).into(),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+            saved: 0,
+            dir: tempfile::tempdir().unwrap(),
+        };
+        let members = (0..4).map(|index| (name(index), cluster.addresses[index].clone()));
+        abreast_cluster::init(cluster.options(0).coordinator, members.collect()).unwrap();
+        (0..4).for_each(|index| cluster.launch(index));
+        cluster.settle();
+        cluster
+    }
+
+    pub(crate) fn dir(&self, index: usize) -> PathBuf {
+        self.dir.path().join(name(index))
+    }
+
+    pub(crate) fn options(&self, index: usize) -> Options {
+        Options {
+            name: name(index),
+            dir: self.dir(index),
+            peer_listen: self.addresses[index].clone(),
+            client_address: format!("client-{index}:1"),
+            sentinel_address: Some(format!("sentinel-{index}:1")),
+            coordinator: Url::File(self.dir.path().join("coordinator")),
+            memory: 32 << 20,
+            replay: abreast_replay::Options { threads: 2, ..Default::default() },
+            peer_secret: Some(Secret::new("secret")),
+            tuning: Tuning {
+                segment_bytes: 256 << 10,
+                max_log_bytes: 2 << 20,
+                checkpoint_interval: Duration::from_millis(300),
+                ..Tuning::default()
+            },
+        }
+    }
+
+    pub(crate) fn launch(&mut self, index: usize) {
+        self.nodes[index] = Some(Node::start(self.options(index)).unwrap());
+    }
+
+    /// Stops a node with no hand-over.
+    pub(crate) fn kill(&mut self, index: usize) {
+        self.nodes[index] = None;
+    }
+
+    pub(crate) fn node(&self, index: usize) -> &Node {
+        self.nodes[index].as_ref().expect("the node is running")
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|index| self.nodes[*index].is_some())
+    }
+
+    #[track_caller]
+    pub(crate) fn primary(&self) -> (usize, Arc<Service>) {
+        let services = || self.running().filter_map(|i| Some((i, self.node(i).service()?)));
+        eventually(|| services().find(|(_, service)| service.may_write().is_ok()))
+    }
+
+    pub(crate) fn backup(&self) -> usize {
+        let primary = self.primary().0;
+        self.running().find(|index| *index != primary).unwrap()
+    }
+
+    /// Waits until the sync set is exactly the nodes that run, and all of them serve.
+    #[track_caller]
+    pub(crate) fn settle(&self) {
+        eventually(|| {
+            let status = self.node(self.primary().0).status();
+            let in_sync = status.members.iter().filter(|m| m.in_sync_set).map(|m| m.name.clone());
+            let serves = |i| self.node(i).service().is_some_and(|s| s.may_read().is_ok());
+            (in_sync.eq(self.running().map(name)) && self.running().all(serves)).then_some(())
+        });
+    }
+
+    /// Writes `count` more keys of half a kibibyte, trying again until they are acknowledged.
+    pub(crate) fn write(&mut self, count: u64) {
+        let goal = self.saved + count;
+        while self.saved < goal {
+            let (service, end) = (self.primary().1, goal.min(self.saved + 100));
+            let puts = (self.saved..end).map(|key| put(&service, &key.to_be_bytes(), &value(key)));
+            let positions: Option<Vec<Position>> = puts.collect();
+            if positions.is_some_and(|all| self.is_saved(&service, all[all.len() - 1])) {
+                self.saved = end;
+            }
+        }
+    }
+
+    /// Waits as the server does before it answers.
+    pub(crate) fn is_saved(&self, service: &Service, position: Position) -> bool {
+        let mut progress = service.progress();
+        let decided = progress.wait_for(|p| p.ended || p.readable >= position);
+        self.runtime.block_on(decided).unwrap().readable >= position
+    }
+
+    /// Every running node has every acknowledged write, and all have the same state.
+    #[track_caller]
+    pub(crate) fn check(&self) {
+        self.settle();
+        let verification =
+            eventually(|| self.runtime.block_on(self.node(self.backup()).verify()).ok());
+        let digest = |index| {
+            let member = verification.members.iter().find(|member| member.name == name(index));
+            member.unwrap().digest.clone().unwrap_or_else(|why| panic!("{index}: {why}"))
+        };
+        for index in self.running() {
+            assert_eq!(digest(index), digest(self.backup()), "node {index}");
+            let service = eventually(|| self.node(index).service());
+            for key in 0..self.saved {
+                assert_eq!(get(&service, &key.to_be_bytes()), Some(value(key)), "{key} on {index}");
+            }
+        }
+        assert_eq!(verification.passed(), verification.members.len() == self.running().count());
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.running().for_each(|index| eprintln!("{:?}", self.node(index).status()));
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Short stories of a whole cluster. Each ends by checking that nothing acknowledged is missing.
+
+mod harness;
+
+use std::fs;
+
+use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Unavailable, Url};
+use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
+use abreast_store::Change;
+use harness::{Cluster, eventually, get, name, put};
+
+#[test]
+fn writes_reach_every_backup_and_the_log_is_trimmed() {
+    let mut cluster = Cluster::start();
+    cluster.write(10_000);
+    cluster.check();
+    let backup = cluster.node(cluster.backup());
+    assert_eq!(backup.service().unwrap().may_write(), Err(Unavailable::ReadOnly));
+    for index in 0..4 {
+        eventually(|| (cluster.node(index).status().log_bytes < 1 << 20).then_some(()));
+        let member = eventually(|| {
+            let member = backup.status().members.swap_remove(index);
+            matches!(member.digests, DigestCheck::Agrees(_)).then_some(member)
+        });
+        assert_eq!(member.sentinel_address, cluster.options(index).sentinel_address);
+    }
+}
+
+#[test]
+fn a_record_larger_than_every_buffer_gets_through() {
+    let cluster = Cluster::start();
+    let value = vec![7; 60 << 20];
+    eventually(|| {
+        let service = cluster.primary().1;
+        cluster.is_saved(&service, put(&service, b"large", &value)?).then_some(())
+    });
+    cluster.check();
+    assert!(get(&cluster.node(cluster.backup()).service().unwrap(), b"large") == Some(value));
+}
+
+#[test]
+fn the_whole_cluster_restarts() {
+    let mut cluster = Cluster::start();
+    for _ in 0..3 {
+        cluster.write(1500);
+        (0..4).for_each(|index| cluster.kill(index));
+        (0..4).for_each(|index| cluster.launch(index));
+        cluster.check();
+    }
+}
+
+#[test]
+fn primaries_fail_one_after_another_and_come_back() {
+    let mut cluster = Cluster::start();
+    let mut dead = Vec::new();
+    for _ in 0..2 {
+        cluster.write(500);
+        let (primary, service) = cluster.primary();
+        cluster.kill(primary);
+        dead.push(primary);
+        assert_eq!(service.may_read(), Err(Unavailable::Ended));
+        cluster.write(500);
+        cluster.check();
+    }
+    dead.into_iter().for_each(|index| cluster.launch(index));
+    cluster.check();
+}
+
+#[test]
+fn a_primary_with_no_backup_saves_nothing_and_its_tail_is_cut() {
+    let mut cluster = Cluster::start();
+    cluster.write(100);
+    let (primary, service) = cluster.primary();
+    let backups: Vec<_> = cluster.running().filter(|index| *index != primary).collect();
+    backups.iter().for_each(|index| cluster.kill(*index));
+    let position = put(&service, b"unsaved", b"").unwrap_or(Position::MAX);
+    eventually(|| service.may_write().err());
+    eventually(|| cluster.node(primary).status().primary.is_none().then_some(()));
+    assert!(service.progress().borrow().readable < position);
+    cluster.kill(primary);
+
+    // All have restarted, so none can vouch for the others, until an operator says to go on.
+    backups.iter().for_each(|index| cluster.launch(*index));
+    eventually(|| cluster.runtime.block_on(cluster.node(backups[0]).accept_loss()).ok());
+    cluster.write(100);
+    cluster.launch(primary);
+    cluster.check();
+    assert_eq!(get(&cluster.node(primary).service().unwrap(), b"unsaved"), None);
+}
+
+#[test]
+fn a_switchover_leaves_no_write_uncertain() {
+    let mut cluster = Cluster::start();
+    for _ in 0..5 {
+        cluster.write(100);
+        let ((_, service), to) = (cluster.primary(), cluster.backup());
+        let (last, switched) = std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let paced = (0..100_000)
+                    .inspect(|_| std::thread::sleep(std::time::Duration::from_micros(50)));
+                paced.map_while(|_| put(&service, b"busy", b"")).last()
+            });
+            let switched = cluster.runtime.block_on(cluster.node(to).switchover(Some(name(to))));
+            (writer.join().unwrap(), switched)
+        });
+        switched.unwrap();
+        assert!(cluster.is_saved(&service, last.unwrap_or_default()));
+        assert_eq!(cluster.primary().0, to);
+        cluster.settle();
+    }
+    cluster.check();
+    assert!(!cluster.node(0).status().failovers.is_empty());
+}
+
+#[test]
+fn a_stopping_primary_hands_over() {
+    let mut cluster = Cluster::start();
+    cluster.write(100);
+    let primary = cluster.primary().0;
+    cluster.node(primary).stop();
+    cluster.kill(primary);
+    cluster.write(100);
+    cluster.launch(primary);
+    cluster.check();
+}
+
+#[test]
+fn a_backup_that_the_log_no_longer_reaches_is_rebuilt_under_load() {
+    let mut cluster = Cluster::start();
+    for wipe in [false, true] {
+        let backup = cluster.backup();
+        cluster.kill(backup);
+        cluster.write(10_000);
+        eventually(|| {
+            (cluster.node(cluster.primary().0).status().log_bytes < 3 << 20).then_some(())
+        });
+        if wipe {
+            fs::remove_dir_all(cluster.dir(backup)).unwrap();
+        }
+        cluster.launch(backup);
+        eventually(|| {
+            cluster.write(20);
+            cluster.node(backup).service()
+        });
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_damaged_log_or_store_is_set_aside_and_repaired() {
+    let mut cluster = Cluster::start();
+    for (round, part) in ["log", "store"].into_iter().enumerate() {
+        cluster.write(2000);
+        cluster.check();
+        let backup = cluster.backup();
+        cluster.kill(backup);
+        for entry in fs::read_dir(cluster.dir(backup).join(part)).unwrap() {
+            fs::write(entry.unwrap().path(), [7; 8192]).unwrap();
+        }
+        cluster.launch(backup);
+        cluster.check();
+        let kept = |index| fs::read_dir(cluster.dir(index).join("kept")).map_or(0, Iterator::count);
+        eventually(|| ((0..4).map(kept).sum::<usize>() > round).then_some(()));
+    }
+}
+
+/// Puts an object that the log does not have into a node's store, as a bug in replay might.
+fn plant(cluster: &Cluster, index: usize) {
+    let store = &cluster.node(index).service().unwrap().store;
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"planted", field: b"", value: Some(b"") });
+    let end = Mark { position: store.readable().position + 50, ..store.readable() };
+    let batch = Batch::new([record.record()], end, Point::Plain);
+    let changes: Vec<_> = record.record().writes().map(|w| Change::new(end.position, w)).collect();
+    store.install(batch.header(), &changes);
+}
+
+fn health(cluster: &Cluster, index: usize) -> Option<StoreHealth> {
+    Some(cluster.node(index).status().member(&name(index))?.store)
+}
+
+#[test]
+fn a_backup_that_alone_differs_is_rebuilt_once_and_then_waits_for_an_operator() {
+    let mut cluster = Cluster::start();
+    let backup = cluster.backup();
+    plant(&cluster, backup);
+    cluster.write(100);
+    eventually(|| cluster.dir(backup).join("kept").exists().then_some(()));
+    cluster.check();
+
+    plant(&cluster, backup);
+    cluster.write(100);
+    eventually(|| (health(&cluster, backup) == Some(StoreHealth::Suspect)).then_some(()));
+    assert!(cluster.node(backup).service().is_none());
+    cluster.kill(backup);
+    cluster.launch(backup);
+    assert_eq!(eventually(|| health(&cluster, backup)), StoreHealth::Suspect);
+    let primary = cluster.node(cluster.primary().0);
+    eventually(|| cluster.runtime.block_on(primary.rebuild(name(backup))).ok());
+    cluster.check();
+}
+
+#[test]
+fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
+    let mut cluster = Cluster::start();
+    let (primary, service) = cluster.primary();
+    plant(&cluster, primary);
+    assert!((0..100).all(|_| put(&service, b"filler", b"").is_some()));
+    eventually(|| {
+        let status = cluster.node(primary).status();
+        let suspects = status.members.iter().filter(|m| m.store == StoreHealth::Suspect);
+        (suspects.count() == 3).then_some(())
+    });
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(primary))).unwrap();
+    cluster.write(100);
+    cluster.check();
+    assert_eq!(get(&cluster.node(primary).service().unwrap(), b"planted"), None);
+}
+
+#[test]
+fn members_come_and_go() {
+    let mut cluster = Cluster::start();
+    cluster.write(2000);
+    let leaving = cluster.backup();
+    let added = cluster.node(leaving).add_member(name(4), cluster.addresses[4].clone());
+    cluster.runtime.block_on(added).unwrap();
+    cluster.launch(4);
+    cluster.check();
+    cluster.runtime.block_on(cluster.node(4).remove_member(name(leaving))).unwrap();
+    assert!(matches!(cluster.runtime.block_on(cluster.node(leaving).failed()), Error::Halted(_)));
+    cluster.kill(leaving);
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
+fn time_moves_on_while_a_key_has_a_deadline() {
+    let cluster = Cluster::start();
+    let draft = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
+    let slot = cluster.primary().1.sequencer.as_ref().unwrap().append(draft).unwrap();
+    let store = &cluster.node(cluster.backup()).service().unwrap().store;
+    let before = store.readable().time_ms;
+    eventually(|| (store.readable().position > slot.position + 20).then_some(()));
+    assert!(store.readable().time_ms > before);
+}
+
+#[test]
+fn a_start_that_makes_no_sense_is_refused() {
+    let mut cluster = Cluster::start();
+    let refusal = |options| Node::start(options).unwrap_err();
+    assert!(matches!(refusal(cluster.options(0)), Error::FolderInUse(_)));
+    assert!(matches!(
+        refusal(Options { dir: cluster.dir(4), ..cluster.options(0) }),
+        Error::Listen(..)
+    ));
+    assert!(matches!(refusal(cluster.options(4)), Error::Halted(_)));
+    cluster.kill(0);
+    assert!(matches!(
+        refusal(Options { name: name(1), ..cluster.options(0) }),
+        Error::WrongMember(..)
+    ));
+
+    let other = Url::File(cluster.dir(4).join("coordinator"));
+    let elsewhere = Options { coordinator: other.clone(), ..cluster.options(0) };
+    assert!(matches!(refusal(elsewhere.clone()), Error::NoCluster(_)));
+    let members: Vec<_> = (0..2).map(|index| (name(index), format!("host:{index}"))).collect();
+    abreast_cluster::init(other.clone(), members.clone()).unwrap();
+    assert!(matches!(abreast_cluster::init(other, members), Err(Error::AlreadyExists)));
+    assert!(matches!(refusal(elsewhere), Error::WrongCluster(_)));
+}
