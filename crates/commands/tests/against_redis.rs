@@ -1,0 +1,232 @@
+//! Random requests get the same replies here as from a real `redis-server`.
+
+mod common;
+
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command as Process, Stdio};
+use std::time::{Duration, Instant};
+
+use abreast_commands::{Access, Command};
+use abreast_resp::Protocol;
+use common::{Local, Remote, Target, Value};
+use rand::prelude::*;
+
+const SEEDS: u64 = 60;
+const REQUESTS: usize = 1000;
+
+struct Redis {
+    process: Child,
+    client: Remote<UnixStream>,
+    _folder: tempfile::TempDir,
+}
+
+impl Redis {
+    fn start() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let process = Process::new("redis-server")
+            .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
+            .current_dir(folder.path())
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("redis-server is installed");
+        let started = Instant::now();
+        let stream = std::iter::repeat_with(|| {
+            std::thread::sleep(Duration::from_millis(10));
+            UnixStream::connect(folder.path().join("socket"))
+        })
+        .find(|attempt| attempt.is_ok() || started.elapsed() > Duration::from_secs(60));
+        Self { process, client: Remote::new(stream.unwrap().unwrap()), _folder: folder }
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+fn shapes() -> Vec<&'static str> {
+    include_str!("requests.txt").lines().filter(|line| !line.starts_with('#')).collect()
+}
+
+struct Requests {
+    rng: StdRng,
+    shapes: Vec<&'static str>,
+    /// How many members there are to choose from, which decides whether collections spill.
+    members: i32,
+}
+
+impl Requests {
+    fn next(&mut self) -> Vec<String> {
+        let shape = *self.shapes.choose(&mut self.rng).unwrap();
+        let mut args = Vec::new();
+        for word in shape.split(' ') {
+            let times = match word.as_bytes().last() {
+                Some(b'?') => self.rng.random_range(0..2),
+                Some(b'+') if self.rng.random_bool(0.3) => self.rng.random_range(1..self.members),
+                _ => 1,
+            };
+            for _ in 0..times {
+                let choice = self.one_of(word.trim_end_matches(['?', '+']));
+                args.extend(choice.split(',').map(|part| self.fill(part, shape)));
+            }
+        }
+        // Spoil some. Ranks took no third argument before Redis 7.2, and a scan needs its count.
+        let at = self.rng.random_range(1..=args.len());
+        match self.rng.random_range(0..30) {
+            _ if shape.contains("rank K M") || shape.contains("scan") => {}
+            0 => args.truncate(at),
+            1 => args.insert(at, "junk".to_owned()),
+            2 => args[0].make_ascii_uppercase(),
+            _ => {}
+        }
+        args
+    }
+
+    fn one_of<'a>(&mut self, choices: &'a str) -> &'a str {
+        choices.split('|').choose(&mut self.rng).unwrap()
+    }
+
+    fn fill(&mut self, part: &str, shape: &str) -> String {
+        let member = self.rng.random_range(0..self.members);
+        let usual = self.rng.random_bool(0.9);
+        let choices = match part {
+            // A key, mostly of the command's own family; any key.
+            "K" if usual => format!("{0}1|{0}2", family(shape)),
+            "K" | "A" => "k1|k2|h1|h2|s1|s2|z1|z2|z1|z2|l1|l2".to_owned(),
+            // A member; a value; a pattern; a bound on members.
+            "M" | "V" if usual => format!("m{member}"),
+            "M" => format!("|m1\0|m1\0\0|{member}|{}", "long".repeat(40)),
+            "V" => format!("|{member}|{}", "long".repeat(250)),
+            "P" => r"*|m1*|?[12]|*[^1-3]|m\1?|[a-m]*2|*1*1|[|m[2-1|[\]h]1|k1\|**?".to_owned(),
+            "L" => format!("-|+|[m{member}|(m{member}|[m{member}|(m{member}|[|(|x"),
+            // An index or a count; an integer; a decimal; a time; a score; a weight; a bound.
+            "I" if usual => format!("0|1|2|-1|-2|{member}|-{member}"),
+            "I" => "1000|-1000|x|01".to_owned(),
+            "N" => format!("{member}|-{member}|1|{}|{}|+1| 1", i64::MAX, i64::MIN),
+            "F" => format!("0.1|-{member}.7|1e-17|5e-18|3.0e3|1e25|.5|1.|inf|nan|1e5000|x"),
+            "T" | "T000" | "T499" | "T500" => format!("400000000{}{}", member % 3, &part[1..]),
+            "S" if usual => format!("{member}|-{member}|{member}.25|1|1700000000{member:03}"),
+            "S" if shape.ends_with('+') => "inf|-inf|0".to_owned(),
+            "S" => "+inf|-inf|nan|1e400|1e-400|".to_owned(),
+            "W" => "1|2|-1|0|inf|x".to_owned(),
+            "B" => format!("-inf|+inf|(inf|{member}|({member}|-{member}|(1|1|(|x|1e400"),
+            _ => return part.to_owned(),
+        };
+        self.one_of(&choices).to_owned()
+    }
+}
+
+fn family(shape: &str) -> &str {
+    let is = |prefixes: &[&str]| prefixes.iter().any(|prefix| shape.starts_with(prefix));
+    match &shape[..1] {
+        _ if is(&["set", "strlen", "substr"]) => "k",
+        _ if is(&["rp"]) => "l",
+        _ if is(&["copy", "rename", "expire", "del", "pexpire"]) => {
+            ["h", "z", "l"][shape.len() % 3]
+        }
+        family @ ("h" | "s" | "z" | "l") => family,
+        _ => "k",
+    }
+}
+
+/// Removes what may rightly differ: order where none is promised, chance, and the sign of zero.
+fn normalize(name: &str, value: Value) -> Value {
+    let random = ["spop", "srandmember", "hrandfield", "zrandmember", "randomkey"].contains(&name);
+    match value {
+        Value::Text(marker @ ('$' | ','), _) if random => Value::Text(marker, String::new()),
+        Value::Text(marker, text) if text == "-0" => Value::Text(marker, "0".to_owned()),
+        Value::Many(marker, values) => {
+            let mut values: Vec<_> = values.into_iter().map(|v| normalize(name, v)).collect();
+            let is_page = matches!(values[..], [_, Value::Many(..)]);
+            match name {
+                "hgetall" | "hscan" | "zscan" if !is_page => values.as_chunks_mut::<2>().0.sort(),
+                "hkeys" | "hvals" | "keys" | "smembers" | "sdiff" | "sinter" | "sunion"
+                | "scan" | "sscan" => values.sort(),
+                _ => {}
+            }
+            // Redis answers SPOP with an array or a set, by which of its algorithms it used.
+            Value::Many(if name == "spop" { '*' } else { marker }, values)
+        }
+        other => other,
+    }
+}
+
+fn compare(redis: &mut impl Target, local: &mut Local, args: &[&str]) -> Result<(), String> {
+    let name = args[0].to_lowercase();
+    if name == "spop" {
+        redis.call(&["copy", args.get(1).unwrap_or(&""), "backup"]);
+    }
+    let (ours, theirs) = (local.call(args), redis.call(args));
+    if name == "spop" && redis.line("exists backup") == "1" {
+        // Have Redis lose the members that we lost, all of which it must have.
+        redis.call(&["rename", "backup", args[1]]);
+        for member in ours.texts().iter().filter(|_| !ours.is_error()) {
+            assert_eq!(redis.call(&["srem", args[1], member]).texts(), ["1"]);
+        }
+    }
+    let [ours, theirs] = [ours, theirs].map(|value| normalize(&name, value));
+    if ours == theirs {
+        Ok(())
+    } else {
+        Err(format!("{args:?}\n ours: {ours:?}\nRedis: {theirs:?}"))
+    }
+}
+
+fn run(protocol: Protocol, first_seed: u64) {
+    let mut redis = Redis::start();
+    redis.client.line(if protocol == Protocol::Resp3 { "hello 3" } else { "hello 2" });
+    let mut failures = Vec::new();
+    for seed in first_seed..first_seed + SEEDS {
+        let members = [6, 20, 40, 300][seed as usize % 4];
+        let mut requests = Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members };
+        let mut local = Local { protocol, ..Local::at_present() };
+        redis.client.line("flushall");
+        let outcome = (0..REQUESTS).try_for_each(|step| {
+            if step % 20 == 0 {
+                local.audit();
+            }
+            let args = requests.next();
+            let args: Vec<_> = args.iter().map(String::as_str).collect();
+            compare(&mut redis.client, &mut local, &args)
+        });
+        failures.extend(outcome.map_err(|failure| format!("seed {seed}: {failure}")).err());
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn replies_match_in_resp2() {
+    run(Protocol::Resp2, 0);
+}
+
+#[test]
+fn replies_match_in_resp3() {
+    run(Protocol::Resp3, SEEDS);
+}
+
+#[test]
+fn every_command_is_tried() {
+    for command in Command::all().filter(|command| command.access != Access::Server) {
+        let is_tried = shapes().iter().any(|shape| shape.split(' ').next() == Some(command.name));
+        assert!(is_tried, "requests.txt lacks {}", command.name);
+    }
+}
+
+#[test]
+fn an_interrupted_command_says_so_and_leaves_no_reply() {
+    let mut requests = Requests { rng: StdRng::seed_from_u64(0), shapes: shapes(), members: 40 };
+    let mut local = Local::default();
+    for _ in 0..5000 {
+        let args = requests.next();
+        let args: Vec<_> = args.iter().map(String::as_str).collect();
+        let before = local.map.clone();
+        for reads in 0.. {
+            if local.try_call(&args, reads).is_some() {
+                assert!(local.cost.reads <= reads, "{args:?} ignored an interruption");
+                break;
+            }
+            local.map = before.clone();
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! What a comparison with Redis cannot show: time, cost, chance, cursors and bounds.
+
+mod common;
+
+use std::collections::{HashMap, HashSet};
+
+use abreast_commands::{deadline, reap};
+use abreast_view::Totals;
+use common::{Cost, Local, Target};
+
+/// A hash, a set, a sorted set and a list, of the members `0..len`.
+fn collections(len: usize) -> Local {
+    let mut local = Local::default();
+    for n in 0..len {
+        for request in ["hset h # v", "sadd s #", "zadd z # #", "rpush l #"] {
+            local.line(&request.replace('#', &n.to_string()));
+        }
+    }
+    local
+}
+
+fn check(local: &mut Local, script: &[(&str, &str)]) {
+    for (request, reply) in script {
+        assert_eq!(local.line(request), *reply, "{request}");
+    }
+    local.audit();
+}
+
+#[test]
+fn deadlines_are_set_kept_and_dropped() {
+    let mut local = Local::default();
+    local.map.now_ms = 1_000_000;
+    check(
+        &mut local,
+        &[
+            ("setex k 10 1", "OK"),
+            ("pexpiretime k", "1010000"),
+            ("incr k", "2"),
+            ("set k v keepttl", "OK"),
+            ("ttl k", "10"),
+            ("getex k px 1499", "v"),
+            ("ttl k", "1"),
+            ("pexpire k 1500 gt", "1"),
+            ("ttl k", "2"),
+            ("rename k other", "OK"),
+            ("pttl other", "1500"),
+            ("set other v", "OK"),
+            ("ttl other", "-1"),
+            ("set other v pxat 1000000", "OK"),
+            ("dbsize", "0"),
+        ],
+    );
+}
+
+#[test]
+fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
+    let mut local = collections(100);
+    for key in ["h", "s", "z", "l"] {
+        local.call(&["pexpire", key, "10"]);
+    }
+    local.map.now_ms = 9;
+    check(&mut local, &[("exists h s z l", "4")]);
+
+    local.map.now_ms = 10;
+    let absent = [("exists h s z l", "0"), ("sismember s 1", "0"), ("keys *", ""), ("scan 0", "0")];
+    check(&mut local, &absent);
+    check(&mut local, &[("randomkey", ""), ("dbsize", "4")]);
+    assert_eq!(deadline(&mut local.map, b"h"), Ok(Some(10)));
+
+    check(&mut local, &[("sadd s 1", "1"), ("smembers s", "1"), ("ttl s", "-1"), ("incr z", "1")]);
+    local.reads_may_write = true;
+    check(&mut local, &[("llen l", "0"), ("dbsize", "3")]);
+    for key in [b"h", b"s"] {
+        reap(&mut local.map, key).unwrap();
+    }
+    local.audit();
+    assert_eq!(local.map.totals, Totals { keys: 2, expiring: 0 });
+}
+
+#[test]
+fn the_usual_commands_cost_the_same_at_any_size() {
+    let cost = |reads, rows, puts, deletes| Cost { reads, rows, puts, deletes };
+    for len in [300, 10_000] {
+        let mut local = collections(len);
+        for (request, expected) in [
+            ("sadd s new", cost(2, 0, 2, 0)),
+            ("sadd s new", cost(2, 0, 0, 0)),
+            ("srem s new", cost(2, 0, 1, 1)),
+            ("scard s", cost(1, 0, 0, 0)),
+            ("hset h 1 other", cost(2, 0, 1, 0)),
+            ("zadd z 5 new", cost(2, 0, 3, 0)),
+            ("zadd z 6 new", cost(2, 0, 2, 1)),
+            ("zrevrange z 0 19", cost(2, 20, 0, 0)),
+            ("zrange z -20 -1", cost(2, 20, 0, 0)),
+            ("zrange z 100 inf byscore limit 0 20", cost(2, 20, 0, 0)),
+            ("zrevrank z 3", cost(3, 3, 0, 0)),
+            ("lpush l new", cost(1, 0, 2, 0)),
+            ("rpop l", cost(2, 1, 1, 1)),
+            ("lrange l 100 119", cost(2, 20, 0, 0)),
+            ("ltrim l 10 19", cost(2, 10, 11, 1)),
+            ("del h s", cost(2, 0, 0, 4)),
+            ("zremrangebyrank z 0 -1", cost(1, 0, 0, 2)),
+        ] {
+            local.line(request);
+            assert_eq!(local.cost, expected, "{request} on {len} members");
+        }
+        local.audit();
+    }
+}
+
+#[test]
+fn a_small_collection_is_one_object() {
+    let mut local = collections(5);
+    for request in ["hset h a 1 b 2", "sadd s a", "zadd z 1 a", "lpush l a", "zrem z 1", "del s"] {
+        local.line(request);
+        let Cost { reads, puts, deletes, .. } = local.cost;
+        assert_eq!((reads, puts + deletes), (1, 1), "{request}");
+    }
+}
+
+#[test]
+fn a_scan_sees_once_each_member_that_stays() {
+    let mut local = collections(1000);
+    // These two share a hash, so a page must not end between them.
+    let mut hashes = HashMap::new();
+    let hash = |n: &u32| xxhash_rust::xxh3::xxh3_64(format!("t{n}").as_bytes()) % (1 << 31);
+    let (a, b) = (0..).find_map(|n| Some((hashes.insert(hash(&n), n)?, n))).unwrap();
+    local.line(&format!("sadd s t{a} t{b}"));
+
+    let (mut cursor, mut seen, mut widest) = ("0".to_owned(), HashSet::new(), 0);
+    for step in 0.. {
+        let mut page = local.call(&["sscan", "s", &cursor, "count", "1"]).texts();
+        cursor = page.remove(0);
+        widest = widest.max(page.len());
+        page.into_iter().for_each(|member| assert!(seen.insert(member)));
+        local.line(&format!("sadd s new{step}"));
+        local.line(&format!("srem s {}", 500 + step));
+        if cursor == "0" {
+            break;
+        }
+    }
+    assert!((0..500).all(|n| seen.contains(&n.to_string())));
+    assert!(seen.contains(&format!("t{a}")) && seen.contains(&format!("t{b}")) && widest == 2);
+}
+
+#[test]
+fn draws_reach_every_member_and_pops_repeat_none() {
+    for len in [10, 100, 300] {
+        let mut local = collections(len);
+        // Even at a fifth of its fair rate, a member would be missed once in 10^17 runs.
+        let drawn: HashSet<_> = (0..200 * len).map(|_| local.line("srandmember s")).collect();
+        assert_eq!(drawn.len(), len);
+
+        let mut popped: Vec<_> =
+            (0..len).flat_map(|_| local.call(&["spop", "s", "3"]).texts()).collect();
+        popped.sort_by_key(|member| member.parse::<usize>().unwrap());
+        assert_eq!(popped, (0..len).map(|n| n.to_string()).collect::<Vec<_>>());
+        local.audit();
+    }
+}
+
+#[test]
+fn small_requests_cannot_ask_for_unbounded_work() {
+    let mut local = collections(3);
+    let too_much = "ERR too much data for one command: work on a part at a time";
+    local.call(&["sadd", "wide", &"w".repeat(1 << 20)]);
+    local.call(&["set", &"a".repeat(10_000), "v"]);
+    check(
+        &mut local,
+        &[
+            (
+                "setrange k 67108864 x",
+                "ERR string exceeds maximum allowed size (proto-max-bulk-len)",
+            ),
+            ("srandmember s -9223372036854775807", "ERR value is out of range"),
+            ("srandmember wide -1000", too_much),
+            ("setrange k 1000000 x", "1000001"),
+            (&format!("mget{}", " k".repeat(1000)), too_much),
+            (&format!("keys {}b", "a*".repeat(100)), ""),
+            (&format!("keys *{}b", "a".repeat(5000)), "ERR pattern is too costly to match"),
+        ],
+    );
+}

@@ -1,0 +1,168 @@
+//! A store in a plain map and a server on a socket, behind one way to call them.
+
+// Each test program uses its own part of this.
+#![allow(dead_code)]
+
+mod strict;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::time::UNIX_EPOCH;
+
+use abreast_commands::{Access, Command, deadline, unknown_command};
+use abreast_resp::{Protocol, Reply};
+use abreast_view::{HEADER, MapView, Totals};
+pub(crate) use strict::Cost;
+use strict::StrictView;
+
+/// A reply: its marker, and its text or the replies it holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Value {
+    Null(char),
+    Text(char, String),
+    Many(char, Vec<Value>),
+}
+
+impl Value {
+    fn read(input: &mut impl BufRead) -> Self {
+        let mut line = String::new();
+        input.read_line(&mut line).unwrap();
+        let (marker, text) = line.strip_suffix("\r\n").expect("a whole line").split_at(1);
+        let marker = marker.chars().next().unwrap();
+        match (marker, text.parse::<usize>()) {
+            ('$' | '=', Ok(len)) => {
+                let mut bytes = vec![0; len + 2];
+                input.read_exact(&mut bytes).unwrap();
+                Self::Text(marker, String::from_utf8_lossy(&bytes[..len]).into_owned())
+            }
+            ('*' | '~' | '%', Ok(len)) => {
+                let len = if marker == '%' { 2 * len } else { len };
+                Self::Many(marker, (0..len).map(|_| Self::read(input)).collect())
+            }
+            ('_' | '$' | '*', _) => Self::Null(marker),
+            _ => Self::Text(marker, text.to_owned()),
+        }
+    }
+
+    pub(crate) fn is_error(&self) -> bool {
+        matches!(self, Self::Text('-', _))
+    }
+
+    /// Every text in it, in order.
+    pub(crate) fn texts(&self) -> Vec<String> {
+        match self {
+            Self::Null(_) => Vec::new(),
+            Self::Text(_, text) => vec![text.clone()],
+            Self::Many(_, values) => values.iter().flat_map(Self::texts).collect(),
+        }
+    }
+}
+
+/// Something that answers commands.
+pub(crate) trait Target {
+    fn call(&mut self, args: &[&str]) -> Value;
+
+    /// Runs a line of words, and gives the reply's texts as another.
+    fn line(&mut self, line: &str) -> String {
+        self.call(&line.split(' ').collect::<Vec<_>>()).texts().join(" ")
+    }
+}
+
+/// A server.
+pub(crate) struct Remote<S>(BufReader<S>);
+
+impl<S: Read> Remote<S> {
+    pub(crate) fn new(stream: S) -> Self {
+        Self(BufReader::new(stream))
+    }
+}
+
+impl<S: Read + Write> Target for Remote<S> {
+    fn call(&mut self, args: &[&str]) -> Value {
+        let mut request = Vec::new();
+        let mut writer = Reply::new(&mut request, Protocol::Resp2);
+        writer.array(args.len());
+        args.iter().for_each(|arg| writer.bulk(arg));
+        self.0.get_mut().write_all(&request).unwrap();
+        Value::read(&mut self.0)
+    }
+}
+
+/// The commands over a plain map. Every call checks that the command keeps to its row of the
+/// table, and that it writes nothing if it fails.
+#[derive(Default)]
+pub(crate) struct Local {
+    pub(crate) map: MapView,
+    pub(crate) protocol: Protocol,
+    /// Whether reads get a view that can write, as in a transaction.
+    pub(crate) reads_may_write: bool,
+    /// What the last command did.
+    pub(crate) cost: Cost,
+}
+
+impl Local {
+    /// An empty store whose clock has stopped at the real time.
+    pub(crate) fn at_present() -> Self {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        Self { map: MapView { now_ms, ..MapView::default() }, ..Self::default() }
+    }
+
+    /// Runs a command on a view that is interrupted after `reads` reads.
+    pub(crate) fn try_call(&mut self, args: &[&str], reads: usize) -> Option<Value> {
+        let args: Vec<_> = args.iter().map(|arg| arg.as_bytes()).collect();
+        self.cost = Cost::default();
+        let mut out = Vec::new();
+        let mut reply = Reply::new(&mut out, self.protocol);
+        match Command::find(args[0]) {
+            None => unknown_command(&args, &mut reply),
+            Some(command) if command.name == "command" => {
+                abreast_commands::describe(&args, &mut reply);
+            }
+            Some(command) => {
+                let writable = command.access == Access::Write || self.reads_may_write;
+                let mut view = StrictView::new(&mut self.map, command, &args, writable, reads);
+                let outcome = command.run(&mut view, &args, &mut reply);
+                self.cost = view.cost;
+                if outcome.is_err() {
+                    assert_eq!(out, b"", "an interrupted command leaves no reply");
+                    return None;
+                }
+                assert!(out[0] != b'-' || self.cost.puts == 0, "a failed command wrote");
+            }
+        }
+        let mut rest = &out[..];
+        let value = Value::read(&mut rest);
+        assert_eq!(rest, b"", "a command has one reply");
+        Some(value)
+    }
+
+    /// Checks that every object belongs to a key, and that the totals are exact.
+    pub(crate) fn audit(&mut self) {
+        let mut totals = Totals::default();
+        let mut timeless =
+            Self { map: MapView { now_ms: 0, ..self.map.clone() }, ..Self::default() };
+        for (key, fields) in &self.map.objects {
+            let key = str::from_utf8(key).unwrap();
+            assert!(fields.contains_key(HEADER), "{key} has members and no header");
+            let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
+                "string" => ("exists", 0),
+                "hash" => ("hlen", 1),
+                "set" => ("scard", 1),
+                "zset" => ("zcard", 2),
+                _ => ("llen", 1),
+            };
+            let len: usize = timeless.call(&[counter, key]).texts()[0].parse().unwrap();
+            assert!(len > 0, "{key} is empty");
+            assert!([0, len * objects_each].contains(&(fields.len() - 1)), "{key} has strays");
+            totals.keys += 1;
+            totals.expiring +=
+                deadline(&mut timeless.map, key.as_bytes()).unwrap().map_or(0, |_| 1);
+        }
+        assert_eq!(self.map.totals, totals);
+    }
+}
+
+impl Target for Local {
+    fn call(&mut self, args: &[&str]) -> Value {
+        self.try_call(args, usize::MAX).unwrap()
+    }
+}

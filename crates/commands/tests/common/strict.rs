@@ -1,0 +1,131 @@
+//! A view that allows a command only what the store would, and counts what it does.
+
+use abreast_commands::Command;
+use abreast_view::{Direction, FieldRange, Interrupted, MapView, Totals, View, Visitor};
+
+/// What a command asked of its view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Cost {
+    /// Gets and scans.
+    pub(crate) reads: usize,
+    /// Rows that scans visited.
+    pub(crate) rows: usize,
+    pub(crate) puts: usize,
+    /// Deletions, of one object or of many at once.
+    pub(crate) deletes: usize,
+}
+
+pub(super) struct StrictView<'a> {
+    map: &'a mut MapView,
+    /// `None` is the whole keyspace.
+    declared: Option<Vec<&'a [u8]>>,
+    writable: bool,
+    max_reads: usize,
+    pub(super) cost: Cost,
+}
+
+impl<'a> StrictView<'a> {
+    pub(super) fn new(
+        map: &'a mut MapView,
+        command: &Command,
+        args: &[&'a [u8]],
+        writable: bool,
+        max_reads: usize,
+    ) -> Self {
+        let mut keys = Vec::new();
+        command.keys(args, |key| keys.push(key));
+        let declared = (!command.needs_whole_keyspace()).then_some(keys);
+        Self { map, declared, writable, max_reads, cost: Cost::default() }
+    }
+
+    /// Checks that a key, or with `None` the whole keyspace, was declared.
+    fn touch(&self, key: Option<&[u8]>) {
+        let allowed = |declared: &Vec<_>| key.is_some_and(|key| declared.contains(&key));
+        assert!(self.declared.as_ref().is_none_or(allowed), "{key:?} was not declared");
+    }
+
+    fn read(&mut self, key: Option<&[u8]>) -> Result<(), Interrupted> {
+        self.touch(key);
+        self.cost.reads += 1;
+        if self.cost.reads > self.max_reads { Err(Interrupted) } else { Ok(()) }
+    }
+
+    fn write(&mut self, key: Option<&[u8]>) -> &mut MapView {
+        assert!(self.writable, "a read wrote");
+        self.touch(key);
+        self.map
+    }
+}
+
+impl View for StrictView<'_> {
+    fn now_ms(&self) -> u64 {
+        self.map.now_ms
+    }
+
+    fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        self.map.has_passed(deadline_ms)
+    }
+
+    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        self.read(Some(key))?;
+        self.map.get(key, field, value)
+    }
+
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        self.read(Some(key))?;
+        self.map.scan(key, range, direction, &mut |field, value| {
+            self.cost.rows += 1;
+            visit(field, value)
+        })
+    }
+
+    fn keys(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        keys: &mut Vec<Vec<u8>>,
+    ) -> Result<u64, Interrupted> {
+        self.read(None)?;
+        self.map.keys(cursor, count, keys)
+    }
+
+    fn totals(&self) -> Totals {
+        self.touch(None);
+        self.map.totals
+    }
+
+    fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+        self.cost.puts += 1;
+        self.write(Some(key)).put(key, field, value);
+    }
+
+    fn delete(&mut self, key: &[u8], field: &[u8]) {
+        self.cost.deletes += 1;
+        self.write(Some(key)).delete(key, field);
+    }
+
+    fn clear_members(&mut self, key: &[u8]) {
+        self.cost.deletes += 1;
+        self.write(Some(key)).clear_members(key);
+    }
+
+    fn clear_all(&mut self) {
+        self.cost.deletes += 1;
+        self.write(None).clear_all();
+    }
+
+    fn add_to_totals(&mut self, change: Totals) {
+        assert!(self.writable, "a read wrote");
+        self.map.add_to_totals(change);
+    }
+}

@@ -1,0 +1,98 @@
+//! Runs the cases of <https://github.com/tair-opensource/resp-compatibility> that apply.
+//!
+//! They are not part of this project, so this test runs only when asked: see
+//! `docs/compatibility.md`. `CASES` is the path of their `cts.json`. With `SERVER=HOST:PORT` they
+//! run against that server, **which they empty**; without, over a plain map, leaving out the cases
+//! that need a connection.
+
+mod common;
+
+use std::net::TcpStream;
+
+use abreast_commands::{Access, Command};
+use common::{Local, Remote, Target, Value};
+use serde_json::{Value as Json, json};
+
+#[derive(serde::Deserialize)]
+struct Case {
+    command: Vec<String>,
+    result: Vec<Json>,
+    since: String,
+    tags: Option<String>,
+    #[serde(default)]
+    sort_result: bool,
+    #[serde(default)]
+    skipped: bool,
+}
+
+impl Case {
+    fn applies(&self, has_connection: bool) -> bool {
+        let is_supported = |line: &String| {
+            Command::find(words(line)[0].as_bytes()).is_some_and(|command| {
+                // These serve Sentinel's clients only: there is no publishing.
+                !command.name.ends_with("subscribe")
+                    && (has_connection || command.access != Access::Server)
+            })
+        };
+        self.since.as_str() <= "7.0.0"
+            && !self.skipped
+            && self.tags.as_deref() != Some("cluster")
+            && self.command.iter().all(is_supported)
+    }
+
+    fn run(&self, target: &mut dyn Target) -> Result<(), String> {
+        assert_eq!(target.line("flushall"), "OK");
+        for (line, expected) in self.command.iter().zip(&self.result) {
+            let mut both = [to_json(target.call(&words(line))), expected.clone()];
+            if self.sort_result {
+                both.iter_mut().for_each(sort);
+            }
+            if both[0] != both[1] {
+                return Err(format!("{line}: got {}, not {}", both[0], both[1]));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Splits at spaces, except within double quotes.
+fn words(line: &str) -> Vec<&str> {
+    let parts = line.split('"').enumerate();
+    parts
+        .flat_map(
+            |(n, part)| if n % 2 == 1 { vec![part] } else { part.split_whitespace().collect() },
+        )
+        .collect()
+}
+
+fn to_json(value: Value) -> Json {
+    match value {
+        Value::Null(_) => Json::Null,
+        Value::Text(':', text) => json!(text.parse::<i64>().unwrap()),
+        Value::Text(_, text) => json!(text),
+        Value::Many(_, values) => values.into_iter().map(to_json).collect(),
+    }
+}
+
+fn sort(json: &mut Json) {
+    if let Json::Array(values) = json {
+        values.iter_mut().for_each(sort);
+        values.sort_by_key(Json::to_string);
+    }
+}
+
+#[test]
+#[ignore = "needs CASES, the path of outside data"]
+fn the_applicable_cases_pass() {
+    let path = std::env::var("CASES").expect("CASES is the path of the cases");
+    let mut cases: Vec<Case> = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let server = std::env::var("SERVER").ok();
+    cases.retain(|case| case.applies(server.is_some()));
+    let run = |case: &Case| match &server {
+        Some(address) => case.run(&mut Remote::new(TcpStream::connect(address).unwrap())),
+        None => case.run(&mut Local::at_present()),
+    };
+    let failures: Vec<_> = cases.iter().filter_map(|case| run(case).err()).collect();
+    println!("{} of {} cases pass", cases.len() - failures.len(), cases.len());
+    assert!(!cases.is_empty() && failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -1,0 +1,41 @@
+//! What is made from the table: lookup, `COMMAND` and the reference page.
+
+mod common;
+
+use abreast_commands::{Command, reference_page};
+use common::{Local, Target};
+
+#[test]
+fn the_reference_page_is_current() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    if std::env::var_os("UPDATE_DOCS").is_some() {
+        std::fs::write(path, reference_page()).unwrap();
+    }
+    let is_current = std::fs::read_to_string(path).unwrap() == reference_page();
+    assert!(is_current, "docs/commands.md is out of date: run this test with UPDATE_DOCS=1");
+}
+
+#[test]
+fn each_command_is_found_by_its_name_alone() {
+    for command in Command::all() {
+        let found = Command::find(command.name.to_uppercase().as_bytes());
+        assert!(std::ptr::eq(found.unwrap(), command), "{} is in the table twice", command.name);
+        assert!(Command::find(format!("{}\0", command.name).as_bytes()).is_none());
+    }
+}
+
+#[test]
+fn command_describes_the_table() {
+    let mut local = Local::default();
+    for (request, reply) in [
+        ("command info MSET nonesuch", "mset -3 write 1 -1 2 @write @string"),
+        ("command docs get", "get summary Reads a string. group string"),
+        ("command getkeys zunionstore d 2 a b weights 1 2", "d a b"),
+        ("command getkeys ping", "ERR The command has no key arguments"),
+        ("command list filterby pattern Hs*x", "hsetnx"),
+        ("command count 1", "ERR wrong number of arguments for 'command|count' command"),
+        ("command x", "ERR unknown subcommand 'x'. Try COMMAND HELP."),
+    ] {
+        assert_eq!(local.line(request), reply);
+    }
+}
