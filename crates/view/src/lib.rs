@@ -11,8 +11,9 @@ use std::ops::{Bound, ControlFlow};
 pub use abreast_log::Totals;
 pub use map::MapView;
 
-/// The field that says what a key is.
-pub const HEADER: &[u8] = &[];
+/// The field that says what a key is. It is empty.
+// `&[]` has no real address, and glibc's AVX-512 `memcmp` takes over 100 ns to compare with that.
+pub const HEADER: &[u8] = b"\0".split_at(0).0;
 
 /// The view cannot go on here: it would have to wait for the disk, say, on a thread that must
 /// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again.

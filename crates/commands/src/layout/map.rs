@@ -106,7 +106,8 @@ impl<'k> Map<'k> {
                 self.add_absent(view, member, new);
                 return Ok(true);
             }
-            Some(old) if *old == *new => {}
+            // Comparing two empty slices is surprisingly slow: see `HEADER`.
+            Some(old) if (old.is_empty() && new.is_empty()) || *old == *new => {}
             Some(old) if self.0.entry.spilled => {
                 self.delete_from_order(view, member, &old);
                 self.put_member(view, member, new);
