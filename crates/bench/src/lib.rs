@@ -1,4 +1,5 @@
 //! Workloads and measurement.
 
 pub mod load;
+pub mod replay;
 pub mod workload;

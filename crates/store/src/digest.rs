@@ -5,6 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
+use crate::engine;
+use crate::key::Key;
+
 /// The sum of the hashes of some objects. Being a sum, it can be taken in any order and by any
 /// number of threads. It is meant to catch accidents, not an attacker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,6 +15,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 pub struct Digest(pub u128);
 
 impl Digest {
+    /// What one live object adds to the digest of a whole state, for checking a store against a
+    /// model.
+    pub fn of(key: &[u8], field: &[u8], value: &[u8]) -> Self {
+        let mut digest = Self::default();
+        digest.add_object(&engine::name(Key::new(key), field), Some(value));
+        digest
+    }
+
     /// Adds an object's value, or its deletion.
     pub(crate) fn add_object(&mut self, name: &[u8], value: Option<&[u8]>) {
         *self +=
@@ -27,6 +38,12 @@ impl Digest {
 impl std::ops::AddAssign for Digest {
     fn add_assign(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
+    }
+}
+
+impl std::iter::Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        Self(digests.fold(0, |total, digest| total.wrapping_add(digest.0)))
     }
 }
 

@@ -37,7 +37,7 @@ pub(crate) fn put_name(out: &mut Vec<u8>, key: Key<'_>, field: &[u8]) {
     out.extend_from_slice(field);
 }
 
-fn name(key: Key<'_>, field: &[u8]) -> Vec<u8> {
+pub(crate) fn name(key: Key<'_>, field: &[u8]) -> Vec<u8> {
     let mut name = Vec::with_capacity(HASH_BYTES + 4 + key.bytes.len() + field.len());
     put_name(&mut name, key, field);
     name

@@ -145,6 +145,7 @@ impl Args {
             huge_share: self.huge_share,
             // Not from the seed: a repeated run must not find the first one's data.
             prefix: format!("{:06x}:", rand::random::<u32>() >> 8),
+            ..Shape::default()
         }
     }
 }

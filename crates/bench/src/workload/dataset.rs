@@ -35,6 +35,8 @@ pub enum Skew {
 pub struct Shape {
     /// How albums are drawn.
     pub skew: Skew,
+    /// What the viral album takes, if there is one.
+    pub viral_share: f64,
     /// How many users there are at first. More sign up if they have all liked one album.
     pub users: u32,
     /// How many albums there are.
@@ -60,6 +62,7 @@ impl Default for Shape {
     fn default() -> Self {
         Self {
             skew: Skew::Viral,
+            viral_share: 0.2,
             users: 40_000_000,
             albums: 4_000_000,
             heat_moves_ms: None,

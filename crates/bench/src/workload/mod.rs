@@ -37,7 +37,6 @@ pub use requests::{ALBUM_PAGE_PICTURES, Commands, IMPORT, Like, PAGE, Picture, R
 pub const MAX_LANES: u32 = 64;
 
 const ZIPF_EXPONENT: f64 = 0.75;
-const VIRAL_SHARE: f64 = 0.2;
 /// The length of the huge read.
 const EXPORT: usize = 5000;
 /// The most things that one [`Memory`] holds.
@@ -142,11 +141,11 @@ impl Workload {
     }
 
     fn next_album(&mut self, now_ms: u64) -> u32 {
-        let Shape { skew, albums, .. } = *self.data.shape();
+        let Shape { skew, albums, viral_share, .. } = *self.data.shape();
         let rank = match skew {
             Skew::Uniform => self.rng.random_range(0..albums),
             // The album that goes viral is one that would otherwise be the coldest.
-            Skew::Viral if self.rng.random_bool(VIRAL_SHARE) => albums - 1,
+            Skew::Viral if self.rng.random_bool(viral_share) => albums - 1,
             Skew::Viral | Skew::Zipf => self.rng.sample(self.ranks) as u32 - 1,
         };
         self.data.album_of_rank(rank, now_ms)

@@ -1,0 +1,106 @@
+//! The command line of `abreast bench replay`.
+
+use std::path::PathBuf;
+
+use abreast_replay::Strategy;
+use clap::value_parser;
+use serde::Serialize;
+
+use crate::workload::Skew;
+
+/// Replays one generated log into a real store, and checks the final state's digest against a
+/// model. Exits with 1 if it differs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// How the work is shared out: serial, graph or sharded
+    #[arg(long, default_value_t, value_name = "STRATEGY")]
+    pub(super) replay: Strategy,
+    /// How many workers replay
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    pub(super) replay_threads: u16,
+    /// Print the results as one line of JSON
+    #[arg(long)]
+    pub(super) json: bool,
+
+    /// How albums are drawn
+    #[arg(long, default_value = "viral", help_heading = "Log")]
+    pub(super) workload: Skew,
+    /// The same seed gives the same digest, whatever the strategy and the machine
+    #[arg(long, default_value_t = 1, help_heading = "Log")]
+    pub(super) seed: u64,
+    /// How many records to generate. Each takes about 1 KB of memory
+    #[arg(long, default_value_t = 1_500_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "Log")]
+    pub(super) records: u32,
+    /// Records in a batch, unless it is full first. A primary at 400,000 writes/s seals about 400
+    #[arg(long, default_value_t = 400, value_parser = value_parser!(u16).range(1..))]
+    #[arg(help_heading = "Log")]
+    pub(super) batch: u16,
+    /// The share of writes that the viral album takes, in percent
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u8).range(..=100))]
+    #[arg(help_heading = "Log")]
+    pub(super) hot_share: u8,
+    /// Make every record also add to this many counters, the same for all records
+    #[arg(long, default_value_t = 0, help_heading = "Log")]
+    pub(super) hot_counters: u8,
+    /// Go on for this long, by repeating the log under new keys. The digest is then not checked
+    #[arg(long, conflicts_with_all = ["upset", "empty"], help_heading = "Log")]
+    pub(super) seconds: Option<u32>,
+    /// Replay records with no writes, which leaves only the stages that all workers share
+    #[arg(long, conflicts_with = "upset", help_heading = "Log")]
+    pub(super) empty: bool,
+
+    /// Where to make the store's temporary folder
+    #[arg(long, default_value_os_t = std::env::temp_dir(), help_heading = "Store")]
+    pub(super) dir: PathBuf,
+    /// The node's memory, in MiB. Checkpoints are further apart with more
+    #[arg(long, default_value_t = 1024, value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "Store")]
+    pub(super) memory_mib: u32,
+    /// Keep everything in memory while the clock runs, to show replay's own limit
+    #[arg(long, conflicts_with_all = ["seconds", "memory_mib"], help_heading = "Store")]
+    pub(super) no_checkpoints: bool,
+
+    /// Submit this many records a second, not as many as possible, and report the lag
+    #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Conditions")]
+    pub(super) rate: Option<u32>,
+    /// What happens a quarter of the way through
+    #[arg(long, help_heading = "Conditions")]
+    pub(super) upset: Option<Upset>,
+    /// Threads that run the workload's reads flat out, each on a new snapshot
+    #[arg(long, default_value_t = 0, help_heading = "Conditions")]
+    pub(super) readers: u16,
+    /// Give each write an EMULATED cost, as of a slower engine
+    #[arg(long, conflicts_with = "upset", help_heading = "Conditions")]
+    pub(super) emulate: Option<Cost>,
+    /// The records a second that the emulated cost alone would allow one thread
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(requires = "emulate", help_heading = "Conditions")]
+    pub(super) emulated_rate: u32,
+}
+
+/// Something that might hold back the readable position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Upset {
+    /// One record writes 100,000 keys
+    ManyKeys,
+    /// One record adds 100,000 members to one set
+    ManyMembers,
+    /// An album with ten million likes is deleted, and liked again at once
+    DeleteAlbum,
+    /// One worker stops for a second
+    HeldWorker,
+    /// A digest of the whole state starts, as for `abreast verify`
+    FullDigest,
+}
+
+/// What a worker does for the emulated cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Cost {
+    /// It spins, as if the engine took more CPU
+    Busy,
+    /// It sleeps, as if the engine read a disk
+    Waiting,
+}

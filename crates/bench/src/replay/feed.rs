@@ -1,0 +1,129 @@
+//! The part of the benchmark that is timed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::sync_channel;
+use std::thread::{Builder, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use abreast_log::{Batch, Point};
+use bytes::Bytes;
+
+use super::Args;
+use super::backup::Backup;
+use super::cpu::{Cpu, UNCOUNTED};
+use super::log::{Placer, renamed};
+use super::report::{Delays, Figures, Sample};
+use crate::workload::{Dataset, Workload};
+
+/// How many batches of a repeated log are made ahead.
+const MADE_AHEAD: usize = 1024;
+
+/// What is to be replayed.
+pub(super) struct Log<'a> {
+    pub(super) batches: Vec<Batch>,
+    /// The index of a batch that asks for a full digest.
+    pub(super) digest_at: Option<usize>,
+    pub(super) placer: &'a mut Placer,
+}
+
+impl Log<'_> {
+    /// Encodes each batch once, and then `last` if there is one.
+    fn encode(self, last: Option<Point>) -> Vec<Bytes> {
+        let Self { batches, digest_at, placer } = self;
+        let point = |index| if digest_at == Some(index) { Point::Verify } else { Point::Plain };
+        let place = |(index, batch)| placer.place(&batch, point(index));
+        let mut encoded: Vec<_> = batches.into_iter().enumerate().map(place).collect();
+        encoded.extend(last.map(|point| placer.tick(point)));
+        encoded
+    }
+
+    /// Encodes the batches again and again for `time`, and then a checkpoint.
+    fn repeat(self, time: Duration, mut send: impl FnMut(Bytes) -> bool) {
+        let (started, mut records) = (Instant::now(), Vec::new());
+        for (lap, batch) in (0..).flat_map(|lap| self.batches.iter().map(move |b| (lap, b))) {
+            let bytes = self.placer.place(&renamed(batch, lap, &mut records), Point::Plain);
+            if !send(bytes) || started.elapsed() > time {
+                break;
+            }
+        }
+        send(self.placer.tick(Point::Checkpoint));
+    }
+}
+
+/// Replays `log`, with readers beside it if they are asked for.
+pub(super) fn time(
+    args: &Args,
+    backup: &Backup,
+    data: &Arc<Dataset>,
+    log: Log<'_>,
+) -> anyhow::Result<Figures> {
+    let stop = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let batches: Box<dyn Iterator<Item = Bytes>> = if let Some(seconds) = args.seconds {
+            let (sender, batches) = sync_channel(MADE_AHEAD);
+            spawn(scope, move || {
+                log.repeat(Duration::from_secs(seconds.into()), |b| sender.send(b).is_ok());
+                drop(sender);
+                // A thread that had ended could not be told from the store's.
+                while !stop.load(Ordering::Relaxed) {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+            });
+            Box::new(batches.into_iter())
+        } else {
+            Box::new(log.encode((!args.no_checkpoints).then_some(Point::Checkpoint)).into_iter())
+        };
+        let reader = |index| {
+            let workload = Workload::new(data.clone(), args.seed ^ u64::from(index), 0, 1);
+            spawn(scope, move || backup.read_until(workload, stop))
+        };
+        let readers: Vec<_> = (0..args.readers).map(reader).collect();
+        let figures = submit_all(args, backup, batches);
+        stop.store(true, Ordering::Relaxed);
+        let reads: u64 = readers.into_iter().map(|r| r.join().expect("a reader panicked")).sum();
+        figures.map(|f| Figures { reads_per_second: (reads as f64 / f.seconds) as u64, ..f })
+    })
+}
+
+fn spawn<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    Builder::new().name(UNCOUNTED.into()).spawn_scoped(scope, work).expect("a thread can start")
+}
+
+fn submit_all(
+    args: &Args,
+    backup: &Backup,
+    batches: impl Iterator<Item = Bytes>,
+) -> anyhow::Result<Figures> {
+    let (mut records, mut due, mut series) = (0, Vec::new(), Vec::new());
+    let (cpu, started) = (Cpu::now(), Instant::now());
+    for bytes in batches {
+        let now = Instant::now();
+        let at = args.rate.map_or(now, |rate| started + Duration::from_secs(records) / rate);
+        std::thread::sleep(at - now);
+        due.push(at);
+        records += u64::from(backup.receive(bytes)?);
+        while series.len() < (now - started).as_secs() as usize {
+            series.push(Sample::new(records, &backup.store.stats()));
+        }
+    }
+    let readable = backup.finish();
+    let readable_seconds = started.elapsed().as_secs_f64();
+    if !args.no_checkpoints {
+        backup.wait_for_checkpoint(backup.store.readable().position)?;
+    }
+    let seconds = started.elapsed().as_secs_f64();
+    Ok(Figures {
+        records,
+        seconds,
+        records_per_second: (records as f64 / seconds) as u64,
+        readable_per_second: (records as f64 / readable_seconds) as u64,
+        reads_per_second: 0,
+        cpu_ns_per_record: Cpu::now().per_record(cpu, records),
+        delays: Delays::new(&due, &readable),
+        series,
+    })
+}

@@ -1,0 +1,48 @@
+//! Ways to slow a worker down. They exist in the benchmark alone.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use abreast_log::Position;
+use abreast_replay::Hook;
+
+use super::args::Cost;
+
+const HOLD: Duration = Duration::from_secs(1);
+/// A sleep cannot be much shorter than this, so a worker saves up what it owes until then.
+const SHORTEST_SLEEP_NS: i64 = 100_000;
+
+/// Stops the worker that replays the record at `position`, once.
+pub(super) fn hold(position: Position) -> Hook {
+    let held = AtomicBool::new(false);
+    Arc::new(move |at| {
+        if at == position && !held.swap(true, Ordering::Relaxed) {
+            std::thread::sleep(HOLD);
+        }
+    })
+}
+
+/// Makes each write take `time` longer, on average.
+pub(super) fn emulate(cost: Cost, time: Duration) -> Hook {
+    thread_local!(static OWED_NS: Cell<i64> = const { Cell::new(0) });
+    Arc::new(move |_| {
+        let owed = OWED_NS.get() + time.as_nanos() as i64;
+        let started = Instant::now();
+        let paid = || started.elapsed().as_nanos() as i64;
+        match cost {
+            Cost::Busy => {
+                while paid() < owed {
+                    std::hint::spin_loop();
+                }
+            }
+            Cost::Waiting if owed >= SHORTEST_SLEEP_NS => {
+                std::thread::sleep(Duration::from_nanos(owed as u64));
+            }
+            Cost::Waiting => {}
+        }
+        // Time that the thread lost to others is not credit, beyond what a sleep overshoots by.
+        OWED_NS.set((owed - paid()).max(-SHORTEST_SLEEP_NS));
+    })
+}
