@@ -66,7 +66,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
         }
     }
     link.sender.send(&Part::End(mark)).await?;
-    // Until the receiver has it all, a broken link must still be reported from this end.
+    // Until the receiver has taken it, a broken link must still be reported from this end.
     link.receiver.receive().await
 }
 
@@ -76,14 +76,14 @@ pub(crate) async fn receive(shared: &Arc<Shared>, mut link: Link) -> io::Result<
     let download = async {
         let scratch = shared.folder.scratch()?;
         let mark = save_files(&mut link, scratch.path()).await?;
-        link.sender.send(&()).await?;
         io::Result::Ok((scratch, mark))
     };
     match download.await {
-        Ok((scratch, mark)) => {
-            install(shared, stream, scratch.path(), mark)
-                .unwrap_or_else(|error| shared.fail(error));
-        }
+        Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark) {
+            Ok(true) => link.sender.send(&()).await?,
+            Ok(false) => {}
+            Err(error) => shared.fail(error),
+        },
         Err(error) => {
             tracing::warn!("a checkpoint did not arrive whole: {error}");
             shared.handle(Input::StreamFailed(stream));
@@ -116,14 +116,14 @@ async fn save_files(link: &mut Link, dir: &Path) -> io::Result<Mark> {
 }
 
 /// The store goes first and the log second. After a crash between them, the log does not reach the
-/// checkpoint, and the next start empties it.
-fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Result<(), Error> {
+/// checkpoint, and the next start empties it. False if the checkpoint is not wanted.
+fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Result<bool, Error> {
     let swapping = shared.swapping.lock();
     let (plan, old) = shared.drive(|driver| {
         let plan = driver.machine.accept_checkpoint(clock::now(), stream, mark.into());
         (plan, Arc::clone(&driver.store))
     });
-    let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(()) };
+    let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(false) };
     tracing::info!(position = %mark.position, "installing a checkpoint");
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
@@ -145,5 +145,5 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     drop((writer, swapping));
     // Deleting the old store can take a while, and holds up nothing now.
     drop(waste);
-    Ok(())
+    Ok(true)
 }

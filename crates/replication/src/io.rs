@@ -52,8 +52,8 @@ pub enum Input {
     Message(Envelope),
     /// The control connection to this peer was closed or refused. Only a hint, to act sooner.
     Unreachable(Name),
-    /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. Not
-    /// for a stream that ended because its checkpoint was whole.
+    /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
+    /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.
     StreamFailed(StreamId),
 
     /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
@@ -92,7 +92,7 @@ pub enum Input {
 /// it, before the next is looked at. Those that end a right to serve must take effect at once.
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Send this on the control connection, at once. If that is down or full, drop it.
+    /// Send this at once, normally on the control connection. If that is down or full, drop it.
     Send {
         /// A member of the last [`Output::Configured`].
         to: Name,
@@ -120,7 +120,7 @@ pub enum Output {
         after: Position,
     },
     /// Open a stream, send the latest checkpoint (the empty store, if there is none) with its mark,
-    /// and close it. The receiver puts it beside its own data, makes it durable and then calls
+    /// and wait to hear. The receiver puts it beside its own data, makes it durable and then calls
     /// [`Node::accept_checkpoint`](crate::Node::accept_checkpoint). The log follows by a new stream.
     SendCheckpoint {
         /// The receiver. Any earlier stream to it has been stopped.

@@ -1,7 +1,7 @@
 //! What nodes say to each other on their control connections.
 //!
-//! Any message may be lost. Each states how things stand, not how they changed, and is said again
-//! with the next heartbeat, so there are no acknowledgements and no queues of retries.
+//! Any message may be lost, repeated or overtaken. Each states how things stand, not how they
+//! changed, and is said again with the next heartbeat, so there are no queues of retries.
 
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,6 @@ pub struct Envelope {
     pub(crate) cluster: u64,
     pub(crate) from: Name,
     pub(crate) incarnation: Incarnation,
-    /// Rises with everything that the sender sends, so that what was overtaken can be dropped.
-    pub(crate) number: u64,
     pub(crate) message: Message,
 }
 
@@ -37,8 +35,8 @@ impl Envelope {
 pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
     Config(Box<Config>),
-    /// To every peer.
-    Report(Report),
+    /// To every peer. Numbered, so that one that was overtaken can be dropped.
+    Report(u64, Report),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),

@@ -31,3 +31,21 @@ pub enum Weakening {
     /// Vouch for a backup's freshness without a lease.
     VouchWithoutLease,
 }
+
+#[cfg(feature = "weakenings")]
+impl Weakening {
+    /// Every one.
+    pub const ALL: [Self; 11] = [
+        Self::TrustRestarted,
+        Self::ElectLongest,
+        Self::ElectWithTwoMissing,
+        Self::PromiseFromDisk,
+        Self::TrustAtCommitted,
+        Self::CountOutsiders,
+        Self::ShrinkEarly,
+        Self::CountLeaving,
+        Self::LeadWithoutBestLog,
+        Self::IgnoreLease,
+        Self::VouchWithoutLease,
+    ];
+}

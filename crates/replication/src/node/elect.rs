@@ -32,10 +32,13 @@ pub(super) struct Watch {
     agreed: Option<Time>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
     /// An operator has accepted a loss, so whoever answers is a quorum.
     forced: bool,
+    /// The best log of the first quorum, and who has it. A later promise may show a longer one,
+    /// but none with more that is committed.
+    best: Option<(Name, LogId)>,
 }
 
 /// A node and what it reported.
@@ -84,7 +87,8 @@ impl Node {
         self.watch.heard = self.now;
         self.watch.agreed = None;
         if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
-            self.state = State::Candidate(Candidate { forced: self.is_accepting_loss() });
+            self.state =
+                State::Candidate(Candidate { forced: self.is_accepting_loss(), best: None });
         }
     }
 
@@ -96,7 +100,7 @@ impl Node {
     pub(super) fn advance_election(&mut self) {
         match self.state {
             State::Backup => self.consider_standing(),
-            State::Candidate(Candidate { forced }) => self.campaign(forced),
+            State::Candidate(candidate) => self.campaign(candidate),
             State::Leader(_) => {}
         }
     }
@@ -126,31 +130,30 @@ impl Node {
         }
     }
 
-    fn campaign(&mut self, forced: bool) {
+    fn campaign(&mut self, Candidate { forced, best }: Candidate) {
         // `heard` is when the campaign began, or when the node that it fetches from last answered.
         if !self.is_within(self.timing.silence, self.watch.heard) || self.is_stalled() {
             return self.step_down();
         }
-        let mut voices = self.live_reports();
-        // A node whose disk is stuck could not hand over the log that it reports.
-        voices.retain(|(_, report)| !report.stalled);
-        let answering = voices.len();
-        voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
-        let best = match self.quorum(&voices) {
-            Ok(best) => best,
-            Err(_) if forced && voices.len() == answering => self.best(voices.iter()),
-            Err(_) => return,
-        };
-        if self.log.work != Work::Idle {
-            return;
-        }
-        let (holder, end) = best;
+        let best = best.or_else(|| self.count_promises(forced));
+        self.state = State::Candidate(Candidate { forced, best });
+        let Some((holder, end)) = best.filter(|_| self.log.work == Work::Idle) else { return };
         let holds_best = self.merit(self.log.end()) >= self.merit(end);
         if holds_best || self.is_weakened(Weakening::LeadWithoutBestLog) {
             self.begin_leading();
         } else if self.follow.is_none() {
             self.begin_following(holder, Want::Best(end));
         }
+    }
+
+    fn count_promises(&self, forced: bool) -> Option<(Name, LogId)> {
+        let mut voices = self.live_reports();
+        // A node whose disk is stuck could not hand over the log that it reports.
+        voices.retain(|(_, report)| !report.stalled);
+        let answering = voices.len();
+        voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
+        let all_there_is = forced && voices.len() == answering;
+        self.quorum(&voices).ok().or_else(|| all_there_is.then(|| self.best(voices.iter())))
     }
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.

@@ -55,7 +55,8 @@ impl Node {
 
     pub(super) fn on_follow(&mut self, index: usize, stream: StreamId, request: &Request) {
         let name = self.peers[index].name;
-        if self.peers[index].feed.as_ref().is_none_or(|feed| feed.stream != stream) {
+        if self.peers[index].asked_for < Some(stream) {
+            self.peers[index].asked_for = Some(stream);
             self.stop_feed(index);
             let Some(plan) = self.plan_for(&self.peers[index], request) else {
                 return self.send(name, Message::Refuse(stream));
@@ -73,9 +74,12 @@ impl Node {
                 Plan::Checkpoint => self.log.history.start().position,
             };
         }
-        self.peers[index].pinged = self.now;
-        if let Some(Feed { plan, end, .. }) = self.peers[index].feed {
-            self.send(name, Message::Accept { stream, plan, end, clock: self.now });
+        match self.peers[index].feed {
+            Some(Feed { stream: fed, plan, end, .. }) if fed == stream => {
+                self.peers[index].pinged = self.now;
+                self.send(name, Message::Accept { stream, plan, end, clock: self.now });
+            }
+            _ => self.send(name, Message::Refuse(stream)),
         }
     }
 
@@ -108,7 +112,10 @@ impl Node {
         let Some(feed) = peer.feed.as_mut().filter(|feed| feed.stream == stream) else {
             return self.send(name, Message::Refuse(stream));
         };
-        feed.lease = feed.lease.max(confirms + self.timing.lease);
+        // One that waits for a checkpoint can save no write, so it is no reason to take any.
+        if feed.plan != Plan::Checkpoint {
+            feed.lease = feed.lease.max(confirms + self.timing.lease);
+        }
         peer.pinged = self.now;
         let vouches = self.has_lease()
             || (self.leader().is_some() && self.is_weakened(Weakening::VouchWithoutLease));

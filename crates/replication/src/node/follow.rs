@@ -224,7 +224,7 @@ impl Node {
             self.bind();
         }
         let follow = self.follow.as_mut()?;
-        follow.source_clock = clock;
+        follow.source_clock = follow.source_clock.max(clock);
         Some(follow)
     }
 

@@ -96,8 +96,8 @@ impl Node {
             return self.take_office(first);
         }
         self.decide_who_counts();
-        self.advance_commit();
         self.advance_lease(first);
+        self.advance_commit();
         match handover {
             Some((to, since)) => self.advance_handover(to, since),
             None => {
@@ -126,6 +126,9 @@ impl Node {
     /// Commits what is durable here and on a backup that counts; on a backup, what the primary has.
     pub(super) fn advance_commit(&mut self) {
         let elsewhere = match &self.state {
+            // A primary that wakes from a pause may find confirmations from before it was fenced.
+            // Those writes are safe, but a client should not hear so from a node that was replaced.
+            State::Leader(leader) if leader.lease != Time::ZERO && !self.has_lease() => None,
             State::Leader(leader) => {
                 let counted = self.peers.iter().filter(|peer| peer.counts);
                 let confirmed = counted.map(|peer| peer.confirmed()).max();

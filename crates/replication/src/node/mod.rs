@@ -83,7 +83,7 @@ pub struct Node {
     lost: bool,
     freshness: Freshness,
 
-    /// The last number given to a message or a stream.
+    /// The last number given to a report or a stream.
     numbered: u64,
     /// The last report sent, and when the next is due.
     reported: Option<(Report, Time)>,

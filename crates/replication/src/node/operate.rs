@@ -212,7 +212,8 @@ impl Node {
     fn troubles(&self, live: &[(Name, Report)]) -> Vec<Trouble> {
         let mut troubles = Vec::new();
         if self.phase == Phase::Running {
-            let usable = live.iter().filter(|(_, report)| !report.stalled).count();
+            let usable =
+                live.iter().filter(|(_, report)| !report.stalled && !report.rebuilding).count();
             troubles.extend(self.blockage());
             if usable < 2 {
                 troubles.push(Trouble::NoBackup);

@@ -6,19 +6,21 @@ use super::feed::Feed;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::Message;
-use crate::{Envelope, Incarnation, Name, Output, Report, Role, Time};
+use crate::{Envelope, Incarnation, Name, Output, Report, Role, StreamId, Time};
 
 /// One process of another member. All of it is forgotten when the config names a later one.
 #[derive(Debug)]
 pub(super) struct Peer {
     pub(super) name: Name,
     incarnation: Option<Incarnation>,
-    /// The number of its latest message, and when that came.
-    number: u64,
+    /// When its last message came.
     heard: Time,
     /// Its connection has broken since.
     pub(super) unreachable: bool,
     pub(super) report: Option<Report>,
+    report_number: u64,
+    /// The latest stream that it has asked for. No earlier one is fed again.
+    pub(super) asked_for: Option<StreamId>,
     /// The stream to it.
     pub(super) feed: Option<Feed>,
     /// When it last asked for a stream or pinged on one.
@@ -34,10 +36,11 @@ impl Peer {
         Self {
             name,
             incarnation,
-            number: 0,
             heard: Time::ZERO,
             unreachable: false,
             report: None,
+            report_number: 0,
+            asked_for: None,
             feed: None,
             pinged: Time::ZERO,
             needs: Position::MAX,
@@ -82,12 +85,10 @@ impl Node {
     }
 
     pub(super) fn send(&mut self, to: Name, message: Message) {
-        self.numbered += 1;
         let envelope = Envelope {
             cluster: self.config.cluster,
             from: self.name,
             incarnation: self.incarnation,
-            number: self.numbered,
             message,
         };
         self.outbox.push_back(Output::Send { to, envelope });
@@ -100,7 +101,7 @@ impl Node {
     }
 
     pub(super) fn on_envelope(&mut self, envelope: Envelope) {
-        let Envelope { cluster, from, incarnation, number, message } = envelope;
+        let Envelope { cluster, from, incarnation, message } = envelope;
         if self.phase != Phase::Running || cluster != self.config.cluster {
             return;
         }
@@ -110,14 +111,15 @@ impl Node {
         }
         let Some(index) = self.peers.iter().position(|peer| peer.name == from) else { return };
         let peer = &mut self.peers[index];
-        if peer.incarnation != Some(incarnation) || number <= peer.number {
+        if peer.incarnation != Some(incarnation) {
             return;
         }
-        (peer.number, peer.heard, peer.unreachable) = (number, self.now, false);
+        (peer.heard, peer.unreachable) = (self.now, false);
         match message {
             Message::Config(_) => unreachable!("adopted above"),
-            Message::Report(report) => {
-                peer.report = Some(report);
+            Message::Report(number, _) if number <= peer.report_number => {}
+            Message::Report(number, report) => {
+                (peer.report_number, peer.report) = (number, Some(report));
                 self.watch_report(from, &report);
             }
             Message::Follow(stream, request) => self.on_follow(index, stream, &request),
@@ -173,13 +175,14 @@ impl Node {
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;
         }
+        self.numbered += 1;
         self.reported = Some((report, self.now + self.timing.heartbeat));
         for index in 0..self.peers.len() {
             let Peer { name, report: theirs, .. } = self.peers[index];
             if theirs.is_none_or(|theirs| theirs.version < report.version) {
                 self.send(name, Message::Config(Box::new(self.config.clone())));
             }
-            self.send(name, Message::Report(report));
+            self.send(name, Message::Report(self.numbered, report));
         }
     }
 }

@@ -1,0 +1,90 @@
+//! A machine's disk: a log behind a page cache, and a checkpoint.
+
+use abreast_log::Position;
+use abreast_replication::{Config, History, LogId, StoreHealth};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Record {
+    pub(crate) id: LogId,
+    /// Stands for its contents.
+    pub(crate) write: usize,
+}
+
+/// A store: where it stands, and a digest of all that it has replayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct State {
+    pub(crate) id: LogId,
+    pub(crate) digest: u64,
+}
+
+impl State {
+    pub(crate) fn after(self, record: Record) -> Self {
+        assert_eq!(record.id.position, self.id.position.next(), "replay leaves no gap");
+        let mixed = (self.digest.rotate_left(23) ^ record.write as u64).wrapping_add(1);
+        Self { id: record.id, digest: mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15) }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Disk {
+    /// The record before the first of `records`.
+    pub(crate) start: LogId,
+    records: Vec<Record>,
+    /// A power cut may take anything after this.
+    pub(crate) synced: Position,
+    pub(crate) checkpoint: State,
+    pub(crate) health: StoreHealth,
+    /// The next start will find that synced records are missing.
+    pub(crate) damaged: bool,
+    /// Read only by the weakening that takes its promise from the disk.
+    pub(crate) config: Option<Config>,
+}
+
+impl Disk {
+    pub(crate) fn end(&self) -> LogId {
+        self.records.last().map_or(self.start, |record| record.id)
+    }
+
+    fn count_through(&self, position: Position) -> usize {
+        let count = position.0.checked_sub(self.start.position.0);
+        count.expect("the position is not trimmed") as usize
+    }
+
+    /// The records after `after`, through `through`.
+    pub(crate) fn between(&self, after: Position, through: Position) -> &[Record] {
+        &self.records[self.count_through(after)..self.count_through(through)]
+    }
+
+    pub(crate) fn write(&mut self, record: Record) {
+        assert_eq!(record.id.position, self.end().position.next(), "the log has no gap");
+        self.records.push(record);
+    }
+
+    pub(crate) fn cut(&mut self, after: Position) {
+        self.records.truncate(self.count_through(after));
+        self.synced = self.synced.min(after);
+    }
+
+    pub(crate) fn trim(&mut self, through: Position) {
+        let count = self.count_through(through);
+        self.start = self.records.drain(..count).next_back().map_or(self.start, |last| last.id);
+    }
+
+    /// Makes the log an empty one that continues from the checkpoint.
+    pub(crate) fn reset_log(&mut self) {
+        self.records.clear();
+        self.start = self.checkpoint.id;
+        self.synced = self.start.position;
+    }
+
+    /// What a starting process does: sees to it that the log reaches the checkpoint, and reads it.
+    pub(crate) fn recover(&mut self) -> History {
+        let mark = self.checkpoint.id;
+        if self.start != mark && self.records.iter().all(|record| record.id != mark) {
+            self.reset_log();
+        }
+        let mut history = History::new(self.start);
+        self.records.iter().for_each(|record| history.push(record.id));
+        history
+    }
+}

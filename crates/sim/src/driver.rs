@@ -1,0 +1,368 @@
+//! A process: one node, and a driver that keeps to the contract and is as slow as it may be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use abreast_log::{Epoch, Position};
+use abreast_replication::{
+    Halt, Input, Install, LogId, Node, Output, Start, StoreHealth, StreamId, Time, Timing,
+};
+
+use crate::checker::Expectation;
+use crate::disk::{Record, State};
+use crate::settings::ms;
+use crate::world::Event;
+use crate::{Fault, Promise, World};
+
+#[derive(Debug)]
+pub(crate) struct Process {
+    pub(crate) node: Node,
+    /// While it is paused: what has been waiting for it.
+    pub(crate) paused: Option<Vec<Step>>,
+    /// Zero unless it leads.
+    pub(crate) lease: Time,
+    pub(crate) fresh: Option<Time>,
+    /// What reads see.
+    pub(crate) store: State,
+    committed: Position,
+    replay_due: bool,
+    /// While it takes writes: its epoch and the last position given out.
+    sequencer: Option<LogId>,
+    unsealed: Vec<Record>,
+    /// Appended, and not yet answered.
+    unanswered: VecDeque<Record>,
+    /// The first is under way.
+    pub(crate) disk_jobs: VecDeque<DiskJob>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum DiskJob {
+    Sync(Position),
+    Cut(Position),
+    Install(State, Install),
+}
+
+/// Something that one of a process's threads wakes up for.
+#[derive(Debug)]
+pub(crate) enum Step {
+    Tick,
+    Input(Input),
+    Batch(StreamId, Record),
+    Checkpoint(StreamId, State),
+    Seal,
+    Close,
+    DiskDone,
+    Replay,
+    Read(Expectation),
+    Write,
+}
+
+impl World {
+    pub(crate) fn process(&mut self, machine: usize) -> &mut Process {
+        self.machines[machine].process.as_mut().expect("the machine is running")
+    }
+
+    pub(crate) fn start(&mut self, index: usize) {
+        let clock = self.clock(index);
+        let machine = &mut self.machines[index];
+        let start = Start {
+            name: machine.name,
+            client_address: String::new(),
+            history: machine.disk.recover(),
+            checkpoint: machine.disk.checkpoint.id.position,
+            damaged: std::mem::take(&mut machine.disk.damaged),
+            store: machine.disk.health,
+            timing: Timing::default(),
+        };
+        trace!(self, "{} starts on {:?} at {}", start.name, start.history, start.checkpoint);
+        let mut node = Node::new(clock, start);
+        let machine = &mut self.machines[index];
+        if let Some(weakening) = self.settings.weakening {
+            node.weaken(weakening, machine.disk.config.clone());
+        }
+        machine.process = Some(Process {
+            node,
+            paused: None,
+            lease: Time::ZERO,
+            fresh: None,
+            store: machine.disk.checkpoint,
+            committed: machine.disk.checkpoint.id.position,
+            replay_due: false,
+            sequencer: None,
+            unsealed: Vec::new(),
+            unanswered: VecDeque::new(),
+            disk_jobs: VecDeque::new(),
+        });
+        let (run, end) = (machine.run, machine.disk.end().position);
+        self.sync(index, end);
+        self.step(index, run, Step::Tick);
+    }
+
+    pub(crate) fn step(&mut self, machine: usize, run: u32, step: Step) {
+        let is_current = self.machines[machine].run == run;
+        let Some(process) = self.machines[machine].process.as_mut().filter(|_| is_current) else {
+            return;
+        };
+        if let Some(waiting) = &mut process.paused {
+            return waiting.push(step);
+        }
+        match step {
+            Step::Tick => {
+                let readable = process.store.id.position;
+                self.tell(machine, Input::Readable(readable));
+                self.tell(machine, Input::Tick);
+                self.after(self.settings.tick, self.for_process(machine, Step::Tick));
+            }
+            Step::Input(input) => self.tell(machine, input),
+            Step::Batch(stream, record) => self.receive_batch(machine, stream, record),
+            Step::Checkpoint(stream, state) => self.receive_checkpoint(machine, stream, state),
+            Step::Seal => self.seal(machine),
+            Step::Close => {
+                self.seal(machine);
+                self.tell(machine, Input::Closed);
+            }
+            Step::DiskDone => self.finish_disk_job(machine),
+            Step::Replay => {
+                process.replay_due = false;
+                self.replay(machine);
+            }
+            Step::Read(expectation) => self.serve_read(machine, expectation),
+            Step::Write => self.serve_write(machine),
+        }
+        self.carry_out(machine);
+    }
+
+    fn tell(&mut self, machine: usize, input: Input) {
+        let clock = self.clock(machine);
+        self.process(machine).node.handle(clock, input);
+    }
+
+    pub(crate) fn carry_out(&mut self, machine: usize) {
+        while let Some(output) = self.machines[machine].process.as_mut().and_then(|p| p.node.poll())
+        {
+            let is_routine = matches!(
+                output,
+                Output::Send { .. } | Output::Configured(_) | Output::Fresh(_) | Output::Lease(_)
+            );
+            if !is_routine {
+                trace!(self, "{}: {output:?}", self.machines[machine].name);
+            }
+            self.carry_out_one(machine, output);
+        }
+    }
+
+    fn carry_out_one(&mut self, machine: usize, output: Output) {
+        match output {
+            Output::Send { to, envelope } => self.send(machine, to, envelope),
+            Output::ReadConfig => self.ask_coordinator(machine, None),
+            Output::SwapConfig(config) => self.ask_coordinator(machine, Some(config)),
+            Output::Configured(config) => self.machines[machine].disk.config = Some(config),
+            Output::Ship { to, stream, after } => {
+                self.open_stream(machine, to, stream, Some(after))
+            }
+            Output::SendCheckpoint { to, stream } => self.open_stream(machine, to, stream, None),
+            Output::StopShipping { stream, .. } => self.stop_shipping(stream),
+            Output::Cut(after) => self.queue_disk_job(machine, DiskJob::Cut(after)),
+            Output::Lead { epoch, after } => self.lead(machine, epoch, after),
+            Output::Lease(until) => self.grant_lease(machine, until),
+            Output::Close => {
+                assert!(
+                    self.process(machine).sequencer.take().is_some(),
+                    "one close for each lead"
+                );
+                self.within(self.settings.sync, self.for_process(machine, Step::Close));
+            }
+            Output::StopLeading => {
+                let process = self.process(machine);
+                process.lease = Time::ZERO;
+                self.counts.uncertain_writes += process.unanswered.drain(..).count() as u64;
+            }
+            Output::Commit(through) => self.commit(machine, through),
+            Output::Fresh(as_of) => self.process(machine).fresh = Some(as_of),
+            Output::StopServing => self.process(machine).fresh = None,
+            Output::Finished(outcome) => self.outcome = Some(outcome),
+            Output::Halt(why) => {
+                assert_ne!(why, Halt::WrongCluster);
+                self.inject(Fault::Kill(machine));
+                self.within(ms(2000), Event::Fault(Fault::Start(machine)));
+            }
+        }
+    }
+
+    fn lead(&mut self, machine: usize, epoch: Epoch, after: LogId) {
+        assert_eq!(after, self.machines[machine].disk.end());
+        self.process(machine).sequencer = Some(LogId { epoch, ..after });
+        self.append(machine);
+        self.process(machine).unanswered.clear();
+        self.ambush_leader();
+    }
+
+    fn grant_lease(&mut self, machine: usize, until: Time) {
+        let other =
+            (0..self.machines.len()).find(|&other| other != machine && self.has_lease(other));
+        let how = || format!("machines {machine} and {other:?} both have a lease");
+        self.checker.require(other.is_none(), Promise::OneWriter, how);
+        let process = self.process(machine);
+        let readable = process.store.id.position;
+        if std::mem::replace(&mut process.lease, until) == Time::ZERO {
+            trace!(self, "{} serves as primary from {readable}", self.machines[machine].name);
+            assert_eq!(readable, self.machines[machine].disk.end().position);
+            self.checker.serves_as_primary(readable);
+            self.counts.primaries += 1;
+        }
+    }
+
+    /// Gives a new record the next position, unless the sequencer is closed.
+    pub(crate) fn append(&mut self, machine: usize) {
+        let write = self.checker.new_write();
+        let process = self.process(machine);
+        let Some(id) = &mut process.sequencer else { return };
+        id.position = id.position.next();
+        let record = Record { id: *id, write };
+        process.unanswered.push_back(record);
+        process.unsealed.push(record);
+        if process.unsealed.len() == 1 {
+            self.within(ms(2), self.for_process(machine, Step::Seal));
+        }
+    }
+
+    fn seal(&mut self, machine: usize) {
+        for record in std::mem::take(&mut self.process(machine).unsealed) {
+            self.tell(machine, Input::Appended(record.id));
+            self.write(machine, record);
+        }
+    }
+
+    fn receive_batch(&mut self, machine: usize, stream: StreamId, record: Record) {
+        let clock = self.clock(machine);
+        if self.process(machine).node.accept_batch(clock, stream, record.id.position, record.id) {
+            self.write(machine, record);
+        }
+    }
+
+    fn receive_checkpoint(&mut self, machine: usize, stream: StreamId, state: State) {
+        let clock = self.clock(machine);
+        if let Some(install) = self.process(machine).node.accept_checkpoint(clock, stream, state.id)
+        {
+            trace!(self, "{} installs {:?}, {install:?}", self.machines[machine].name, state.id);
+            self.queue_disk_job(machine, DiskJob::Install(state, install));
+        } else {
+            self.refuse_stream(stream);
+        }
+    }
+
+    fn write(&mut self, machine: usize, record: Record) {
+        self.machines[machine].disk.write(record);
+        self.ship(machine);
+        if self.process(machine).disk_jobs.is_empty() {
+            self.queue_disk_job(machine, DiskJob::Sync(record.id.position));
+        }
+    }
+
+    fn queue_disk_job(&mut self, machine: usize, job: DiskJob) {
+        self.process(machine).disk_jobs.push_back(job);
+        if self.process(machine).disk_jobs.len() == 1 {
+            self.begin_disk_job(machine);
+        }
+    }
+
+    fn begin_disk_job(&mut self, machine: usize) {
+        let limit = match self.process(machine).disk_jobs[0] {
+            DiskJob::Install(..) => self.settings.transfer,
+            _ => self.settings.sync,
+        };
+        let stuck = self.machines[machine].disk_stuck_until.saturating_sub(self.now);
+        let delay: Duration = stuck + self.up_to(limit);
+        self.after(delay, self.for_process(machine, Step::DiskDone));
+    }
+
+    fn finish_disk_job(&mut self, machine: usize) {
+        match self.process(machine).disk_jobs.pop_front().expect("a job was under way") {
+            DiskJob::Sync(through) => {
+                self.sync(machine, through);
+                self.tell(machine, Input::Synced(through));
+            }
+            DiskJob::Cut(after) => {
+                self.machines[machine].disk.cut(after);
+                self.sync(machine, after);
+                self.counts.cuts += 1;
+                self.tell(machine, Input::CutDone);
+            }
+            DiskJob::Install(state, install) => self.install(machine, state, install),
+        }
+        let disk = &self.machines[machine].disk;
+        let (synced, end) = (disk.synced, disk.end().position);
+        if !self.process(machine).disk_jobs.is_empty() {
+            self.begin_disk_job(machine);
+        } else if synced < end {
+            self.queue_disk_job(machine, DiskJob::Sync(end));
+        }
+    }
+
+    fn sync(&mut self, machine: usize, through: Position) {
+        let disk = &mut self.machines[machine].disk;
+        for record in disk.between(disk.synced, through) {
+            self.checker.synced(machine, record.write);
+        }
+        disk.synced = through;
+    }
+
+    fn install(&mut self, machine: usize, state: State, install: Install) {
+        let disk = &mut self.machines[machine].disk;
+        (disk.checkpoint, disk.health) = (state, StoreHealth::Sound);
+        if install == Install::ResetLog {
+            disk.reset_log();
+        }
+        let process = self.process(machine);
+        (process.store, process.committed) = (state, state.id.position);
+        self.checker.observe(state);
+        self.counts.installs += 1;
+        self.tell(machine, Input::Installed);
+    }
+
+    fn commit(&mut self, machine: usize, through: Position) {
+        assert!(through <= self.machines[machine].disk.synced, "what is committed is durable here");
+        let process = self.process(machine);
+        assert!(through > std::mem::replace(&mut process.committed, through));
+        if process.lease == Time::ZERO {
+            if !std::mem::replace(&mut process.replay_due, true) {
+                self.within(self.settings.replay, self.for_process(machine, Step::Replay));
+            }
+            return;
+        }
+        // A primary has already run what it commits.
+        let count = process.unanswered.partition_point(|record| record.id.position <= through);
+        let answered: Vec<Record> = process.unanswered.drain(..count).collect();
+        self.replay(machine);
+        for record in answered {
+            self.checker.acknowledge(self.now, machine, record.write, record.id.position);
+            self.machines[machine].shown = record.id.position;
+            self.counts.writes += 1;
+        }
+    }
+
+    /// Replays what is committed, takes the checkpoints that lie in it, and trims the log.
+    fn replay(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let (disk, process) = (&mut machine.disk, machine.process.as_mut().expect("it runs"));
+        if process.disk_jobs.iter().any(|job| matches!(job, DiskJob::Install(..))) {
+            return;
+        }
+        let mut checkpoint = disk.checkpoint;
+        for &record in disk.between(process.store.id.position, process.committed) {
+            process.store = process.store.after(record);
+            if disk.health == StoreHealth::Sound {
+                self.checker.observe(process.store);
+            }
+            if record.id.position.0 % self.settings.checkpoint_every == 0 {
+                checkpoint = process.store;
+            }
+        }
+        disk.checkpoint = checkpoint;
+        let through = checkpoint.id.position.min(process.node.trim_limit());
+        if through > disk.start.position {
+            disk.trim(through);
+            self.tell(index, Input::Trimmed(through));
+        }
+    }
+}

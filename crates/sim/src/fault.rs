@@ -1,0 +1,197 @@
+//! What can go wrong, and what an operator can do.
+
+use std::time::Duration;
+
+use abreast_log::Position;
+use abreast_replication::{Command, Input, StoreHealth};
+use rand::Rng;
+
+use crate::World;
+use crate::disk::Disk;
+use crate::driver::{DiskJob, Step};
+
+/// A fault, its end, or a command. Numbers are machines; sets of them have one bit for each.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// The process dies. Its connections close, and the page cache survives.
+    Kill(usize),
+    /// The machine stops without a word, and some or all of what was not synced is gone.
+    PowerCut(usize),
+    /// The same, and the disk comes back with less than was synced.
+    LoseDisk(usize, Loss),
+    /// Copies the disk, for a later [`Loss::Old`].
+    CopyDisk(usize),
+    /// Starts a process, unless one runs.
+    Start(usize),
+    /// Starts a second process of the same name on a new machine, while the first runs on.
+    Twin(usize),
+    /// The process stops running. Its clock does not.
+    Pause(usize),
+    /// It runs on, with all that has been waiting.
+    Resume(usize),
+    /// The disk finishes nothing new for this long.
+    StickDisk(usize, Duration),
+    /// A sync fails.
+    FailSync(usize),
+    /// Log and checkpoints do not reach the machine for this long, though control messages do.
+    HoldStreams(usize, Duration),
+    /// Its connections break, though it runs.
+    BreakConnections(usize),
+    /// The store goes wrong, and a digest shows it.
+    Corrupt(usize),
+    /// Somebody finds that the suspect store is the wrong one.
+    Condemn(usize),
+    /// Nothing gets from the first set to the second. The other way stays open.
+    CutOneWay(u32, u32),
+    /// The set is cut off from the other machines, both ways.
+    Isolate(u32),
+    /// The set cannot reach the coordinator.
+    HideCoordinator(u32),
+    /// Ends the last three.
+    Heal,
+    /// Whether the coordinator is down.
+    CoordinatorDown(bool),
+    /// An operator's command to this machine.
+    Command(usize, Command),
+}
+
+/// How a disk comes back.
+#[derive(Clone, Copy, Debug)]
+pub enum Loss {
+    /// With nothing.
+    Empty,
+    /// As it was at the last [`Fault::CopyDisk`], and with no sign of that.
+    Old,
+    /// With its log cut short by damage that the node notices.
+    Damaged,
+}
+
+impl World {
+    /// Makes `fault` happen now. One that does not apply, such as killing the dead, does nothing.
+    pub fn inject(&mut self, fault: Fault) {
+        trace!(self, "* {fault:?}");
+        self.counts.faults += 1;
+        match fault {
+            Fault::Kill(machine) => {
+                self.stop(machine);
+                self.close_connections(machine);
+            }
+            Fault::PowerCut(machine) => self.cut_power(machine),
+            Fault::LoseDisk(machine, loss) => self.lose_disk(machine, loss),
+            Fault::CopyDisk(index) => {
+                let machine = &mut self.machines[index];
+                machine.backup = machine.disk.clone();
+            }
+            Fault::Start(index) => {
+                if self.machines[index].process.is_none() && !self.machines[index].retired {
+                    self.start(index);
+                }
+            }
+            Fault::Twin(machine) => {
+                self.machines[machine].retired = true;
+                let twin = self.add_machine(self.machines[machine].name);
+                self.machines[twin].shown = self.machines[machine].shown;
+            }
+            Fault::Pause(machine) => {
+                if let Some(process) = &mut self.machines[machine].process {
+                    process.paused.get_or_insert_default();
+                }
+            }
+            Fault::Resume(machine) => self.resume(machine),
+            Fault::StickDisk(machine, span) => {
+                self.machines[machine].disk_stuck_until = self.now + span
+            }
+            Fault::FailSync(machine) => self.give(machine, Input::DiskFailed),
+            Fault::HoldStreams(machine, span) => {
+                self.machines[machine].streams_held_until = self.now + span;
+            }
+            Fault::BreakConnections(machine) => {
+                self.break_streams(machine);
+                self.close_connections(machine);
+            }
+            Fault::Corrupt(machine) => self.corrupt(machine),
+            Fault::Condemn(machine) => self.condemn(machine),
+            Fault::CutOneWay(from, to) => self.network.cuts.push((from, to)),
+            Fault::Isolate(set) => self.network.cuts.extend([(set, !set), (!set, set)]),
+            Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
+            Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
+            Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::Command(machine, command) => self.command(machine, command),
+        }
+    }
+
+    fn give(&mut self, machine: usize, input: Input) {
+        self.step(machine, self.machines[machine].run, Step::Input(input));
+    }
+
+    fn is_awake(&self, machine: usize) -> bool {
+        self.machines[machine].process.as_ref().is_some_and(|process| process.paused.is_none())
+    }
+
+    /// Ends the process, perhaps halfway through a cut or an install.
+    fn stop(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let Some(process) = machine.process.take() else { return };
+        machine.run += 1;
+        match process.disk_jobs.front().filter(|_| self.rng.random()) {
+            Some(&DiskJob::Cut(after)) => machine.disk.cut(after),
+            Some(&DiskJob::Install(state, _)) => machine.disk.checkpoint = state,
+            _ => {}
+        }
+    }
+
+    fn cut_power(&mut self, machine: usize) {
+        self.stop(machine);
+        let disk = &mut self.machines[machine].disk;
+        disk.cut(Position(self.rng.random_range(disk.synced.0..=disk.end().position.0)));
+    }
+
+    fn lose_disk(&mut self, index: usize, loss: Loss) {
+        self.cut_power(index);
+        let machine = &mut self.machines[index];
+        match loss {
+            Loss::Empty => machine.disk = Disk::default(),
+            Loss::Old => machine.disk = machine.backup.clone(),
+            Loss::Damaged => {
+                let disk = &mut machine.disk;
+                disk.cut(Position(self.rng.random_range(disk.start.position.0..=disk.synced.0)));
+                disk.damaged = true;
+            }
+        }
+    }
+
+    fn resume(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let waiting = machine.process.as_mut().and_then(|process| process.paused.take());
+        let run = machine.run;
+        // Clients' threads may wake before the node has heard any news.
+        let (requests, rest): (Vec<_>, Vec<_>) = (waiting.into_iter().flatten())
+            .partition(|step| matches!(step, Step::Read(_) | Step::Write));
+        requests.into_iter().chain(rest).for_each(|step| self.step(index, run, step));
+    }
+
+    fn corrupt(&mut self, machine: usize) {
+        if self.is_awake(machine) && self.machines[machine].disk.health == StoreHealth::Sound {
+            self.process(machine).store.digest ^= 1;
+            let disk = &mut self.machines[machine].disk;
+            disk.checkpoint.digest ^= 1;
+            disk.health = StoreHealth::Suspect;
+            self.give(machine, Input::Store(StoreHealth::Suspect));
+        }
+    }
+
+    fn condemn(&mut self, machine: usize) {
+        if self.machines[machine].disk.health == StoreHealth::Suspect {
+            self.machines[machine].disk.health = StoreHealth::Wrong;
+            self.give(machine, Input::Store(StoreHealth::Wrong));
+        }
+    }
+
+    fn command(&mut self, machine: usize, command: Command) {
+        if self.is_awake(machine) {
+            let clock = self.clock(machine);
+            self.outcome = self.process(machine).node.command(clock, command).err().map(Err);
+            self.carry_out(machine);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A deterministic simulator for `abreast-replication`.
+//!
+//! The shipped state machine runs on pretend machines, with a pretend network, disks, clocks and
+//! coordinator, in one thread and one queue of events. A seed chooses everything: the size of the
+//! cluster, how slow and lossy things are, which kinds of fault occur at all, and when. So a seed
+//! and a commit reproduce a run, and `abreast-sim --trace SEED` prints it.
+//!
+//! Clients write and read throughout, on every node, and each answer is checked against the
+//! promises as it is given. Then the faults stop, and the cluster must become whole again.
+//!
+//! It leaves out what the state machine never sees: records' contents, threads, files and sockets.
+//! A store is a digest of the records replayed into it, and a batch has one record. The driver is
+//! this crate's own, written to the same contract as the real one.
+
+/// Prints a line of the trace, if that is on.
+macro_rules! trace {
+    ($world:expr, $($line:tt)*) => {
+        if $world.tracing {
+            println!("{:>9.4} {}", $world.now.as_secs_f64(), format_args!($($line)*));
+        }
+    };
+}
+
+mod checker;
+mod clients;
+mod coordinator;
+mod disk;
+mod driver;
+mod fault;
+mod network;
+mod run;
+mod schedule;
+mod settings;
+mod world;
+
+pub use checker::{Promise, Violation};
+pub use fault::{Fault, Loss};
+pub use run::{Failure, run_seed, run_seeds};
+pub use settings::Settings;
+pub use world::{Counts, World, name_of};

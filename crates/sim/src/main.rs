@@ -1,0 +1,52 @@
+//! Runs a range of seeds, or traces one.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use abreast_replication::Weakening;
+use clap::Parser;
+
+/// Runs Abreast's replication under faults drawn from seeds, and checks its promises.
+#[derive(Parser)]
+struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run.
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// How many to run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Run only this seed, and print what happens.
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds", "threads"])]
+    trace: Option<u64>,
+    /// Break this rule, as in `ElectLongest`. The run should then fail.
+    #[arg(long, value_parser = parse_weakening)]
+    weaken: Option<Weakening>,
+}
+
+fn parse_weakening(name: &str) -> Result<Weakening, String> {
+    let found = Weakening::ALL.into_iter().find(|weakening| format!("{weakening:?}") == name);
+    found.ok_or_else(|| format!("choose from {:?}", Weakening::ALL))
+}
+
+fn main() -> ExitCode {
+    let Options { from, seeds, threads, trace, weaken } = Options::parse();
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    let began = Instant::now();
+    let outcome = match trace {
+        Some(seed) => abreast_sim::run_seed(seed, weaken, true),
+        None => abreast_sim::run_seeds(from..from + seeds, weaken, threads.unwrap_or_else(cores)),
+    };
+    match outcome {
+        Ok(counts) => {
+            println!("every promise held ({:.0?}): {counts:#?}", began.elapsed());
+            ExitCode::SUCCESS
+        }
+        Err(failure) => {
+            println!("{failure}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! One run for each seed: faults, and then calm.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use abreast_replication::Weakening;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::settings::ms;
+use crate::{Counts, Promise, Settings, Violation, World};
+
+/// A seed that breaks a promise.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("seed {seed}: {violation}")]
+pub struct Failure {
+    /// For `abreast-sim --trace`.
+    pub seed: u64,
+    /// The first of its run.
+    pub violation: Violation,
+}
+
+/// Runs one seed, printing what happens if `tracing`.
+pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Result<Counts, Failure> {
+    let settings = Settings { weakening, ..Settings::draw(&mut SmallRng::seed_from_u64(!seed)) };
+    let mut world = World::new(seed, settings);
+    world.tracing = tracing;
+    trace!(world, "{:?}", world.settings);
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        let calm = world.up_to(ms(1500));
+        world.run_for(calm)?;
+        world.begin_faults();
+        world.run_for(ms(10_000))?;
+        world.end_faults();
+        world.run_until_whole()
+    }));
+    let outcome = outcome.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+        let how = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+        Err(Violation { promise: Promise::NoPanic, how })
+    });
+    for machine in 0..world.machines.len() {
+        trace!(
+            world,
+            "{:?}",
+            world.status(machine).map(|status| (status.members, status.troubles))
+        );
+    }
+    outcome.map(|_| world.counts).map_err(|violation| Failure { seed, violation })
+}
+
+/// Runs the seeds on so many threads, and gives the lowest that fails, or else the totals.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    weakening: Option<Weakening>,
+    threads: usize,
+) -> Result<Counts, Failure> {
+    let next = AtomicU64::new(seeds.start);
+    let total = Mutex::new(Ok(Counts::default()));
+    let work = || {
+        loop {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= seeds.end {
+                return;
+            }
+            let outcome = run_seed(seed, weakening, false);
+            let mut total = total.lock().expect("a run's panic is caught");
+            match (&mut *total, outcome) {
+                (Ok(total), Ok(counts)) => *total += counts,
+                (Err(_), Ok(_)) => return,
+                (Err(Failure { seed: lowest, .. }), Err(_)) if *lowest < seed => return,
+                (_, Err(failure)) => return *total = Err(failure),
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    total.into_inner().expect("a run's panic is caught")
+}

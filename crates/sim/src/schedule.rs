@@ -1,0 +1,245 @@
+//! Draws faults at random.
+//!
+//! Each seed turns off about half the kinds of fault and weighs the rest unevenly, because a bug
+//! that needs three faults of one kind hides in a run that has a little of everything. Faults
+//! favour the leader, and some lie in wait for the moments when it has just changed something.
+//!
+//! One limit is the design's own: two copies survive the loss of one disk at a time. So no disk is
+//! lost until the node that lost the last is trusted again.
+
+use std::time::Duration;
+
+use abreast_replication::{Command, StoreHealth};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::settings::ms;
+use crate::world::Event;
+use crate::{Fault, Loss, World, name_of};
+
+/// With spares for new members and twins.
+const MAX_MACHINES: usize = 8;
+
+#[derive(Debug)]
+pub(crate) struct Schedule {
+    /// Each kind as often as its weight.
+    kinds: Vec<Kind>,
+    /// The longest time between two faults, and the longest that one lasts.
+    gap: Duration,
+    span: Duration,
+    /// The chance that a leader is struck just after it has begun, or changed the sync set.
+    ambush: f64,
+    /// The machine that last lost a disk.
+    victim: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Crash,
+    Blackout,
+    LoseDisk,
+    Twin,
+    Corrupt,
+    Pause,
+    StickDisk,
+    FailSync,
+    HoldStreams,
+    BreakConnections,
+    Partition,
+    Relocate,
+    Outage,
+    Switchover,
+    ChangeMembers,
+}
+
+impl World {
+    /// From now on, faults are drawn at random and messages are unreliable.
+    pub(crate) fn begin_faults(&mut self) {
+        use Kind::*;
+        let all = [
+            Crash,
+            Blackout,
+            LoseDisk,
+            Twin,
+            Corrupt,
+            Pause,
+            StickDisk,
+            FailSync,
+            HoldStreams,
+            BreakConnections,
+            Partition,
+            Relocate,
+            Outage,
+            Switchover,
+            ChangeMembers,
+        ];
+        let mut kinds = vec![Crash];
+        for kind in all {
+            kinds.extend(std::iter::repeat_n(kind, self.pick(&[0, 0, 0, 1, 2, 6])));
+        }
+        let (gap, span) = (self.pick(&[400, 1200, 3000]), self.pick(&[300, 1500, 5000]));
+        let ambush = self.pick(&[0.0, 0.1, 0.4]);
+        self.schedule =
+            Some(Schedule { kinds, gap: ms(gap), span: ms(span), ambush, victim: None });
+        self.after(Duration::ZERO, Event::DrawFault);
+    }
+
+    /// Draws no more faults, and ends those that last.
+    pub(crate) fn end_faults(&mut self) {
+        self.schedule = None;
+        self.inject(Fault::Heal);
+        self.inject(Fault::CoordinatorDown(false));
+        for machine in 0..self.machines.len() {
+            self.inject(Fault::Start(machine));
+            self.inject(Fault::Resume(machine));
+            self.inject(Fault::Condemn(machine));
+        }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.rng).expect("there is a choice")
+    }
+
+    /// The machine that was last given an epoch.
+    fn leader(&self) -> Option<usize> {
+        self.machines.iter().rposition(|machine| Some(machine.name) == self.config().leader)
+    }
+
+    pub(crate) fn ambush_leader(&mut self) {
+        let Some(Schedule { ambush, span, .. }) = self.schedule else { return };
+        if let Some(leader) = self.leader().filter(|_| self.rng.random_bool(ambush)) {
+            let soon = self.pick(&[ms(1), ms(30), ms(300)]);
+            let (delay, span) = (self.up_to(soon), self.up_to(span));
+            self.after(delay, Event::Fault(Fault::PowerCut(leader)));
+            self.after(delay + span, Event::Fault(Fault::Start(leader)));
+        }
+    }
+
+    pub(crate) fn draw_fault(&mut self) {
+        let Some(Schedule { ref kinds, gap, span, .. }) = self.schedule else { return };
+        let kind = *kinds.choose(&mut self.rng).expect("there are always crashes");
+        let anyone = self.rng.random_range(0..self.machines.len());
+        let machine = self.leader().filter(|_| self.rng.random_bool(0.3)).unwrap_or(anyone);
+        let span = self.up_to(span);
+        self.strike(kind, machine, span);
+        if self.rng.random_bool(0.5) {
+            let copied = self.rng.random_range(0..self.machines.len());
+            self.inject(Fault::CopyDisk(copied));
+        }
+        self.within(gap, Event::DrawFault);
+    }
+
+    fn for_a_while(&mut self, fault: Fault, span: Duration, end: Fault) {
+        self.inject(fault);
+        self.after(span, Event::Fault(end));
+    }
+
+    fn strike(&mut self, kind: Kind, machine: usize, span: Duration) {
+        let start = Fault::Start(machine);
+        match kind {
+            Kind::Crash if self.rng.random() => self.for_a_while(Fault::Kill(machine), span, start),
+            Kind::Crash => self.for_a_while(Fault::PowerCut(machine), span, start),
+            Kind::Blackout => {
+                for machine in 0..self.machines.len() {
+                    let span = self.up_to(span);
+                    self.for_a_while(Fault::PowerCut(machine), span, Fault::Start(machine));
+                }
+            }
+            Kind::LoseDisk | Kind::Twin | Kind::Corrupt => self.strike_disk(kind, machine, span),
+            Kind::Pause => self.for_a_while(Fault::Pause(machine), span, Fault::Resume(machine)),
+            Kind::StickDisk => self.inject(Fault::StickDisk(machine, span * 2)),
+            Kind::FailSync => self.inject(Fault::FailSync(machine)),
+            Kind::HoldStreams => self.inject(Fault::HoldStreams(machine, span)),
+            Kind::BreakConnections => self.inject(Fault::BreakConnections(machine)),
+            Kind::Partition => self.partition(machine, span),
+            Kind::Relocate => self.relocate(machine, span),
+            Kind::Outage => {
+                self.for_a_while(Fault::CoordinatorDown(true), span, Fault::CoordinatorDown(false));
+            }
+            Kind::Switchover => {
+                let to = self.rng.random::<bool>().then_some(self.machines[machine].name);
+                self.command_leader(Command::Switchover { to });
+            }
+            Kind::ChangeMembers => self.change_members(machine),
+        }
+    }
+
+    fn strike_disk(&mut self, kind: Kind, machine: usize, span: Duration) {
+        let report_of = |machine: usize| {
+            let status = self.status(machine)?;
+            status.members.iter().find(|member| member.name == status.name)?.report
+        };
+        let is_mended = |victim: usize| {
+            report_of(victim)
+                .is_some_and(|report| report.trusted && report.store == StoreHealth::Sound)
+        };
+        let victim = self.schedule.as_ref().and_then(|schedule| schedule.victim);
+        if self.machines[machine].retired || !victim.is_none_or(is_mended) {
+            return;
+        }
+        // A twin of a process that has yet to announce itself might turn out to be the earlier.
+        let can_twin = report_of(machine).is_some() && self.machines.len() < MAX_MACHINES;
+        let mut victim = machine;
+        match kind {
+            Kind::Twin if can_twin => {
+                victim = self.machines.len();
+                self.inject(Fault::Twin(machine));
+            }
+            Kind::Corrupt => {
+                self.for_a_while(Fault::Corrupt(machine), span, Fault::Condemn(machine))
+            }
+            _ => {
+                let loss = self.pick(&[Loss::Empty, Loss::Old, Loss::Old, Loss::Damaged]);
+                self.for_a_while(Fault::LoseDisk(machine, loss), span, Fault::Start(machine));
+            }
+        }
+        if let Some(schedule) = &mut self.schedule {
+            schedule.victim = Some(victim);
+        }
+    }
+
+    fn partition(&mut self, machine: usize, span: Duration) {
+        let others = if self.rng.random() { self.rng.random() } else { 0 };
+        let side = 1 << machine | others;
+        let fault = match self.rng.random_range(0..6) {
+            0 => Fault::CutOneWay(side, !side),
+            1 => Fault::CutOneWay(!side, side),
+            2 => Fault::CutOneWay(1 << machine, self.rng.random()),
+            _ => Fault::Isolate(side),
+        };
+        if self.rng.random() {
+            self.inject(Fault::HideCoordinator(side));
+        }
+        self.for_a_while(fault, span, Fault::Heal);
+    }
+
+    /// The machine restarts on the far side of the partition that there is, or of a new one.
+    fn relocate(&mut self, machine: usize, span: Duration) {
+        let side = self.network.coordinator_hidden ^ 1 << machine;
+        if side != 1 << machine {
+            let soon = self.up_to(ms(100));
+            self.for_a_while(Fault::PowerCut(machine), soon, Fault::Start(machine));
+        }
+        self.inject(Fault::Heal);
+        self.inject(Fault::HideCoordinator(side));
+        self.for_a_while(Fault::Isolate(side), span * 2, Fault::Heal);
+    }
+
+    fn command_leader(&mut self, command: Command) {
+        if let Some(leader) = self.leader() {
+            self.inject(Fault::Command(leader, command));
+        }
+    }
+
+    fn change_members(&mut self, machine: usize) {
+        let mut name = self.machines[machine].name;
+        if self.config().member(name).is_some() {
+            if self.rng.random_bool(0.6) || self.machines.len() == MAX_MACHINES {
+                return self.command_leader(Command::RemoveMember { name });
+            }
+            name = name_of(self.machines.len());
+            self.add_machine(name);
+        }
+        self.command_leader(Command::AddMember { name, peer_address: String::new() });
+    }
+}

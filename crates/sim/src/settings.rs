@@ -1,0 +1,87 @@
+//! What stays the same throughout a run.
+
+use std::time::Duration;
+
+use abreast_replication::{Timing, Weakening};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// The cluster and its surroundings. Each delay is the upper end of an even spread.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many members the cluster starts with.
+    pub members: usize,
+    /// Between two ticks.
+    pub tick: Duration,
+    /// One way across the network.
+    pub network: Duration,
+    /// The share of control messages that are lost; as many again are repeated, and as many late.
+    pub unreliability: f64,
+    /// One way to the coordinator.
+    pub coordinator: Duration,
+    /// The share of the coordinator's requests that time out, whether or not they take effect.
+    pub timeouts: f64,
+    /// For a sync.
+    pub sync: Duration,
+    /// For a round of replay.
+    pub replay: Duration,
+    /// For sending a checkpoint, and again for installing it.
+    pub transfer: Duration,
+    /// How many records lie between two checkpoints. The log is trimmed as far as it may be.
+    pub checkpoint_every: u64,
+    /// Between two rounds of requests from clients.
+    pub clients: Duration,
+    /// How much a clock may run fast or slow, in thousandths.
+    pub drift: u64,
+    /// A rule to break on every node.
+    pub weakening: Option<Weakening>,
+}
+
+impl Default for Settings {
+    /// Four nodes in a good data centre.
+    fn default() -> Self {
+        Self {
+            members: 4,
+            tick: Timing::TICK,
+            network: ms(1),
+            unreliability: 0.0,
+            coordinator: ms(2),
+            timeouts: 0.0,
+            sync: ms(5),
+            replay: ms(5),
+            transfer: ms(500),
+            checkpoint_every: 100,
+            clients: ms(10),
+            drift: 1,
+            weakening: None,
+        }
+    }
+}
+
+impl Settings {
+    /// Anything from kind to barely workable.
+    pub(crate) fn draw(rng: &mut impl Rng) -> Self {
+        fn one_of<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+            *choices.choose(rng).expect("there is a choice")
+        }
+        Self {
+            members: one_of(rng, &[2, 3, 3, 3, 4, 4, 4, 5]),
+            tick: ms(one_of(rng, &[20, 50, 100])),
+            network: ms(one_of(rng, &[1, 5, 40])),
+            unreliability: one_of(rng, &[0.0, 0.01, 0.15]),
+            coordinator: ms(one_of(rng, &[2, 20, 200])),
+            timeouts: one_of(rng, &[0.0, 0.02, 0.3]),
+            sync: ms(one_of(rng, &[2, 30, 300])),
+            replay: ms(one_of(rng, &[2, 30, 300])),
+            transfer: ms(one_of(rng, &[10, 300, 2000])),
+            checkpoint_every: one_of(rng, &[3, 20, 1000]),
+            clients: ms(one_of(rng, &[40, 120, 400])),
+            drift: one_of(rng, &[0, 50]),
+            weakening: None,
+        }
+    }
+}
