@@ -95,7 +95,7 @@ pub struct Args {
     #[arg(help_heading = "Untidy traffic")]
     pub(super) pipeline: u32,
 
-    /// [default: one for each 100,000 writes a second, up to a quarter of the cores]
+    /// [default: one for each 100,000 writes a second, up to a third of the cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_LANES.into()))]
     #[arg(help_heading = "The generator itself")]
     pub(super) threads: Option<u32>,
@@ -128,12 +128,12 @@ impl Wait {
 }
 
 impl Args {
-    pub(super) fn lanes(&self) -> u32 {
+    /// How many threads to use for a rate, or for one that is not known. A spare thread is not
+    /// free: it makes its own system calls each tick.
+    pub(super) fn lanes(&self, rate: Option<u64>) -> u32 {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let most = (cores / 4).clamp(1, MAX_LANES);
-        let unknown_rate = self.search || self.ceiling || self.preload > 0;
-        let needed = if unknown_rate { most } else { self.rate.div_ceil(100_000) as u32 };
-        self.threads.unwrap_or(needed.min(most))
+        let most = (cores / 3).clamp(1, MAX_LANES);
+        self.threads.unwrap_or(rate.map_or(most, |rate| most.min(rate.div_ceil(100_000) as u32)))
     }
 
     pub(super) fn shape(&self) -> Shape {

@@ -176,7 +176,7 @@ fn open_block(replies: &mut Scanner<'_>, commands: usize) -> Result<(), Wrong> {
     ensure(array(replies)? == commands, SHAPE)
 }
 
-#[inline]
+#[inline(always)]
 fn token<'a>(replies: &mut Scanner<'a>) -> Result<Token<'a>, Wrong> {
     replies.token().map_err(|_| SHAPE)
 }
@@ -185,6 +185,7 @@ fn array(replies: &mut Scanner<'_>) -> Result<usize, Wrong> {
     if let Token::Array(length) = token(replies)? { Ok(length) } else { Err(SHAPE) }
 }
 
+#[inline]
 fn bulk<'a>(replies: &mut Scanner<'a>) -> Result<&'a [u8], Wrong> {
     if let Token::Bulk(bytes) = token(replies)? { Ok(bytes) } else { Err(SHAPE) }
 }

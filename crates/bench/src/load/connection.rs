@@ -62,6 +62,7 @@ pub(super) struct Connection {
     released: usize,
     /// How many requests that batch has.
     gathered: usize,
+    /// The start of an answer whose end has not come.
     inbox: Vec<u8>,
     /// Oldest first, each with the number of replies that it gets.
     pending: VecDeque<(Pending, usize)>,
@@ -161,34 +162,46 @@ impl Connection {
         Ok(())
     }
 
-    /// Empties the socket, by way of `scratch`.
-    pub(super) fn fill(&mut self, scratch: &mut [u8]) -> Result<(), Broken> {
+    /// Empties the socket, and hands over each request whose answer is complete.
+    pub(super) fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        mut to: impl FnMut(Pending, Answer<'_>),
+    ) -> Result<(), Broken> {
         while let Some(length) = unless_blocked(self.socket.read(scratch))? {
-            self.inbox.extend_from_slice(&scratch[..length]);
-            match length {
-                0 => return Err(Broken::Closed),
-                _ if self.inbox.len() > MAX_INBOX => return Err(Broken::Garbled),
-                // A short read shows that the socket is empty, which saves a system call.
-                _ if length < scratch.len() => break,
-                _ => {}
+            if length == 0 {
+                return Err(Broken::Closed);
+            }
+            let mut inbox = std::mem::take(&mut self.inbox);
+            if inbox.is_empty() {
+                let used = self.deliver(&scratch[..length], &mut to)?;
+                inbox.extend_from_slice(&scratch[used..length]);
+            } else {
+                inbox.extend_from_slice(&scratch[..length]);
+                let used = self.deliver(&inbox, &mut to)?;
+                inbox.drain(..used);
+            }
+            self.inbox = inbox;
+            // A short read shows that the socket is empty, which saves a system call.
+            if length < scratch.len() {
+                break;
             }
         }
         Ok(())
     }
 
-    /// Hands over each request whose answer is complete.
-    pub(super) fn deliver(&mut self, to: impl FnMut(Pending, Answer<'_>)) -> Result<(), Broken> {
-        let inbox = std::mem::take(&mut self.inbox);
-        let mut rest = Scanner(&inbox);
-        let stop = self.deliver_from(&mut rest, to);
-        let used = inbox.len() - rest.0.len();
-        self.inbox = inbox;
-        self.inbox.drain(..used);
-        match stop {
-            Err(Stop::Malformed) => Err(Broken::Garbled),
+    /// Says how many bytes it used.
+    fn deliver(
+        &mut self,
+        bytes: &[u8],
+        to: impl FnMut(Pending, Answer<'_>),
+    ) -> Result<usize, Broken> {
+        let mut rest = Scanner(bytes);
+        match self.deliver_from(&mut rest, to) {
             Ok(false) => Err(Broken::Closed),
-            Ok(true) if !self.inbox.is_empty() => Err(Broken::Garbled),
-            Ok(true) | Err(Stop::Incomplete) => Ok(()),
+            Ok(true) if rest.0.is_empty() => Ok(bytes.len()),
+            Err(Stop::Incomplete) if rest.0.len() <= MAX_INBOX => Ok(bytes.len() - rest.0.len()),
+            _ => Err(Broken::Garbled),
         }
     }
 

@@ -134,13 +134,19 @@ impl<'a> Judge<'a> {
     }
 }
 
+fn refusal(error: &[u8]) -> Option<&'static str> {
+    let cause =
+        error.strip_prefix(b"EXECABORT Transaction discarded because of: ").unwrap_or(error);
+    REFUSALS.into_iter().find(|kind| cause.starts_with(kind.as_bytes()))
+}
+
 impl Listener for Judge<'_> {
     fn answered(&mut self, pool: PoolId, pending: Pending, answer: Answer<'_>, now: Nanos) {
         self.in_flight -= 1;
         let replies = answer.replies;
         let verdict = match replies.error {
             None => self.accept(pool, &pending, answer, now),
-            Some(error) => match REFUSALS.iter().find(|kind| error.starts_with(kind.as_bytes())) {
+            Some(error) => match refusal(error) {
                 Some(kind) => return self.miss(pool, &pending.request, kind, now),
                 None => Err("an error that is not a refusal"),
             },

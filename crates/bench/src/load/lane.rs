@@ -21,7 +21,7 @@ use super::clock::{Clock, MICROSECOND, MILLISECOND, Nanos, SECOND, thread_cpu};
 use super::connection::{Pending, Request};
 use super::judge::Judge;
 use super::links::{Links, PoolId, TIMEOUT};
-use super::phase::{Pace, Plan};
+use super::phase::Plan;
 use super::probes::PROBES_PER_SECOND;
 use super::stats::Stats;
 use super::topology::Topology;
@@ -78,10 +78,8 @@ impl<'a> Lane<'a> {
     ) -> io::Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let requests_per_write = 1.0 + plan.reads_per_write;
-        let (rate, window) = match plan.pace {
-            Pace::Open(rate) => (Some(rate as f64 * requests_per_write / f64::from(lanes)), 0),
-            Pace::Closed => (None, args.in_flight.div_ceil(lanes) as usize),
-        };
+        let rate = plan.rate().map(|rate| rate as f64 * requests_per_write / f64::from(lanes));
+        let window = args.in_flight.div_ceil(lanes) as usize;
         let busy = rate.map_or(window > args.pipeline as usize, |rate| rate > BUSY_RATE);
         Ok(Self {
             links: Links::new(args, topology, args.connections.div_ceil(lanes) as usize)?,

@@ -23,6 +23,8 @@ mod probes;
 mod report;
 mod search;
 mod stats;
+#[cfg(test)]
+mod tests;
 mod topology;
 mod wire;
 

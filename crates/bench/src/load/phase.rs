@@ -52,6 +52,10 @@ impl Plan {
         Self { pace: Pace::Closed, reads_per_write: 0.0, warmup: 0, seconds: u32::MAX, writes }
     }
 
+    pub(super) fn rate(&self) -> Option<u64> {
+        if let Pace::Open(rate) = self.pace { Some(rate) } else { None }
+    }
+
     pub(super) fn end(&self) -> Nanos {
         (u64::from(self.warmup) + u64::from(self.seconds)) * SECOND
     }
@@ -85,7 +89,8 @@ impl<'a> Generator<'a> {
     pub(super) fn new(args: &'a Args) -> Result<Self> {
         // Small enough to survive readers of JSON that know only floating point.
         let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let (data, lanes) = (Arc::new(Dataset::new(args.shape())), args.lanes());
+        let data = Arc::new(Dataset::new(args.shape()));
+        let lanes = args.lanes(Some(args.rate).filter(|_| !args.search && !args.ceiling));
         let workload = |lane| Workload::new(data.clone(), seed, lane, lanes);
         Ok(Self {
             args,
@@ -100,9 +105,9 @@ impl<'a> Generator<'a> {
 
     pub(super) fn run(&mut self, plan: &Plan) -> Result<Report> {
         let topology = self.scout.wait_until_serving(self.args)?;
-        let threads = self.workloads.len() as u32;
+        let threads = self.args.lanes(plan.rate()).min(self.workloads.len() as u32);
         let (mut lanes, mut connections) = (Vec::new(), 0);
-        for workload in &mut self.workloads {
+        for workload in &mut self.workloads[..threads as usize] {
             let share = (threads, self.rng.random());
             let mut lane = Lane::new(self.args, plan, &topology, workload, share)?;
             connections += lane.connect(&topology)?;

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::args::{Args, Wait};
 use super::clock::{MICROSECOND, Nanos};
-use super::phase::{Pace, Plan, Totals};
+use super::phase::{Plan, Totals};
 use super::stats::{Stats, Times, WrongAnswers};
 use super::topology::Topology;
 use crate::workload::Shape;
@@ -84,7 +84,7 @@ impl Summary {
 /// What ended within one second.
 #[derive(Serialize)]
 pub(super) struct Second {
-    writes: u64,
+    pub(super) writes: u64,
     reads: u64,
     objects: u64,
     missed: u64,
@@ -123,7 +123,7 @@ pub(super) struct Report {
     /// Writes a second asked for. A closed loop has none.
     rate: Option<u64>,
     pub(super) fresh: bool,
-    pub(super) not_fresh_because: Vec<&'static str>,
+    not_fresh_because: Vec<&'static str>,
     pub(super) writes_per_second: u64,
     reads_per_second: u64,
     objects_per_second: u64,
@@ -134,7 +134,7 @@ pub(super) struct Report {
     misses: BTreeMap<&'static str, u64>,
     /// Since the program started.
     pub(super) wrong_answers: u64,
-    pub(super) wrong_examples: Vec<String>,
+    wrong_examples: Vec<String>,
     pub(super) topology_changes: usize,
     /// If so, the figures are the generator's as much as the server's.
     pub(super) generator_fell_behind: bool,
@@ -144,7 +144,7 @@ pub(super) struct Report {
     reads_per_write: f64,
     #[serde(flatten)]
     setup: Setup,
-    series: Vec<Second>,
+    pub(super) series: Vec<Second>,
 }
 
 impl Report {
@@ -152,7 +152,7 @@ impl Report {
         let Totals { stats, series, changes, lost_a_backup } = totals;
         let [ack_ms, lag_ms, read_ms, generator_delay_ms] =
             [&stats.acks, &stats.lag, &stats.reads, &stats.send_delay].map(Summary::new);
-        let rate = if let Pace::Open(rate) = plan.pace { Some(rate) } else { None };
+        let rate = plan.rate();
         let faults = [
             (rate.is_none(), "a closed loop hides queueing"),
             (ack_ms.count == 0, "no write was acknowledged"),

@@ -12,7 +12,7 @@ use super::control::{Control, Value};
 /// Short, since a hung node must not delay noticing a failover.
 const ASK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A node that has used up that timeout is left alone for this long.
-const REST: Duration = Duration::from_secs(2);
+const REST: Duration = Duration::from_secs(1);
 /// How long the cluster gets to start, or to catch up after a phase.
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
@@ -94,7 +94,7 @@ impl Scout {
                 Err(error) if start.elapsed() > PATIENCE || is_lasting(&error) => {
                     return Err(error.context("the cluster is not serving"));
                 }
-                Err(error) if start.elapsed() > REST && !told => {
+                Err(error) if start.elapsed() > PATIENCE / 10 && !told => {
                     eprintln!("waiting for the cluster: {error:#}");
                     told = true;
                 }
@@ -129,7 +129,7 @@ impl Scout {
 /// Whether waiting cannot help: a wrong password, say, or a command that the server lacks.
 fn is_lasting(error: &anyhow::Error) -> bool {
     let cause = error.root_cause().to_string();
-    [": ERR", ": NOAUTH", ": WRONGPASS"].iter().any(|kind| cause.contains(kind))
+    ["AUTH: ", ": NOAUTH", "WAITAOF: ERR"].iter().any(|kind| cause.contains(kind))
 }
 
 impl Node {
@@ -163,7 +163,7 @@ impl Claim {
             (Some(_), true) => {
                 let replicas = control.call(&[b"SENTINEL", b"replicas", b"abreast"])?;
                 (replicas.list().iter())
-                    .filter(|replica| !replica.field("flags").contains("down"))
+                    .filter(|replica| !replica.field("flags").split(',').any(is_away))
                     .filter_map(|replica| address(replica.field("ip"), replica.field("port")))
                     .collect()
             }
@@ -182,6 +182,10 @@ impl Claim {
         };
         Ok(Self { is_primary, epoch, others })
     }
+}
+
+fn is_away(flag: &str) -> bool {
+    matches!(flag, "s_down" | "o_down" | "disconnected")
 }
 
 fn host_and_port(values: &[Value]) -> Option<SocketAddr> {

@@ -3,6 +3,7 @@
 //! It shares no code with the server, whose answers it is there to doubt.
 
 /// Appends a command.
+#[inline]
 pub(super) fn encode(out: &mut Vec<u8>, command: &[&[u8]]) {
     header(out, b'*', command.len());
     for argument in command {
@@ -12,7 +13,7 @@ pub(super) fn encode(out: &mut Vec<u8>, command: &[&[u8]]) {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn header(out: &mut Vec<u8>, kind: u8, length: usize) {
     let digit = |value: usize| b'0' + value as u8;
     match length {
@@ -51,27 +52,45 @@ pub(super) enum Stop {
 pub(super) struct Scanner<'a>(pub(super) &'a [u8]);
 
 impl<'a> Scanner<'a> {
-    #[inline]
+    /// Inlined, so that a caller pays only for the kinds that it looks at.
+    #[inline(always)]
     pub(super) fn token(&mut self) -> Result<Token<'a>, Stop> {
         let (&kind, rest) = self.0.split_first().ok_or(Stop::Incomplete)?;
-        let end = rest.iter().position(|&byte| byte == b'\r').ok_or(Stop::Incomplete)?;
         self.0 = rest;
-        let line = self.take_line(end)?;
-        let number = || integer(line).ok_or(Stop::Malformed);
         Ok(match kind {
-            b'+' => Token::Status(line),
-            b'-' => Token::Error(line),
-            b':' => Token::Integer(number()?),
-            b'$' | b'*' => match usize::try_from(number()?) {
+            b'$' | b'*' => match usize::try_from(self.number()?) {
                 Ok(length) if kind == b'$' => Token::Bulk(self.take_line(length)?),
                 Ok(length) => Token::Array(length),
                 Err(_) => Token::Nil,
             },
+            b':' => Token::Integer(self.number()?),
+            b'+' => Token::Status(self.line()?),
+            b'-' => Token::Error(self.line()?),
             _ => return Err(Stop::Malformed),
         })
     }
 
+    #[inline(always)]
+    fn number(&mut self) -> Result<i64, Stop> {
+        let digit = |byte: u8| i64::from(byte - b'0');
+        // Nearly every number is a short length.
+        let (number, rest) = match *self.0 {
+            [ones @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => (digit(ones), rest),
+            [tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
+                (digit(tens) * 10 + digit(ones), rest)
+            }
+            _ => return integer(self.line()?).ok_or(Stop::Malformed),
+        };
+        self.0 = rest;
+        Ok(number)
+    }
+
     #[inline]
+    fn line(&mut self) -> Result<&'a [u8], Stop> {
+        self.take_line(self.0.iter().position(|&byte| byte == b'\r').ok_or(Stop::Incomplete)?)
+    }
+
+    #[inline(always)]
     fn take_line(&mut self, length: usize) -> Result<&'a [u8], Stop> {
         let (line, rest) = self.0.split_at_checked(length).ok_or(Stop::Incomplete)?;
         let (end, rest) = rest.split_first_chunk().ok_or(Stop::Incomplete)?;
@@ -84,6 +103,10 @@ impl<'a> Scanner<'a> {
         let start = self.0;
         let mut error = None;
         for _ in 0..count {
+            if let Some(rest) = self.0.strip_prefix(b"+QUEUED\r\n") {
+                self.0 = rest;
+                continue;
+            }
             let mut elements = match self.token()? {
                 Token::Array(length) => length,
                 Token::Error(message) => {
@@ -118,9 +141,24 @@ pub(super) fn integer(text: &[u8]) -> Option<i64> {
     if !(1..=18).contains(&digits.len()) {
         return None;
     }
+    // Eight digits at a time: ids and times are long, and a page has forty of them.
+    let (head, words) = digits.as_rchunks::<8>();
     let add =
-        |sum: i64, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'));
-    Some(sign * digits.iter().try_fold(0, add)?)
+        |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u64::from(digit - b'0'));
+    let add_word = |sum: u64, word: &_| Some(sum * 100_000_000 + eight_digits(*word)?);
+    Some(sign * words.iter().try_fold(head.iter().try_fold(0, add)?, add_word)? as i64)
+}
+
+#[inline]
+fn eight_digits(text: [u8; 8]) -> Option<u64> {
+    const EACH: u64 = 0x0101_0101_0101_0101;
+    let digits = u64::from_le_bytes(text).wrapping_sub(EACH * u64::from(b'0'));
+    let all_below_ten = (digits | digits.wrapping_add(EACH * (128 - 10))) & (EACH * 128) == 0;
+    all_below_ten.then(|| {
+        let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+        let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+        (fours * 10_000 + (fours >> 32)) & 0xffff_ffff
+    })
 }
 
 #[cfg(test)]
@@ -135,6 +173,19 @@ mod tests {
         }
         let replies = Scanner(bytes).replies(3).unwrap();
         assert_eq!((replies.bytes, replies.error), (&bytes[..], Some(&b"TRYAGAIN soon"[..])));
+    }
+
+    #[test]
+    fn integers_of_any_length_are_parsed_and_any_other_byte_is_noticed() {
+        for length in 1..=18 {
+            let text = &"987654321099999999"[..length];
+            for (at, byte) in (0..length).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+                let mut changed = text.as_bytes().to_vec();
+                changed[at] = byte;
+                let expected = str::from_utf8(&changed).ok().and_then(|text| text.parse().ok());
+                assert_eq!(integer(&changed), expected.filter(|_| byte != b'+'));
+            }
+        }
     }
 
     #[test]

@@ -51,8 +51,9 @@ pub struct Workload {
     lanes: u32,
     /// How many ids this lane has handed out.
     ids: u64,
-    /// How many likes this lane has given each album, unliked ones too.
-    likes_given: Vec<u32>,
+    /// The number of this lane's next like of each album. It counts from 1 so that its pages are
+    /// touched at the start, and not while a thread is keeping time.
+    next_like: Vec<u32>,
     /// The fate of a like or picture is settled when it is made, so that no read by id can race
     /// with a removal: these two are never removed.
     lasting_likes: Memory<Like>,
@@ -73,7 +74,7 @@ impl Workload {
             lane,
             lanes,
             ids: 0,
-            likes_given: vec![0; albums as usize],
+            next_like: vec![1; albums as usize],
             lasting_likes: Memory::new(),
             lasting_pictures: Memory::new(),
             doomed_likes: Memory::new(),
@@ -89,20 +90,22 @@ impl Workload {
 
     /// Picks a write. Until there is something to undo or edit, it makes something instead.
     pub fn next_write(&mut self, now_ms: u64) -> Write {
-        let album = self.next_album(now_ms);
         if self.next_is_huge() {
-            return Write::Import(self.new_pictures(album, IMPORT));
+            return Write::Import(self.new_pictures(now_ms, IMPORT));
         }
         let rng = &mut self.rng;
         let change = match rng.random_range(0..100) {
-            0..50 => return Write::Like(self.new_like(album)),
-            50..72 => return Write::Comment { album, id: self.new_ids(album, 1) },
+            0..50 => Some(Write::Like(self.new_like(now_ms))),
+            50..72 => {
+                let album = self.next_album(now_ms);
+                Some(Write::Comment { album, id: self.new_ids(album, 1) })
+            }
             72..82 => None,
             82..90 => self.lasting_pictures.take(rng).map(|old| Write::Edit(old.edited())),
             90..94 => self.doomed_pictures.take(rng).map(Write::Delete),
             _ => self.doomed_likes.take(rng).map(Write::Unlike),
         };
-        change.unwrap_or_else(|| Write::Upload(self.new_pictures(album, 1)))
+        change.unwrap_or_else(|| Write::Upload(self.new_pictures(now_ms, 1)))
     }
 
     /// Notes that a write has taken effect, so that later requests may build on it.
@@ -121,19 +124,21 @@ impl Workload {
 
     /// Picks a read: each of the four kinds is as likely as another.
     pub fn next_read(&mut self, now_ms: u64) -> Read {
-        let album = self.next_album(now_ms);
         if self.next_is_huge() {
-            return Read::Comments { album, count: EXPORT };
+            return Read::Comments { album: self.next_album(now_ms), count: EXPORT };
         }
         let rng = &mut self.rng;
         let read = match rng.random_range(0..8) {
             0..2 => self.lasting_pictures.peek(rng).map(Read::Picture),
-            2..4 => Some(Read::Comments { album, count: PAGE }),
+            2..4 => Some(Read::Comments { album: self.next_album(now_ms), count: PAGE }),
             4 => self.lasting_likes.peek(rng).map(Read::Liked),
-            5 => Some(Read::NotLiked(Like { album, user: self.data.lurker(rng.random()) })),
+            5 => {
+                let user = self.data.lurker(rng.random());
+                Some(Read::NotLiked(Like { album: self.next_album(now_ms), user }))
+            }
             _ => None,
         };
-        read.unwrap_or(Read::AlbumPage { album })
+        read.unwrap_or_else(|| Read::AlbumPage { album: self.next_album(now_ms) })
     }
 
     fn next_is_huge(&mut self) -> bool {
@@ -151,10 +156,11 @@ impl Workload {
         self.data.album_of_rank(rank, now_ms)
     }
 
-    fn new_like(&mut self, album: u32) -> Like {
-        let given = &mut self.likes_given[album as usize];
-        let nth = u64::from(*given) * u64::from(self.lanes) + u64::from(self.lane);
-        *given += 1;
+    fn new_like(&mut self, now_ms: u64) -> Like {
+        let album = self.next_album(now_ms);
+        let next = &mut self.next_like[album as usize];
+        let nth = u64::from(*next) * u64::from(self.lanes) + u64::from(self.lane);
+        *next += 1;
         Like { album, user: self.data.liker(album, nth) }
     }
 
@@ -165,7 +171,8 @@ impl Workload {
         first
     }
 
-    fn new_pictures(&mut self, album: u32, count: u64) -> Picture {
+    fn new_pictures(&mut self, now_ms: u64, count: u64) -> Picture {
+        let album = self.next_album(now_ms);
         Picture { id: self.new_ids(album, count), album, version: 1 }
     }
 }

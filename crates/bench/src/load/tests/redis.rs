@@ -1,0 +1,143 @@
+//! The whole generator against real `redis-server` processes.
+
+use std::net::{SocketAddr, TcpListener};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use clap::Parser;
+use tempfile::TempDir;
+
+use crate::load::control::{Control, Value};
+use crate::load::phase::{Generator, Pace, Plan};
+use crate::load::report::Report;
+use crate::load::{Args, run};
+
+const PASSWORD: &str = "sesame";
+const PAUSE: Duration = Duration::from_millis(20);
+
+struct Redis {
+    process: Child,
+    address: SocketAddr,
+    _dir: TempDir,
+}
+
+impl Redis {
+    fn start(primary: Option<&Redis>) -> Self {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let dir = TempDir::new().unwrap();
+        let mut options = format!(
+            "--port {} --bind 127.0.0.1 --requirepass {PASSWORD} --masterauth {PASSWORD} \
+             --repl-diskless-sync-delay 0",
+            address.port()
+        );
+        if let Some(primary) = primary {
+            options += &format!(" --replicaof 127.0.0.1 {}", primary.address.port());
+        }
+        let mut command = Command::new("redis-server");
+        command.args(options.split(' ')).current_dir(&dir).stdout(Stdio::null());
+        Self { process: command.spawn().expect("redis-server is installed"), address, _dir: dir }
+    }
+
+    fn call(&self, command: &str) -> anyhow::Result<Value> {
+        let command: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+        Control::open(self.address, Some(PASSWORD), Duration::from_secs(30))?.call(&command)
+    }
+
+    /// Waits until the load has begun.
+    fn wait_for_data(&self) {
+        let keys = || self.call("DBSIZE").map_or(0, |size| size.text().parse().unwrap());
+        assert!((0..3000).any(|_| {
+            thread::sleep(PAUSE);
+            keys() > 50
+        }));
+    }
+
+    fn args(&self, options: &str) -> Args {
+        #[derive(Parser)]
+        struct Line {
+            #[command(flatten)]
+            args: Args,
+        }
+        let line = format!("load {} --password {PASSWORD} --warmup 0 {options}", self.address);
+        Line::parse_from(line.split(' ')).args
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn measure(args: &Args, pace: Pace) -> Report {
+    Generator::new(args).unwrap().run(&Plan::measure(args, pace)).unwrap()
+}
+
+#[test]
+fn untidy_traffic_gets_every_answer_right() {
+    let primary = Redis::start(None);
+    let replica = Redis::start(Some(&primary));
+    let untidy = "--burst 3 --huge-share 0.002 --heat-moves-ms 300 --albums 50 --users 100";
+    for (pace, options) in [
+        (Pace::Open(1000), "--wait replica --pipeline 1"),
+        (Pace::Closed, "--wait none --in-flight 600"),
+    ] {
+        let options = format!("{untidy} {options} --backups 1 --seconds 2 --threads 2 --seed 1");
+        let report = measure(&replica.args(&options), pace);
+        assert_eq!(report.wrong_answers, 0, "{report}");
+        for times in [report.ack_ms, report.read_ms, report.lag_ms] {
+            assert!(times.count > 0 && times.missed == 0, "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_preload_runs_as_many_writes_as_asked() {
+    let redis = Redis::start(None);
+    let args = redis.args("--wait none --threads 2");
+    let report = Generator::new(&args).unwrap().run(&Plan::preload(5000)).unwrap();
+    assert_eq!((report.ack_ms.count, report.read_ms.count), (5000, 0));
+}
+
+#[test]
+fn a_server_that_loses_data_fails_the_run() {
+    let redis = Redis::start(None);
+    let done = AtomicBool::new(false);
+    let code = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                let _ = redis.call("FLUSHALL");
+                thread::sleep(PAUSE);
+            }
+        });
+        let code = run(redis.args("--wait none --rate 1000 --seconds 2"));
+        done.store(true, Ordering::Relaxed);
+        code
+    });
+    assert_eq!(code.unwrap(), ExitCode::FAILURE);
+}
+
+#[test]
+fn the_load_follows_a_failover() {
+    let old = Redis::start(None);
+    let new = Redis::start(Some(&old));
+    let args = old.args("--wait none --backups 1 --seconds 6");
+    let report = thread::scope(|scope| {
+        let load = scope.spawn(|| measure(&args, Pace::Open(500)));
+        new.wait_for_data();
+        old.call("FAILOVER").unwrap();
+        load.join().unwrap()
+    });
+    assert!(report.wrong_answers == 0 && report.topology_changes > 0, "{report}");
+    assert!(report.series.last().unwrap().writes > 0, "{report}");
+}
+
+#[test]
+fn a_wrong_password_is_reported_at_once() {
+    let redis = Redis::start(None);
+    let args = Args { password: Some("wrong".into()), ..redis.args("--wait none") };
+    assert!(format!("{:#}", run(args).unwrap_err()).contains("WRONGPASS"));
+}

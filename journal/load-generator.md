@@ -1,0 +1,71 @@
+# The load generator
+
+**Problem.** The fresh write rate needs open-loop arrivals, checked answers and lag seen from outside,
+at up to a million writes and two million reads a second, on the machine that also runs four nodes.
+`redis-benchmark` and `memtier_benchmark` check no answers and follow no write to a replica.
+
+All figures are from runs of 3 or 4 s on a 32-core machine on which others were building. They are rough.
+
+## Making answers checkable
+
+| option | verdict |
+| --- | --- |
+| keep a model of the data | too large, shared between threads, and wrong after any write whose outcome is unknown |
+| `WATCH`, then like if not liked | two round trips, and the viral album would abort for ever |
+| random likes, counters unchecked | half a transaction would not show |
+| **contents follow from ids; nobody likes twice; only confirmed things are changed** | chosen: every counter equals its collection's size in every prefix, whatever is refused or lost |
+
+The price is 4 bytes an album in each thread, and bounded lists of what exists. Whether a like or a
+picture will ever be removed is settled when it is made, so a read by id never races with a removal
+and "it must be there" is a sound check.
+
+**A page of comments fetches its texts.** A comment's text has its own key, so an application reads
+the ids and then `MGET`s. That costs the server up to 20 more lookups and 4 KB a page, and it would
+have been kinder to our number to stop at the ids. But nobody shows a page of ids, and the second
+read checks that a comment and its listing appear together. `--ids-only` gives the other reading.
+
+## Making it cheap
+
+Measured against a throwaway server that invents right answers, with half of all pages full.
+
+| µs of CPU a write, kernel included | |
+| --- | --- |
+| first version, 400,000 writes/s and 800,000 reads/s, 4 threads, 500 µs tick | 8.0–8.4 |
+| with a scanner that is inlined and reads eight digits at once, and replies parsed where they were read | 6.3–7.6 |
+| the same with a tick of 250 µs, and of 1,000 µs | 7.9, 5.5 |
+| the same on 5 threads | 9.0 |
+| `--ids-only` | 5.9 |
+| 1,000,000 writes/s and 2,000,000 reads/s, 10 threads (fresh: p99 of acks 1.8 ms) | 6.4 |
+| 1,000,000 writes/s alone | 1.8 |
+| 1,000 writes/s, waking for every request and answer | 220 |
+
+A third is the kernel's, and the largest part of that is waking the server's threads. It goes with
+the number of ticks, not of requests. Hence one connection a pool a tick, in rotation, and no more
+threads than the rate needs. I had guessed that more threads would be harmless: a fifth cost 1.4 µs.
+
+Mio rounds its timeouts up to a millisecond, which would swamp a light load's latency. The thread
+sleeps in `ppoll` on mio's descriptor instead, and is 0.04 ms late at the median and 0.1 ms at p99.
+
+## Being fair to Valkey
+
+`WAITAOF` blocks its connection, so one behind every write makes a connection's writes take turns at
+the disk. We send one for each batch, keep one batch out on each of 64 connections, and read on others.
+Valkey 9.1.2 with three replicas, `viral`:
+
+| | here | our earlier reference |
+| --- | --- | --- |
+| fresh write rate | 25,000 (26,250 failed, on acks) | 2,100 |
+| ceiling | 49,000–54,000 with 16,384 in flight; 35,000 with 4,096 | 35,000–40,000 |
+
+So **the peer is ten times better than we had written down**, and comparisons must use this figure,
+from the same run. I did not rerun the earlier generator, so the cause of the gap is not shown.
+
+A surprise: at 100 writes/s Valkey's median acknowledgement took 17 ms, and at 2,000 it took 3.3 ms;
+and a run's maximum is often close to a second while its seconds show nothing of the kind. It looks as
+if a replica reports a sync only when the next `WAITAOF` asks, or on its timer. We send no extra
+traffic to prod it, since at the rates that matter the next write does.
+
+## Left out
+
+Writes are not retried, and no read uses `AT`. A failover is found by asking every node, rather than
+by subscribing to Sentinel's events, so that the same code serves Valkey.
