@@ -1,0 +1,18 @@
+//! Checks Abreast's promises from outside.
+//!
+//! This crate was written from the contract alone, and shares no code with the store. It [`record()`]s
+//! what many clients send and get back, and [`judge()`]s that history against each promise. [`run`]
+//! also starts a cluster of real processes, and injects faults while it records.
+//! `docs/guarantees.md` says which check stands behind which promise.
+
+mod command;
+mod history;
+mod judge;
+mod record;
+mod stage;
+mod wire;
+
+pub use history::History;
+pub use judge::{Report, judge};
+pub use record::{Load, record};
+pub use stage::{Coordinator, Fault, Setup, run};

@@ -1,0 +1,186 @@
+//! A cluster of real processes on this machine, run only through the command line.
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::network::Network;
+use super::{Coordinator, Setup};
+use crate::record::wait_for;
+
+pub(super) const NODES: usize = 4;
+/// Where a node's number is expected, this stands for etcd.
+pub(super) const ETCD: usize = NODES;
+
+struct Process {
+    command: Command,
+    log: PathBuf,
+    running: Option<Child>,
+}
+
+pub(super) struct Cluster {
+    binary: PathBuf,
+    folder: PathBuf,
+    pub(super) addresses: Vec<SocketAddr>,
+    pub(super) network: Network,
+    /// The nodes, then etcd if it is used.
+    processes: Vec<Process>,
+}
+
+pub(super) fn name(node: usize) -> String {
+    if node == ETCD { "etcd".into() } else { format!("n{node}") }
+}
+
+/// Below the ports that the kernel gives to outgoing connections, one of which could otherwise
+/// take a node's port while the node is down.
+fn free_address() -> Result<SocketAddr> {
+    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
+    Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
+}
+
+impl Cluster {
+    pub(super) fn create(setup: &Setup, folder: &Path) -> Result<Self> {
+        let mut cluster = Self {
+            binary: setup.binary.clone(),
+            folder: folder.to_owned(),
+            addresses: Vec::new(),
+            network: Network::default(),
+            processes: Vec::new(),
+        };
+        let etcd = free_address()?;
+        let url = match setup.coordinator {
+            Coordinator::Etcd => format!("etcd://{}/check", cluster.network.proxy(ETCD, etcd)?),
+            Coordinator::File => format!("file://{}", folder.join("coordinator").display()),
+        };
+        let mut members = Vec::new();
+        for node in 0..NODES {
+            let (client, peer) = (free_address()?, free_address()?);
+            members.push(format!("{}={}", name(node), cluster.network.proxy(node, peer)?));
+            let mut command = Command::new(&setup.binary);
+            command.args(["node", "--name", &name(node), "--coordinator", &url]);
+            command.args(["--listen", &client.to_string(), "--peer-listen", &peer.to_string()]);
+            command.args(["--memory", &setup.memory, "--replay", &setup.replay]);
+            command.args(["--threads", "3", "--replay-threads", "3"]);
+            command.arg("--dir").arg(cluster.disk(node)).args(&setup.node_options);
+            cluster.addresses.push(client);
+            cluster.add(command);
+        }
+        if setup.coordinator == Coordinator::Etcd {
+            cluster.add(etcd_command(&cluster.disk(ETCD), etcd)?);
+            cluster.start(ETCD)?;
+            wait_for("etcd to listen", || std::net::TcpStream::connect(etcd).ok())?;
+        }
+        cluster.abreast(&["init", "--coordinator", &url, "--members", &members.join(",")])?;
+        cluster.restore()?;
+        Ok(cluster)
+    }
+
+    fn add(&mut self, command: Command) {
+        let log = self.folder.join(name(self.processes.len()) + ".log");
+        self.processes.push(Process { command, log, running: None });
+    }
+
+    pub(super) fn disk(&self, node: usize) -> PathBuf {
+        self.folder.join(name(node))
+    }
+
+    pub(super) fn start(&mut self, node: usize) -> Result<()> {
+        let Process { command, log, running } = &mut self.processes[node];
+        if running.is_none() {
+            let log = File::options().create(true).append(true).open(log)?;
+            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            let child = command.spawn().with_context(|| format!("starting {command:?}"))?;
+            self.network.introduce(node, child.id());
+            *running = Some(child);
+        }
+        Ok(())
+    }
+
+    pub(super) fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        if let Some(child) = &self.processes[node].running {
+            kill_process(Pid::from_child(child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Kills these nodes at the same moment, as nearly as can be.
+    pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        self.ensure_none_exited()?;
+        nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
+        for &node in nodes {
+            self.processes[node].running.take().map(|mut child| child.wait()).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Heals the network, wakes what is frozen and starts what is down.
+    pub(super) fn restore(&mut self) -> Result<()> {
+        self.network.heal();
+        for node in (0..self.processes.len()).rev() {
+            self.signal(node, Signal::CONT)?;
+            self.start(node)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn ensure_none_exited(&mut self) -> Result<()> {
+        for (node, process) in self.processes.iter_mut().enumerate() {
+            if let Some(status) =
+                process.running.as_mut().and_then(|child| child.try_wait().ok()?)
+            {
+                process.running = None;
+                bail!("{} ended by itself ({status})", name(node));
+            }
+        }
+        Ok(())
+    }
+
+    /// A thread can panic and leave its process running.
+    pub(super) fn ensure_none_panicked(&self) -> Result<()> {
+        for process in &self.processes[..NODES] {
+            let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
+            if let Some(start) = log.find("panicked at") {
+                bail!("{}: {:.400}", process.log.display(), &log[start..]);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    /// Runs the command line, and returns what it printed.
+    pub(super) fn abreast(&self, arguments: &[&str]) -> Result<String> {
+        let output = self.command(arguments).output();
+        let output = output.with_context(|| format!("running {}", self.binary.display()))?;
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        ensure!(output.status.success(), "abreast {} failed: {text}", arguments.join(" "));
+        Ok(text)
+    }
+}
+
+fn etcd_command(folder: &Path, client: SocketAddr) -> Result<Command> {
+    let (client, peer) = (format!("http://{client}"), format!("http://{}", free_address()?));
+    let mut command = Command::new("etcd");
+    command.arg("--data-dir").arg(folder);
+    command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
+    command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
+    command.args(["--initial-cluster", &format!("default={peer}")]);
+    Ok(command)
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for child in self.processes.iter_mut().filter_map(|process| process.running.as_mut()) {
+            // It fails only if the process is gone already.
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}

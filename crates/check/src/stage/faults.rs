@@ -1,0 +1,401 @@
+//! The faults. Each begins on a whole cluster, and stays within what the store says it survives,
+//! above all the loss of one disk at a time. Where the store promises to go on *during* a fault,
+//! the fault lasts until writes have resumed.
+
+use std::fs;
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+
+use super::cluster::{Cluster, ETCD, NODES, name};
+use super::disk;
+use crate::record::{Recorder, wait_for};
+
+/// Something to do to a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// kill -9 the primary
+    KillPrimary,
+    /// kill -9 from one to all of the backups
+    KillBackups,
+    /// kill -9 every node at once
+    KillAll,
+    /// Stop the primary until another has taken over, and then wake it
+    FreezePrimary,
+    /// Stop a backup until it is stale
+    FreezeBackup,
+    /// Stop nodes again and again, for about as long as a lease
+    Stutter,
+    /// Cut the primary off from everything but its clients
+    IsolatePrimary,
+    /// Cut a backup off from everything but its clients
+    IsolateBackup,
+    /// Lose all that the primary sends, or all that is sent to it
+    OneWay,
+    /// Cut the primary and one backup off from the other two
+    Split,
+    /// Cut links at random, one way each, and change them a few times
+    RandomCuts,
+    /// Let only one backup hear the primary, then kill both, and bring one back with no disk
+    LoseACopy,
+    /// Restart a node on a copy of its disk from some seconds before
+    OldDisk,
+    /// Restart a node with nothing
+    EmptyDisk,
+    /// Restart a node with files deleted, shortened or scribbled on
+    DamagedDisk,
+    /// Kill or stop etcd, and sometimes the primary as well
+    CoordinatorOutage,
+    /// Hand the primary's role over
+    Switchover,
+    /// Hit a node in the middle of a switchover
+    DuringSwitchover,
+    /// Hit a second node while the primary is being replaced
+    DuringElection,
+    /// Kill a node just as it starts a new table file
+    DuringCheckpoint,
+    /// Hit nodes while an empty one is being filled
+    DuringRebuild,
+    /// Kill one primary after another, down to two nodes
+    Cascade,
+}
+
+/// One fault in progress.
+pub(super) struct Scene<'a> {
+    cluster: &'a mut Cluster,
+    recorder: &'a Recorder,
+    rng: StdRng,
+    /// As they were when the fault began.
+    primary: usize,
+    backups: Vec<usize>,
+}
+
+impl<'a> Scene<'a> {
+    pub(super) fn new(
+        cluster: &'a mut Cluster,
+        recorder: &'a Recorder,
+        primary: usize,
+        mut rng: StdRng,
+    ) -> Self {
+        let mut backups: Vec<_> = (0..NODES).filter(|&node| node != primary).collect();
+        backups.shuffle(&mut rng);
+        Self { cluster, recorder, rng, primary, backups }
+    }
+
+    /// Injects the fault, and returns when it is time to undo whatever is left of it.
+    pub(super) fn play(mut self, fault: Fault) -> Result<()> {
+        let (primary, backup) = (self.primary, self.backups[0]);
+        match fault {
+            Fault::KillPrimary => self.kill(&[primary]).and_then(|()| self.go_on(0..1500)),
+            Fault::KillBackups => self.kill_backups(),
+            Fault::KillAll => self.kill_all(),
+            Fault::FreezePrimary => self.freeze(primary).and_then(|()| self.go_on(0..3000)),
+            Fault::FreezeBackup => self.freeze(backup).and_then(|()| self.go_on(2200..4000)),
+            Fault::Stutter => self.stutter(),
+            Fault::IsolatePrimary => self.isolate(&[primary]).go_on(0..3000),
+            Fault::IsolateBackup => self.isolate(&[backup]).go_on(2200..4000),
+            Fault::OneWay => self.one_way(),
+            Fault::Split => self.isolate(&[primary, backup]).go_on(2200..4000),
+            Fault::RandomCuts => self.random_cuts(),
+            Fault::LoseACopy => self.lose_a_copy(),
+            Fault::OldDisk => self.old_disk(),
+            Fault::EmptyDisk => self.take_down().and_then(|node| self.wipe(node)),
+            Fault::DamagedDisk => self.damaged_disk(),
+            Fault::CoordinatorOutage => self.coordinator_outage(),
+            Fault::Switchover => self.switchover(),
+            Fault::DuringSwitchover => self.during_switchover(),
+            Fault::DuringElection => self.during_election(),
+            Fault::DuringCheckpoint => self.during_checkpoint(),
+            Fault::DuringRebuild => self.during_rebuild(),
+            Fault::Cascade => self.cascade(),
+        }
+    }
+
+    fn say(&self, what: &str, nodes: &[usize]) {
+        let names: Vec<_> = nodes.iter().copied().map(name).collect();
+        println!("{:9.3}   {what} {}", self.recorder.now() as f64 / 1e6, names.join(" "));
+    }
+
+    fn rest(&mut self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(milliseconds)));
+    }
+
+    /// Requires that writes resume with the fault in force, and keeps it so a while longer.
+    fn go_on(&mut self, milliseconds: Range<u64>) -> Result<()> {
+        // A signal or a cut takes a moment to bite.
+        sleep(Duration::from_millis(100));
+        self.recorder.await_writes()?;
+        self.rest(milliseconds);
+        Ok(())
+    }
+
+    /// The primary as often as a backup.
+    fn anyone(&mut self) -> usize {
+        if self.rng.random() {
+            self.primary
+        } else {
+            self.backups[self.rng.random_range(0..NODES - 1)]
+        }
+    }
+
+    fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        self.say("kill", nodes);
+        self.cluster.kill(nodes)
+    }
+
+    fn start(&mut self, node: usize) -> Result<()> {
+        self.say("start", &[node]);
+        self.cluster.start(node)
+    }
+
+    fn freeze(&mut self, node: usize) -> Result<()> {
+        self.say("freeze", &[node]);
+        self.cluster.signal(node, Signal::STOP)
+    }
+
+    fn wipe(&mut self, node: usize) -> Result<()> {
+        self.say("wipe", &[node]);
+        Ok(fs::remove_dir_all(self.cluster.disk(node))?)
+    }
+
+    fn cut(&mut self, from: usize, to: usize) {
+        self.say("cut from and to", &[from, to]);
+        self.cluster.network.cut(from, to);
+    }
+
+    /// Cuts `side` off from the other nodes, and half the time from etcd too.
+    fn isolate(&mut self, side: &[usize]) -> &mut Self {
+        let ends = NODES + usize::from(self.rng.random::<bool>());
+        self.say(if ends > NODES { "isolate, from etcd too," } else { "isolate" }, side);
+        for other in (0..ends).filter(|other| !side.contains(other)) {
+            for &node in side {
+                self.cluster.network.cut(node, other);
+                self.cluster.network.cut(other, node);
+            }
+        }
+        self
+    }
+
+    /// Kills, restarts, freezes or isolates a node.
+    fn hit(&mut self, node: usize) -> Result<()> {
+        match self.rng.random_range(0..4) {
+            0 => self.kill(&[node]),
+            1 => self.kill(&[node]).and_then(|()| self.start(node)),
+            2 => self.freeze(node),
+            _ => {
+                self.isolate(&[node]);
+                Ok(())
+            }
+        }
+    }
+
+    fn kill_backups(&mut self) -> Result<()> {
+        let victims = self.backups[..self.rng.random_range(1..NODES)].to_vec();
+        self.kill(&victims)?;
+        if victims.len() < NODES - 1 {
+            self.go_on(0..1)?;
+        }
+        self.rest(0..2500);
+        Ok(())
+    }
+
+    fn kill_all(&mut self) -> Result<()> {
+        let mut nodes: Vec<_> = (0..NODES).collect();
+        self.kill(&nodes)?;
+        nodes.shuffle(&mut self.rng);
+        nodes.into_iter().try_for_each(|node| {
+            self.rest(0..400);
+            self.start(node)
+        })
+    }
+
+    fn stutter(&mut self) -> Result<()> {
+        for _ in 0..6 {
+            let node = self.anyone();
+            self.freeze(node)?;
+            self.rest(200..1000);
+            self.cluster.restore()?;
+            self.rest(0..200);
+        }
+        Ok(())
+    }
+
+    fn one_way(&mut self) -> Result<()> {
+        let (primary, outward) = (self.primary, self.rng.random());
+        for backup in self.backups.clone() {
+            if outward { self.cut(primary, backup) } else { self.cut(backup, primary) }
+        }
+        self.go_on(0..3000)
+    }
+
+    fn random_cuts(&mut self) -> Result<()> {
+        for _ in 0..3 {
+            self.say("heal", &[]);
+            self.cluster.restore()?;
+            for _ in 0..self.rng.random_range(2..8) {
+                let from = self.anyone();
+                let to = (from + self.rng.random_range(1..=NODES)) % (NODES + 1);
+                self.cut(from, to);
+            }
+            self.rest(400..2500);
+        }
+        Ok(())
+    }
+
+    /// The newest saved writes end up on one disk only, whose node is the last to come back.
+    fn lose_a_copy(&mut self) -> Result<()> {
+        let mut holders = [self.primary, self.backups[0]];
+        self.cut(self.primary, self.backups[1]);
+        self.cut(self.primary, self.backups[2]);
+        self.rest(50..1500);
+        self.kill(&holders)?;
+        holders.shuffle(&mut self.rng);
+        self.wipe(holders[0])?;
+        self.cluster.network.heal();
+        self.start(holders[0])?;
+        self.rest(1500..3000);
+        Ok(())
+    }
+
+    /// Kills a node whose disk is about to be lost, and sometimes all the others with it.
+    fn take_down(&mut self) -> Result<usize> {
+        let node = self.anyone();
+        let victims = if self.rng.random_bool(0.25) { (0..NODES).collect() } else { vec![node] };
+        self.kill(&victims).map(|()| node)
+    }
+
+    fn old_disk(&mut self) -> Result<()> {
+        let node = self.anyone();
+        let (disk, old) = (self.cluster.disk(node), self.cluster.disk(node).with_extension("old"));
+        self.kill(&[node])?;
+        self.say("copy the disk of", &[node]);
+        disk::copy(&disk, &old)?;
+        self.start(node)?;
+        self.recorder.await_health()?;
+        if self.rng.random() {
+            self.hand_over_to(node);
+        }
+        self.rest(200..3000);
+        self.recorder.await_health()?;
+        let victims = if self.rng.random_bool(0.25) { (0..NODES).collect() } else { vec![node] };
+        self.kill(&victims)?;
+        self.wipe(node)?;
+        self.say("put back the old disk of", &[node]);
+        Ok(fs::rename(old, disk)?)
+    }
+
+    fn damaged_disk(&mut self) -> Result<()> {
+        let node = self.take_down()?;
+        let damage = disk::damage(&self.cluster.disk(node), &mut self.rng)?;
+        self.say(&format!("{damage} of"), &[node]);
+        self.cluster.restore()?;
+        // Damage that nobody has met yet would make the next lost disk a second one. A full digest
+        // meets all of it, and may fail until the node has been repaired.
+        self.recorder.await_health()?;
+        let address = self.cluster.addresses[node].to_string();
+        wait_for("a damaged node to be repaired", || {
+            self.cluster.abreast(&["verify", &address]).ok()
+        })?;
+        Ok(())
+    }
+
+    fn coordinator_outage(&mut self) -> Result<()> {
+        if self.rng.random() {
+            self.kill(&[ETCD])?
+        } else {
+            self.freeze(ETCD)?
+        }
+        self.rest(1000..3000);
+        self.go_on(0..500)?;
+        if self.rng.random() {
+            let node = self.anyone();
+            self.hit(node)?;
+            self.rest(500..2500);
+        }
+        Ok(())
+    }
+
+    /// A refusal is no violation: the node may not be fit to lead just now.
+    fn hand_over_to(&mut self, node: usize) {
+        self.say("switch over to", &[node]);
+        let address = self.cluster.addresses[node].to_string();
+        if let Err(error) = self.cluster.abreast(&["switchover", &address, "--to", &name(node)]) {
+            self.say(error.to_string().trim(), &[]);
+        }
+    }
+
+    fn switchover(&mut self) -> Result<()> {
+        self.hand_over_to(self.backups[0]);
+        self.go_on(0..500)
+    }
+
+    fn during_switchover(&mut self) -> Result<()> {
+        let (address, heir) = (self.cluster.addresses[self.primary].to_string(), self.backups[0]);
+        self.say("begin to switch over to", &[heir]);
+        let mut command =
+            self.cluster.command(&["switchover", &address, "--to", &name(heir)]).spawn()?;
+        self.rest(2..40);
+        let node = if self.rng.random() { self.primary } else { heir };
+        let outcome = self.hit(node);
+        self.rest(500..2500);
+        command.kill()?;
+        command.wait()?;
+        outcome
+    }
+
+    fn during_election(&mut self) -> Result<()> {
+        self.hit(self.primary)?;
+        self.rest(0..1000);
+        self.hit(self.backups[0])?;
+        self.rest(500..2500);
+        Ok(())
+    }
+
+    fn during_checkpoint(&mut self) -> Result<()> {
+        let node = self.anyone();
+        let (disk, start) = (self.cluster.disk(node), Instant::now());
+        let before = disk::files(&disk);
+        let is_new_table = |path: &std::path::PathBuf| {
+            path.extension().is_some_and(|kind| kind == "sst") && !before.contains(path)
+        };
+        while !disk::files(&disk).iter().any(is_new_table) {
+            if start.elapsed() > Duration::from_secs(10) {
+                self.say("saw no checkpoint on", &[node]);
+                break;
+            }
+            sleep(Duration::from_millis(1));
+        }
+        self.rest(0..30);
+        self.kill(&[node])
+    }
+
+    fn during_rebuild(&mut self) -> Result<()> {
+        let empty = self.backups[0];
+        self.kill(&[empty])?;
+        self.wipe(empty)?;
+        for _ in 0..2 {
+            self.cluster.restore()?;
+            self.rest(50..1200);
+            let node = if self.rng.random() { self.primary } else { empty };
+            self.hit(node)?;
+            self.rest(0..1500);
+        }
+        Ok(())
+    }
+
+    fn cascade(&mut self) -> Result<()> {
+        for _ in 2..NODES {
+            let primary =
+                wait_for("a primary", || (0..NODES).find(|&n| self.recorder.is_primary(n)))?;
+            self.kill(&[primary])?;
+            self.go_on(0..1000)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! The whole check on one machine: starts a cluster, records clients, and injects faults.
+
+mod cluster;
+mod disk;
+mod faults;
+mod network;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::history::{Episode, History, MILLISECOND};
+use crate::record::{Load, Recorder};
+use cluster::Cluster;
+pub use faults::Fault;
+use faults::Scene;
+
+/// Where the cluster keeps its one agreed value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Coordinator {
+    /// An `etcd` from the PATH, started for the run
+    Etcd,
+    /// A locked file
+    File,
+}
+
+/// The cluster to start, and what to do to it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setup {
+    /// The program to check
+    #[arg(long, default_value = "target/release/abreast")]
+    pub binary: PathBuf,
+    /// Where the cluster keeps its one agreed value
+    #[arg(long, value_enum, default_value_t = Coordinator::Etcd)]
+    pub coordinator: Coordinator,
+    /// The nodes' replay strategy
+    #[arg(long, default_value = "sharded")]
+    pub replay: String,
+    /// Each node's memory: small, so that it evicts
+    #[arg(long, default_value = "32MiB")]
+    pub memory: String,
+    /// Each of these is injected at least once, however long that takes [default: any, until the
+    /// time is up]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub faults: Vec<Fault>,
+    /// More options for every node
+    #[arg(last = true)]
+    pub node_options: Vec<String>,
+}
+
+/// Runs a cluster in `folder`, under load and faults, and prints what is done to it. The nodes'
+/// data and logs stay there. An error means that the run could not begin.
+pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
+    let mut cluster = Cluster::create(setup, folder)?;
+    let recorder = Recorder::start(cluster.addresses.clone(), load);
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+    println!("{:9.3} seed {}, at Unix time {unix_time:.3}", 0.0, load.seed);
+
+    let mut episodes = Vec::new();
+    let mut results = vec![inject(&mut cluster, &recorder, setup, load, &mut episodes)];
+    if results[0].is_err() {
+        for address in &cluster.addresses {
+            let status = cluster.abreast(&["status", &address.to_string()]);
+            println!("{}", status.unwrap_or_else(|error| error.to_string()));
+        }
+        // The history is worth judging even so, and that takes reading it back.
+        results.extend([cluster.ensure_none_exited(), cluster.restore()]);
+    }
+    let mut history = History { episodes, ..recorder.finish() };
+    results.push(cluster.abreast(&["verify", &cluster.addresses[0].to_string()]).map(drop));
+    results.extend([cluster.ensure_none_exited(), cluster.ensure_none_panicked()]);
+    let failures = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
+    history.failures.splice(..0, failures);
+    Ok(history)
+}
+
+/// Deals faults from a shuffled deck, so that even a short run meets many kinds.
+fn inject(
+    cluster: &mut Cluster,
+    recorder: &Recorder,
+    setup: &Setup,
+    load: &Load,
+    episodes: &mut Vec<Episode>,
+) -> Result<()> {
+    let mut rng = StdRng::seed_from_u64(load.seed);
+    let mut deck =
+        if setup.faults.is_empty() { Fault::value_variants() } else { &setup.faults }.to_vec();
+    deck.retain(|&fault| {
+        fault != Fault::CoordinatorOutage || setup.coordinator == Coordinator::Etcd
+    });
+    let mut primary = recorder.await_health().context("at the start")?;
+    while !deck.is_empty() {
+        deck.shuffle(&mut rng);
+        for &fault in &deck {
+            if recorder.now() > load.seconds * 1000 * MILLISECOND
+                && episodes.len() >= setup.faults.len()
+            {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(rng.random_range(0..1000)));
+            let start = recorder.now();
+            println!("{:9.3} {fault:?}, with n{primary} as primary", start as f64 / 1e6);
+            let played =
+                Scene::new(cluster, recorder, primary, StdRng::from_rng(&mut rng)).play(fault);
+            let recovered = played.context("with the fault in force").and_then(|()| {
+                println!("{:9.3}   restore", recorder.now() as f64 / 1e6);
+                cluster.restore()?;
+                let health = recorder.await_health();
+                cluster.ensure_none_exited().and(health)
+            });
+            episodes.push(Episode { fault: format!("{fault:?}"), start, end: recorder.now() });
+            primary =
+                recovered.with_context(|| format!("{fault:?} at {:.3} s", start as f64 / 1e6))?;
+        }
+    }
+    Ok(())
+}
