@@ -55,6 +55,11 @@ impl<'a> Reply<'a> {
         self.protocol
     }
 
+    /// Changes the protocol, as `HELLO` does for its own reply.
+    pub fn set_protocol(&mut self, protocol: Protocol) {
+        self.protocol = protocol;
+    }
+
     /// The length of the output so far.
     #[inline]
     pub fn mark(&self) -> usize {

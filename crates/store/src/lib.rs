@@ -40,7 +40,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer};
-use abreast_view::Interrupted;
+use abreast_view::{Interrupted, View};
 use arc_swap::ArcSwapOption;
 use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
@@ -145,6 +145,12 @@ pub struct Stats {
     pub evictions: u64,
     /// The keys written most of late, each with its share of the records.
     pub hot_keys: Vec<(String, f64)>,
+}
+
+/// A view that also knows when keys were written, as `WATCH` needs.
+pub trait Versioned: View {
+    /// Whether `key` may have been written after `position`, leaving aside [`View::clear_all`].
+    fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted>;
 }
 
 /// One node's objects.

@@ -67,7 +67,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub(crate) fn with_shard<T>(
+    fn with_shard<T>(
         &self,
         index: usize,
         read: impl FnOnce(&Shard) -> T,
@@ -125,6 +125,10 @@ impl<'a> Reader<'a> {
                 }
             }
         }
+    }
+
+    pub(crate) fn changed_since(&self, key: Key<'_>, since: Position) -> Result<bool, Interrupted> {
+        self.with_shard(key.shard(), |shard| shard.changed_since(key, since))
     }
 
     /// Visits the members in `window`. It locks the shard for one page at a time, so however long

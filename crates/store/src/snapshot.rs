@@ -1,8 +1,9 @@
 //! A view of one committed prefix.
 
-use abreast_log::{Mark, Totals};
+use abreast_log::{Mark, Position, Totals};
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 
+use crate::Versioned;
 use crate::key::Key;
 use crate::pages::Window;
 use crate::reader::Reader;
@@ -14,6 +15,12 @@ impl Snapshot<'_> {
     /// The end of the prefix that it shows.
     pub fn end(&self) -> Mark {
         self.0.prefix.end
+    }
+}
+
+impl Versioned for Snapshot<'_> {
+    fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.0.changed_since(Key::new(key), position)
     }
 }
 

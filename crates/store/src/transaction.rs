@@ -15,13 +15,13 @@ use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Wr
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 use smallvec::SmallVec;
 
-use crate::Shared;
 use crate::install::apply;
 use crate::key::{Key, SHARDS};
 use crate::pages::{Field, Window};
 use crate::reader::{Locks, Pace, QUICK_WAIT, Reader, find_lock};
 use crate::rows::Context;
 use crate::writes::{KeyWrites, Value, Writes};
+use crate::{Shared, Versioned};
 
 /// The keys that a transaction may touch.
 #[derive(Clone, Debug, Default)]
@@ -97,12 +97,6 @@ impl<'a> Transaction<'a> {
         Ok(Self { reader, sequencer, writes, change, now_ms, valid_before_ms: u64::MAX })
     }
 
-    /// Whether `key` may have been written after `position`, leaving aside wipes.
-    pub fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
-        let key = Key::new(key);
-        self.reader.with_shard(key.shard(), |shard| shard.changed_since(key, position))
-    }
-
     /// Logs the writes and returns their position or, if there are none, the position that was
     /// read. Either way, nothing may be told to a client until that position is committed.
     ///
@@ -145,6 +139,12 @@ impl<'a> Transaction<'a> {
         drop(locks);
         self.reader.store.hot_keys.sample(position, record.record());
         Ok(position)
+    }
+}
+
+impl Versioned for Transaction<'_> {
+    fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.reader.changed_since(Key::new(key), position)
     }
 }
 

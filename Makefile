@@ -1,0 +1,24 @@
+# Everything is built in the release profile, so that RocksDB is compiled once.
+
+.PHONY: up test lint build tools test-tools
+
+up: build
+	target/release/abreast up
+
+build: tools
+	cargo build --release --locked
+
+test: build test-tools
+	cargo test --release --locked --workspace
+
+lint: tools
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+# To compile RocksDB and etcd's client, and redis-cli to try the cluster with.
+tools:
+	@scripts/install-packages.sh g++ libclang-dev protobuf-compiler redis-tools
+
+# The tests run against a real etcd, and compare replies with a real Redis.
+test-tools:
+	@scripts/install-packages.sh etcd-server redis-server

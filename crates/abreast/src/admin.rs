@@ -1,0 +1,205 @@
+//! The commands that ask something of a running cluster. Any node's client address will do.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use abreast_cluster::{MemberStatus, StoreHealth, Verification};
+use abreast_server::Report;
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use clap::Subcommand;
+use serde::de::DeserializeOwned;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Shows every node's role, epoch, positions and lag.
+    Status {
+        #[command(flatten)]
+        node: Target,
+        /// Print it as one line of JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Has every node digest its whole state at one position, and compares them.
+    Verify(Target),
+    /// Hands the primary's role over, losing nothing.
+    Switchover {
+        #[command(flatten)]
+        node: Target,
+        /// The new primary [default: the backup that has replayed most]
+        #[arg(long, value_name = "NAME")]
+        to: Option<String>,
+    },
+    /// Adds or removes a member.
+    #[command(subcommand)]
+    Member(Member),
+    /// Replaces a member's data with a copy of the primary's. The old data is kept beside it.
+    Rebuild {
+        #[command(flatten)]
+        node: Target,
+        /// The member.
+        name: String,
+    },
+    /// Goes on without nodes that will not come back, though they may hold acknowledged writes.
+    AcceptLoss {
+        #[command(flatten)]
+        node: Target,
+        /// Really do it. Without this it only says what may be lost.
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Member {
+    /// Lets a new node join. Start it afterwards.
+    Add {
+        #[command(flatten)]
+        node: Target,
+        /// Its name and peer address.
+        #[arg(value_name = "NAME=HOST:PORT", value_parser = crate::parse_member)]
+        member: (String, String),
+    },
+    /// Takes a backup out of the cluster.
+    Remove {
+        #[command(flatten)]
+        node: Target,
+        /// Its name.
+        name: String,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Target {
+    /// Any node's client address.
+    #[arg(value_name = "HOST:PORT")]
+    pub(crate) address: String,
+}
+
+impl Target {
+    fn ask<T: DeserializeOwned>(
+        &self,
+        words: &[&str],
+        limit: Option<Duration>,
+    ) -> anyhow::Result<T> {
+        let address = &self.address;
+        let connect = || {
+            let client = redis::Client::open(format!("redis://{address}"))?;
+            let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
+            connection.set_read_timeout(limit).map(|()| connection)
+        };
+        let mut connection = connect().with_context(|| format!("cannot reach {address}"))?;
+        match redis::cmd("ABREAST").arg(words).query::<String>(&mut connection) {
+            Ok(json) => Ok(serde_json::from_str(&json)?),
+            Err(error) => bail!("{}", error.detail().map_or(error.to_string(), str::to_owned)),
+        }
+    }
+
+    pub(crate) fn report(&self) -> anyhow::Result<Report> {
+        self.ask(&["STATUS"], Some(ANSWER_WITHIN))
+    }
+
+    /// Has the cluster do something, and says `done`.
+    fn order(&self, words: &[&str], done: &str) -> anyhow::Result<()> {
+        self.ask::<()>(words, Some(Duration::from_secs(120)))?;
+        println!("{done}");
+        Ok(())
+    }
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Status { node, json: true } => {
+            println!("{}", serde_json::to_string(&node.report()?)?)
+        }
+        Command::Status { node, json: false } => print_report(&node.report()?),
+        Command::Verify(node) => return Ok(print_verification(&node.ask(&["VERIFY"], None)?)),
+        Command::Switchover { node, to } => {
+            let words: Vec<&str> = ["SWITCHOVER"].into_iter().chain(to.as_deref()).collect();
+            node.order(&words, "Handed over.")?;
+        }
+        Command::Member(Member::Add { node, member: (name, address) }) => {
+            node.order(
+                &["MEMBER-ADD", &name, &address],
+                "Added. Now start it with `abreast node`.",
+            )?;
+        }
+        Command::Member(Member::Remove { node, name }) => {
+            node.order(&["MEMBER-REMOVE", &name], "Removed.")?;
+        }
+        Command::Rebuild { node, name } => node.order(&["REBUILD", &name], "Rebuilding.")?,
+        Command::AcceptLoss { node, yes } => {
+            print_report(&node.report()?);
+            println!(
+                "\nWrites that only the unreachable nodes hold will be lost, even if they were \
+                 acknowledged.\nThose nodes must be stopped for good first."
+            );
+            if !yes {
+                bail!("nothing was done; add --yes to go on");
+            }
+            node.order(&["ACCEPT-LOSS"], "Going on with the best log that can be reached.")?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_report(Report { cluster, store }: &Report) {
+    let heading =
+        ["NODE", "ADDRESS", "ROLE", "EPOCH", "DURABLE", "COMMITTED", "READABLE", "LAG", ""];
+    let rows: Vec<_> =
+        [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row)).collect();
+    for row in &rows {
+        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        let cells = row.iter().enumerate().map(|(i, cell)| format!("{cell:<0$}  ", width(i)));
+        println!("{}", cells.collect::<String>().trim_end());
+    }
+    if let Some(store) = store {
+        let [memory, disk] = [store.memory_bytes, store.disk_bytes].map(ByteSize);
+        println!("\n{} has {memory} in memory and {disk} on disk.", cluster.name);
+        let hot = store.hot_keys.iter().take(3).filter(|(_, share)| *share >= 0.01);
+        hot.for_each(|(key, share)| println!("Hot: {key}, in {:.0}% of writes", share * 100.0));
+    }
+    cluster.throttled.iter().for_each(|why| println!("Refusing some writes: {why}"));
+    cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
+}
+
+fn row(member: &MemberStatus) -> [String; 9] {
+    let notes = [
+        (!member.reachable, "unreachable"),
+        (!member.in_sync_set, "outside the sync set"),
+        (member.rebuilding, "rebuilding"),
+        (member.store != StoreHealth::Sound, "its digest differs"),
+    ];
+    let notes: Vec<_> = notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note).collect();
+    let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
+    [
+        member.name.clone(),
+        or_dash(member.client_address.clone()),
+        or_dash(member.role.map(|role| role.to_string())),
+        member.epoch.to_string(),
+        member.durable.to_string(),
+        member.committed.to_string(),
+        member.readable.to_string(),
+        or_dash(member.lag_ms.map(|lag| format!("{lag} ms"))),
+        notes.join(", "),
+    ]
+}
+
+fn print_verification(verification: &Verification) -> ExitCode {
+    println!("position {}", verification.position);
+    for member in &verification.members {
+        match &member.digest {
+            Ok(digest) => println!("{}  {digest}", member.name),
+            Err(why) => println!("{}  no digest: {why}", member.name),
+        }
+    }
+    if verification.passed() {
+        println!("All {} nodes are identical.", verification.members.len());
+        ExitCode::SUCCESS
+    } else {
+        println!("The nodes differ, or not all could be compared.");
+        ExitCode::FAILURE
+    }
+}

@@ -1,0 +1,46 @@
+//! What this machine has, and how it says to stop.
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The cores that this process may use.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The bytes of memory that this process may use.
+pub(crate) fn memory() -> u64 {
+    let info = rustix::system::sysinfo();
+    let installed = info.totalram * u64::from(info.mem_unit);
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    container.and_then(|limit| limit.trim().parse().ok()).unwrap_or(installed).min(installed)
+}
+
+/// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.
+pub(crate) fn raise_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // If it cannot be raised, fewer clients are let in.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+pub(crate) fn file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Starts listening for Ctrl-C and SIGTERM, and resolves on the first.
+pub(crate) fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Runs a command's main loop on the calling thread.
+pub(crate) fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

@@ -1,0 +1,77 @@
+//! The command line.
+
+mod admin;
+mod machine;
+mod node;
+mod up;
+
+use std::process::ExitCode;
+
+use abreast_cluster::Url;
+use anyhow::Context;
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A key-value store with Redis's interface, whose backups keep pace with the primary.
+#[derive(Debug, Parser)]
+#[command(version, args_override_self = true)]
+enum Command {
+    /// Starts a cluster on this machine, and stays in the foreground.
+    Up(up::Args),
+    /// Creates a cluster, once. The first member starts as primary.
+    Init {
+        /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
+        #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
+        coordinator: Url,
+        /// Each member's name and peer address.
+        #[arg(long, value_name = "NAME=HOST:PORT,…", required = true, value_delimiter = ',', value_parser = parse_member)]
+        members: Vec<(String, String)>,
+    },
+    /// Runs one node.
+    Node(Box<node::Args>),
+    #[command(flatten)]
+    Admin(admin::Command),
+    /// Measures this store, or another.
+    #[command(subcommand)]
+    Bench(Bench),
+}
+
+#[derive(Debug, Subcommand)]
+enum Bench {
+    /// Puts the photo workload on this store or any Redis-protocol server.
+    Load(Box<abreast_bench::load::Args>),
+    /// Replays one generated log into a real store.
+    Replay(Box<abreast_bench::replay::Args>),
+}
+
+fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, address) = text.split_once('=').context("expected NAME=HOST:PORT")?;
+    let (_, port) = address.rsplit_once(':').context("expected NAME=HOST:PORT")?;
+    port.parse::<u16>().context("the port is not a number")?;
+    Ok((name.to_owned(), address.to_owned()))
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Up(args) => up::run(&args),
+        Command::Init { coordinator, members } => {
+            abreast_cluster::init(coordinator, members)?;
+            println!("Created the cluster. Now start each member with `abreast node`.");
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Node(args) => node::run(*args),
+        Command::Admin(command) => admin::run(command),
+        Command::Bench(Bench::Load(args)) => abreast_bench::load::run(*args),
+        Command::Bench(Bench::Replay(args)) => abreast_bench::replay::run(*args),
+    }
+}
+
+fn main() -> ExitCode {
+    machine::raise_file_limit();
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("abreast: {error:#}");
+        ExitCode::FAILURE
+    })
+}

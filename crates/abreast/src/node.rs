@@ -1,0 +1,162 @@
+//! `abreast node`.
+
+use std::io::IsTerminal;
+use std::net::{TcpListener, ToSocketAddrs};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use abreast_cluster::{Node, Tuning, Url};
+use abreast_replay::Strategy;
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use tracing_subscriber::EnvFilter;
+
+use crate::machine;
+
+/// Less would not hold the log's buffers and one checkpoint.
+const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// This member's name, as given to `init`.
+    #[arg(long, env = "ABREAST_NAME")]
+    name: String,
+    /// The data folder.
+    #[arg(long, env = "ABREAST_DIR")]
+    dir: PathBuf,
+    /// Where clients connect.
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_LISTEN")]
+    listen: String,
+    /// Where the other nodes connect.
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_PEER_LISTEN")]
+    peer_listen: String,
+    /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
+    #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
+    coordinator: Url,
+    /// The address that clients are told [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
+    advertise: Option<String>,
+    /// Threads that serve clients [default: half the cores]
+    #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
+    threads: Option<std::num::NonZeroUsize>,
+    /// Threads that replay the log [default: a quarter of the cores]
+    #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
+    replay_threads: Option<std::num::NonZeroUsize>,
+    /// serial, graph or sharded.
+    #[arg(long, value_name = "STRATEGY", default_value = "sharded", env = "ABREAST_REPLAY")]
+    replay: Strategy,
+    /// The most memory to use, as 4GiB. Give every node the same [default: a fifth of the machine's]
+    #[arg(long, value_name = "SIZE", env = "ABREAST_MEMORY")]
+    memory: Option<ByteSize>,
+    /// Where to serve metrics, health checks and the dashboard.
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_HTTP_LISTEN")]
+    http_listen: Option<String>,
+    /// Where to answer as a Sentinel, for clients that insist on a port of its own.
+    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_SENTINEL_LISTEN")]
+    sentinel_listen: Option<String>,
+    /// Connections beyond this many are refused.
+    #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
+    max_clients: usize,
+    /// Listen beyond loopback with no password or peer authentication.
+    #[arg(long, env = "ABREAST_INSECURE")]
+    insecure: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::up::stop_with_parent();
+    start_logging();
+    abort_on_panic();
+    let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
+    ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
+    let others = args.sentinel_listen.iter().chain(&args.http_listen);
+    for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
+        ensure!(
+            args.insecure || is_loopback(address)?,
+            "refusing to listen on {address} with no authentication: use loopback, or --insecure"
+        );
+    }
+    let listener = listen(&args.listen)?;
+    let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
+    let client_address = args.client_address(&listener)?;
+    let host = client_address.rsplit_once(':').map_or("", |(host, _)| host);
+    let sentinel_port = sentinel_listener.as_ref().map(TcpListener::local_addr).transpose()?;
+
+    let node = Node::start(abreast_cluster::Options {
+        name: args.name,
+        dir: args.dir,
+        peer_listen: args.peer_listen,
+        sentinel_address: sentinel_port.map(|at| format!("{host}:{}", at.port())),
+        client_address,
+        coordinator: args.coordinator,
+        memory: memory.as_u64(),
+        replay: abreast_replay::Options {
+            strategy: args.replay,
+            threads: args.replay_threads.map_or((machine::cores() / 4).max(2), usize::from),
+            ..Default::default()
+        },
+        peer_secret: None,
+        tuning: Tuning::default(),
+    })?;
+    let serving = abreast_server::Options {
+        listener,
+        sentinel_listener,
+        threads: args.threads.map_or((machine::cores() / 2).max(2), usize::from),
+        memory: memory.as_u64(),
+        // The rest are for the store's files: running out of those would stop the node.
+        max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
+    };
+    abreast_server::start(node.clone(), serving)?;
+
+    machine::block_on(async {
+        tokio::select! {
+            () = machine::stop_signal()? => Ok(()),
+            error = node.failed() => Err(error.into()),
+        }
+    })?;
+    tracing::info!("stopping");
+    node.stop();
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn client_address(&self, listener: &TcpListener) -> anyhow::Result<String> {
+        let bound = listener.local_addr()?;
+        Ok(match &self.advertise {
+            Some(address) => address.clone(),
+            // "Every interface" is not an address that a client can use.
+            None if bound.ip().is_unspecified() => {
+                format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port())
+            }
+            None => bound.to_string(),
+        })
+    }
+}
+
+fn is_loopback(address: &str) -> anyhow::Result<bool> {
+    let resolved = address.to_socket_addrs();
+    let mut resolved = resolved.with_context(|| format!("{address} is not a HOST:PORT"))?;
+    Ok(resolved.all(|address| address.ip().is_loopback()))
+}
+
+fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    // After a failover every client arrives at once, and the default queue holds only 128.
+    rustix::net::listen(&listener, 16_384)?;
+    Ok(listener)
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("ABREAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    logs.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init();
+}
+
+/// A thread that panics may leave a write half installed. A stopped node is better than a wrong one.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,206 @@
+//! `abreast up`: a whole cluster on this machine, one process a node.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+
+use crate::admin::Target;
+use crate::machine;
+
+const HOST: &str = "127.0.0.1";
+/// How far above a node's client port its other ports are, if those are free.
+const PEER_OFFSET: u16 = 100;
+const SENTINEL_OFFSET: u16 = 200;
+const HTTP_OFFSET: u16 = 300;
+/// Tells a node the id of the `up` that started it.
+const PARENT_VARIABLE: &str = "ABREAST_STARTED_BY";
+const POLL: Duration = Duration::from_millis(50);
+const STOP_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Where the nodes keep their data and their logs.
+    #[arg(long, default_value = "abreast-data")]
+    dir: PathBuf,
+    /// The first node's client port. The others follow it.
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    port: u16,
+    /// How many backups a new cluster has [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=15))]
+    backups: Option<u16>,
+    /// Passed on to each `abreast node`.
+    #[arg(last = true, value_name = "NODE OPTIONS")]
+    node_options: Vec<String>,
+}
+
+/// A running node. Dropping it kills it.
+struct Process {
+    name: String,
+    address: String,
+    log: PathBuf,
+    child: Child,
+}
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    fs::create_dir_all(&args.dir)
+        .with_context(|| format!("cannot create {}", args.dir.display()))?;
+    let dir = args.dir.canonicalize()?;
+    let lock = File::create(dir.join("up.lock"))?;
+    ensure!(lock.try_lock().is_ok(), "{} is in use by another `abreast up`", dir.display());
+    let coordinator = format!("file://{}", dir.join("coordinator").display());
+    let members = find_or_create(args, &dir, &coordinator)?;
+    machine::block_on(async {
+        let stop = machine::stop_signal()?;
+        let start = |index| args.start(&dir, &coordinator, &members, index);
+        let mut nodes = (0..members.len()).map(start).collect::<anyhow::Result<Vec<_>>>()?;
+        let outcome = tokio::select! {
+            () = stop => Ok(ExitCode::SUCCESS),
+            error = supervise(&mut nodes) => Err(error),
+        };
+        stop_all(nodes);
+        outcome
+    })
+}
+
+/// Each member's name and peer address, which stay the same from one run to the next.
+fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<(String, String)>> {
+    let path = dir.join("members.json");
+    if !path.exists() {
+        let member = |i| Ok((format!("n{i}"), free_address(args.port + i + PEER_OFFSET)?));
+        let members = (0..=args.backups.unwrap_or(3)).map(member);
+        let members: Vec<_> = members.collect::<anyhow::Result<_>>()?;
+        let draft = path.with_extension("new");
+        fs::write(&draft, serde_json::to_vec(&members)?)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, &path)?;
+    }
+    let members: Vec<(String, String)> = serde_json::from_slice(&fs::read(path)?)?;
+    let backups = members.len() - 1;
+    ensure!(
+        args.backups.is_none_or(|asked| usize::from(asked) == backups),
+        "the cluster in {} has {backups} backups",
+        dir.display()
+    );
+    match abreast_cluster::init(url.parse()?, members.clone()) {
+        Ok(()) | Err(abreast_cluster::Error::AlreadyExists) => Ok(members),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn free_address(preferred: u16) -> anyhow::Result<String> {
+    let probe = TcpListener::bind((HOST, preferred)).or_else(|_| TcpListener::bind((HOST, 0)))?;
+    Ok(probe.local_addr()?.to_string())
+}
+
+impl Args {
+    fn start(
+        &self,
+        dir: &Path,
+        coordinator: &str,
+        members: &[(String, String)],
+        index: usize,
+    ) -> anyhow::Result<Process> {
+        let (name, peer_address) = members[index].clone();
+        let port = self.port + index as u16;
+        let (address, log) = (format!("{HOST}:{port}"), dir.join(format!("{name}.log")));
+        let output = File::options().create(true).append(true).open(&log)?;
+        // The nodes share the machine. Options that are given later replace these.
+        let memory = machine::memory() / 5 * 3 / members.len() as u64;
+        let threads = (machine::cores() * 3 / 8).max(2);
+        let child = Command::new(std::env::current_exe()?)
+            .args(["node", "--name", &name, "--listen", &address, "--peer-listen", &peer_address])
+            .args(["--coordinator", coordinator, "--dir"])
+            .arg(dir.join(&name))
+            .args(["--sentinel-listen", &free_address(port + SENTINEL_OFFSET)?])
+            .args(["--http-listen", &free_address(port + HTTP_OFFSET)?])
+            .args(["--memory", &memory.to_string(), "--threads", &threads.to_string()])
+            .args(&self.node_options)
+            .env(PARENT_VARIABLE, std::process::id().to_string())
+            .stdin(Stdio::null())
+            .stdout(output.try_clone()?)
+            .stderr(output)
+            .spawn()?;
+        Ok(Process { name, address, log, child })
+    }
+}
+
+/// Says when the cluster is ready and when a node dies. Returns only if there is no use going on.
+async fn supervise(nodes: &mut Vec<Process>) -> anyhow::Error {
+    let mut ready = false;
+    loop {
+        tokio::time::sleep(POLL).await;
+        if let Err(error) = look(nodes, &mut ready) {
+            return error;
+        }
+    }
+}
+
+fn look(nodes: &mut Vec<Process>, ready: &mut bool) -> anyhow::Result<()> {
+    for index in (0..nodes.len()).rev() {
+        let Some(status) = nodes[index].child.try_wait()? else { continue };
+        let node = nodes.remove(index);
+        let (name, log) = (&node.name, node.log.display());
+        if !*ready && status.code().is_some() {
+            let text = fs::read_to_string(&node.log).unwrap_or_default();
+            let last_words = text.lines().rfind(|line| line.contains(": ")).unwrap_or_default();
+            bail!(
+                "{name} could not start: {} (see {log})",
+                last_words.trim_start_matches("abreast: ")
+            );
+        }
+        println!("{name} has stopped ({status}), and will not be restarted. Its log is {log}");
+    }
+    if !*ready && let Some(primary) = primary_if_ready(nodes) {
+        *ready = true;
+        println!("Abreast is up.\n");
+        for Process { name, address, child, .. } in nodes.iter() {
+            let role = if *address == primary { "primary" } else { "backup " };
+            println!("  {name}  {role}  {address}  pid {}", child.id());
+        }
+        let port = primary.rsplit(':').next().unwrap_or_default();
+        println!("\nTry:  redis-cli -p {port} set greeting hello\nCtrl-C stops every node.");
+    }
+    Ok(())
+}
+
+/// The primary's address, once every node is serving.
+fn primary_if_ready(nodes: &[Process]) -> Option<String> {
+    let mut primary = None;
+    for node in nodes {
+        let report = Target { address: node.address.clone() }.report().ok()?;
+        report.store?;
+        primary = report.cluster.member(report.cluster.primary.as_ref()?)?.client_address.clone();
+    }
+    primary
+}
+
+fn stop_all(mut nodes: Vec<Process>) {
+    for node in &nodes {
+        // It may have just gone.
+        let _ = kill_process(Pid::from_child(&node.child), Signal::TERM);
+    }
+    let deadline = Instant::now() + STOP_WITHIN;
+    while !nodes.is_empty() && Instant::now() < deadline {
+        nodes.retain_mut(|node| matches!(node.child.try_wait(), Ok(None)));
+        std::thread::sleep(POLL / 5);
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// If `up` started this process, has it stop when `up` is killed, rather than linger unseen.
+pub(crate) fn stop_with_parent() {
+    let parent = getppid().map(|pid| pid.as_raw_nonzero().to_string());
+    if std::env::var(PARENT_VARIABLE).ok() == parent {
+        let _ = set_parent_process_death_signal(Some(Signal::KILL));
+    }
+}

@@ -1,0 +1,182 @@
+//! One client's socket: reads requests, has the session answer them, and writes replies.
+//!
+//! The three go on side by side, so a client may pipeline as deeply as it likes. What it cannot do
+//! is use memory without bound: while its replies pile up, its requests are not read.
+
+use std::future::pending;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use abreast_store::Pace;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::buffers::Share;
+use crate::input::Input;
+use crate::local::Client;
+use crate::relay::Relay;
+use crate::session::{Pause, Session};
+use crate::worker::Worker;
+use crate::{REQUEST_LIMITS, admin};
+
+/// How long a closing connection waits for its client to take the last replies.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// What goes along when a request is taken to a thread of its own.
+struct State {
+    input: Input,
+    session: Session,
+}
+
+/// Serves one client until either side closes.
+pub(crate) async fn serve(
+    worker: &Worker,
+    client: Client,
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let mut share = Share::new(client.server.buffers.clone());
+    let mut announcements = client.server.announcements.subscribe();
+    let mut state =
+        Box::new(State { input: Input::new(REQUEST_LIMITS), session: Session::new(client) });
+    let mut relay = None;
+    // No more requests will be read, or none answered.
+    let (mut input_ended, mut closing) = (false, false);
+    loop {
+        input_ended |= follow(worker, &mut relay, &mut state.session);
+        let mut pause = Pause::Close;
+        if !closing {
+            pause = state.session.work(&mut state.input, Pace::Quick);
+            if matches!(pause, Pause::Thread) {
+                send_at_once(&mut writer, &mut state.session).await?;
+                (state, pause) = work_patiently(state).await;
+            }
+        }
+        let State { input, session } = &mut *state;
+        match pause {
+            Pause::Turn => continue,
+            Pause::Errand(errand) => {
+                send_at_once(&mut writer, session).await?;
+                admin::reply(errand.await, &mut session.reply());
+                continue;
+            }
+            Pause::Input => closing = input_ended,
+            Pause::Close => closing = true,
+            Pause::Output | Pause::Thread | Pause::Position(..) => {}
+        }
+        if !share.set(input.backlog() + session.backlog()) && input.backlog() > Share::LARGE {
+            session.reply().error("TRYAGAIN this node has no memory for so large a request now");
+            closing = true;
+        }
+        if closing && session.output.backlog() == 0 {
+            return close(reader, writer).await;
+        }
+
+        let (wanted, deadline) = match pause {
+            Pause::Position(position, deadline) => (Some(position), deadline),
+            _ => (None, None),
+        };
+        let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
+        // A request that waits still listens a little, so as to notice when the client goes.
+        let listening = matches!(pause, Pause::Input) || input.backlog() < Share::LARGE;
+        let ready = session.output.ready();
+        tokio::select! {
+            biased;
+            sent = send(&mut writer, ready) => session.output.advance(sent?),
+            () = wake(relay.as_deref(), wanted, session.used_primary) => {}
+            read = reader.read_buf(input.buffer()), if listening && !input_ended && !closing => {
+                input_ended = read? == 0;
+                if input.grow_if_full() {
+                    // There is more where that came from, and other clients are waiting.
+                    tokio::task::yield_now().await;
+                }
+            }
+            () = sleep_until(deadline) => {}
+            Ok(message) = announcements.recv(), if session.client.is_subscribed() => {
+                session.client.announce(&message, &mut session.output.reply(session.client.protocol));
+            }
+        }
+    }
+}
+
+/// Releases the replies that have committed, and keeps the session on the node's current service.
+/// Says whether the connection should close, since the primary that it was using has stepped down
+/// and some clients look for the new one only when they reconnect.
+fn follow(worker: &Worker, relay: &mut Option<Rc<Relay>>, session: &mut Session) -> bool {
+    if let Some(relay) = relay {
+        let progress = relay.progress();
+        session.output.release(progress.readable);
+        if !progress.ended {
+            return false;
+        }
+        session.output.give_up();
+        if session.used_primary {
+            session.client.position.take_if(|position| *position > progress.readable);
+            return true;
+        }
+    }
+    *relay = worker.relay();
+    session.service = relay.as_ref().map(|relay| relay.service.clone());
+    false
+}
+
+async fn work_patiently(mut state: Box<State>) -> (Box<State>, Pause) {
+    let work = tokio::task::spawn_blocking(move || {
+        let pause = state.session.work(&mut state.input, Pace::Patient);
+        (state, pause)
+    });
+    work.await.expect("a request does not panic")
+}
+
+/// Sends some of `ready`. With nothing to send, it flushes and then waits for ever.
+async fn send(writer: &mut (impl AsyncWrite + Unpin), ready: &[u8]) -> io::Result<usize> {
+    if ready.is_empty() {
+        writer.flush().await?;
+        return pending().await;
+    }
+    match writer.write(ready).await? {
+        0 => Err(io::ErrorKind::WriteZero.into()),
+        sent => Ok(sent),
+    }
+}
+
+/// Sends what it can without waiting, so that finished replies do not sit behind a slow request.
+async fn send_at_once(
+    writer: &mut (impl AsyncWrite + Unpin),
+    session: &mut Session,
+) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        sent = send(writer, session.output.ready()) => session.output.advance(sent?),
+        () = std::future::ready(()) => {}
+    }
+    Ok(())
+}
+
+/// Waits for `position` or, with none and if `on_end`, for the service to end.
+async fn wake(relay: Option<&Relay>, position: Option<abreast_log::Position>, on_end: bool) {
+    match (relay, position) {
+        (Some(relay), Some(position)) => relay.reach(position).await,
+        (Some(relay), None) if on_end && !relay.progress().ended => relay.end().await,
+        _ => pending().await,
+    }
+}
+
+async fn sleep_until(deadline: Option<std::time::Instant>) {
+    match deadline {
+        Some(deadline) => tokio::time::sleep_until(deadline.into()).await,
+        None => pending().await,
+    }
+}
+
+/// Closing with requests unread would reset the connection, and could destroy the last replies.
+async fn close(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let linger = async {
+        writer.shutdown().await?;
+        tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
+    };
+    tokio::time::timeout(LINGER, linger).await?.map(drop)
+}

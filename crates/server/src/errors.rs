@@ -1,0 +1,26 @@
+//! The errors that clients act on. Each starts with the code that says whether
+//! anything was written.
+
+use abreast_cluster::Unavailable;
+
+pub(crate) const READ_ONLY: &str = "READONLY You can't write against a read only replica.";
+pub(crate) const LOADING: &str = "LOADING this node is catching up";
+pub(crate) const NOT_REACHED: &str = "TRYAGAIN this node has not reached that position";
+pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on one prefix";
+pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
+pub(crate) const UNCERTAIN: &str =
+    "UNCERTAIN this node stopped being the primary before the write was confirmed";
+pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
+pub(crate) const SYNTAX: &str = "ERR syntax error";
+pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
+
+pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
+    match why {
+        Unavailable::ReadOnly => READ_ONLY,
+        Unavailable::Ended if writes => READ_ONLY,
+        Unavailable::Ended => ROLE_CHANGED,
+        Unavailable::Stale => "MASTERDOWN this node cannot show that it is less than 2 s behind",
+        Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
+        Unavailable::Overloaded => "TRYAGAIN the primary is overloaded",
+    }
+}

@@ -1,0 +1,107 @@
+//! Runs one command, or one block, on the store.
+//!
+//! Nearly everything runs at once on the connection's own thread, at [`Pace::Quick`]. What would
+//! have to read the disk, wait for a lock or work for long is interrupted instead, and is run again
+//! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use abreast_cluster::Service;
+use abreast_log::{Position, Refusal, Sequencer};
+use abreast_resp::Reply;
+use abreast_store::{Pace, Scope, Versioned};
+use abreast_view::Interrupted;
+
+use crate::errors;
+
+/// A patient job is interrupted only by a checkpoint that it outlasts or a key that expires under
+/// it. If that happens this often, it will go on happening.
+const PATIENT_ATTEMPTS: usize = 4;
+
+/// Something atomic to do with the data. It may be run more than once.
+pub(crate) trait Job {
+    /// Whether it has a command that may write.
+    fn writes(&self) -> bool;
+    /// The keys that it may touch.
+    fn scope(&self) -> Scope;
+    /// Does the work and writes one reply.
+    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted>;
+}
+
+/// How an attempt at a job ended. Only the first two leave a reply.
+pub(crate) enum Outcome {
+    /// It read a committed prefix.
+    Read(Position),
+    /// It read or wrote at a position that may not be committed yet.
+    Tentative(Position),
+    /// It was refused with this error, and wrote nothing.
+    Refused(&'static str),
+    /// It needs a thread of its own.
+    TooSlow,
+}
+
+/// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
+/// see them, and rather than wait for them it reads the newest versions, as a write would.
+pub(crate) fn execute(
+    job: &mut impl Job,
+    service: &Service,
+    after_own_writes: bool,
+    pace: Pace,
+    reply: &mut Reply<'_>,
+) -> Outcome {
+    let start = reply.mark();
+    for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
+        // This is after the request arrived and before its snapshot, as freshness needs.
+        let admitted = if job.writes() { service.may_write() } else { service.may_read() };
+        if let Err(why) = admitted {
+            return Outcome::Refused(errors::unavailable(why, job.writes()));
+        }
+        let attempt = match &service.sequencer {
+            Some(sequencer) if job.writes() || after_own_writes => {
+                transact(job, service, sequencer, pace, reply)
+            }
+            _ => {
+                let mut snapshot = service.store.snapshot(pace);
+                job.run(&mut snapshot, reply).map(|()| Outcome::Read(snapshot.end().position))
+            }
+        };
+        if !matches!(attempt, Ok(Outcome::Read(_) | Outcome::Tentative(_))) {
+            reply.rewind(start);
+        }
+        if let Ok(outcome) = attempt {
+            return outcome;
+        }
+    }
+    if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
+}
+
+fn transact(
+    job: &mut impl Job,
+    service: &Service,
+    sequencer: &Sequencer,
+    pace: Pace,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome, Interrupted> {
+    let closed = if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED };
+    if sequencer.is_closed() {
+        return Ok(Outcome::Refused(closed));
+    }
+    if pace == Pace::Patient {
+        let start = reply.mark();
+        job.run(&mut service.store.rehearse(sequencer, now_ms())?, reply)?;
+        reply.rewind(start);
+    }
+    let mut transaction = service.store.begin(sequencer, job.scope(), now_ms(), pace)?;
+    job.run(&mut transaction, reply)?;
+    match transaction.commit() {
+        Ok(position) => Ok(Outcome::Tentative(position)),
+        Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
+        Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
+        Err(Refusal::Outdated) => Err(Interrupted),
+    }
+}
+
+/// The wall clock, in milliseconds since 1970.
+pub(crate) fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}

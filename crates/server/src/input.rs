@@ -1,0 +1,68 @@
+//! A connection's requests, on their way in.
+
+use abreast_resp::{Limits, Parser, ProtocolError};
+use smallvec::SmallVec;
+
+use crate::output::KEEP_BYTES;
+
+/// A read asks for at least this much.
+const READ_BYTES: usize = 4 << 10;
+
+/// One request's name and arguments.
+pub(crate) type Args<'a> = SmallVec<[&'a [u8]; 16]>;
+
+#[derive(Debug)]
+pub(crate) struct Input {
+    bytes: Vec<u8>,
+    /// Where the current request starts.
+    start: usize,
+    /// Its length, once it is whole. It stays current until it has been answered.
+    whole: Option<usize>,
+    parser: Parser,
+}
+
+impl Input {
+    pub(crate) fn new(limits: Limits) -> Self {
+        Self { bytes: Vec::new(), start: 0, whole: None, parser: Parser::new(limits) }
+    }
+
+    /// The current request, if all of it has arrived.
+    #[inline]
+    pub(crate) fn peek(&mut self) -> Result<Option<Args<'_>>, ProtocolError> {
+        if self.whole.is_none() {
+            self.whole = self.parser.parse(&mut self.bytes[self.start..])?;
+        }
+        let request = &self.bytes[self.start..];
+        Ok(self.whole.map(|_| self.parser.args().iter().map(|at| &request[at.clone()]).collect()))
+    }
+
+    /// Goes on to the next request.
+    pub(crate) fn pop(&mut self) {
+        self.start += self.whole.take().expect("only a whole request is answered");
+    }
+
+    /// The buffer to read more into.
+    pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
+        self.bytes.drain(..std::mem::take(&mut self.start));
+        if self.bytes.is_empty() {
+            self.bytes.shrink_to(KEEP_BYTES);
+        }
+        self.bytes.reserve(READ_BYTES);
+        &mut self.bytes
+    }
+
+    /// Notes that a read filled the buffer, so that a busy connection gets to read more at a time.
+    /// Says whether it did, in which case there is probably more.
+    pub(crate) fn grow_if_full(&mut self) -> bool {
+        let full = self.bytes.len() == self.bytes.capacity();
+        if full && self.bytes.len() < KEEP_BYTES {
+            self.bytes.reserve_exact(self.bytes.len());
+        }
+        full
+    }
+
+    /// The bytes that have been read and not yet answered.
+    pub(crate) fn backlog(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+}

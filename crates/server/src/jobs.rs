@@ -1,0 +1,170 @@
+//! The three kinds of [`Job`]: one command, a `WATCH`, and a `MULTI`…`EXEC` block.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use abreast_commands::{Access, Command};
+use abreast_log::Position;
+use abreast_resp::Reply;
+use abreast_store::{Scope, Versioned};
+use abreast_view::{HEADER, Interrupted};
+
+use crate::execute::Job;
+use crate::input::Args;
+use crate::local::Client;
+use crate::output::KEEP_BYTES;
+
+fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
+    if command.needs_whole_keyspace() {
+        scope.add_everything();
+    }
+    command.keys(args, |key| scope.add(key));
+}
+
+/// One data command.
+pub(crate) struct Single<'a> {
+    pub(crate) command: &'static Command,
+    pub(crate) args: &'a [&'a [u8]],
+}
+
+impl Job for Single<'_> {
+    fn writes(&self) -> bool {
+        self.command.access == Access::Write
+    }
+
+    fn scope(&self) -> Scope {
+        let mut scope = Scope::default();
+        declare(&mut scope, self.command, self.args);
+        scope
+    }
+
+    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        self.command.run(view, self.args, reply)
+    }
+}
+
+/// What a `WATCH` saw of a key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seen {
+    pub(crate) position: Position,
+    /// Expiry and `FLUSHALL` end a key without writing to it, so this is compared as well.
+    pub(crate) alive: bool,
+}
+
+/// The keys that a connection watches.
+pub(crate) type Watched = HashMap<Vec<u8>, Seen>;
+
+fn is_alive(view: &mut dyn Versioned, key: &[u8]) -> Result<bool, Interrupted> {
+    match abreast_commands::deadline(view, key)? {
+        Some(deadline) => Ok(!view.has_passed(deadline)),
+        None => view.get(key, HEADER, &mut Vec::new()),
+    }
+}
+
+/// `WATCH`: looks at some keys, at the position that the client's next read will at least see.
+pub(crate) struct Watch<'a> {
+    pub(crate) keys: &'a [&'a [u8]],
+    pub(crate) alive: Vec<bool>,
+}
+
+impl Job for Watch<'_> {
+    fn writes(&self) -> bool {
+        false
+    }
+
+    fn scope(&self) -> Scope {
+        let mut scope = Scope::default();
+        self.keys.iter().for_each(|key| scope.add(key));
+        scope
+    }
+
+    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        self.alive = self.keys.iter().map(|key| is_alive(view, key)).collect::<Result<_, _>>()?;
+        reply.ok();
+        Ok(())
+    }
+}
+
+/// The commands since `MULTI`, copied out of the input.
+#[derive(Debug, Default)]
+pub(crate) struct Queue {
+    bytes: Vec<u8>,
+    args: Vec<Range<usize>>,
+    /// Each command, and which of `args` are its own.
+    commands: Vec<(&'static Command, Range<usize>)>,
+    writes: bool,
+}
+
+impl Queue {
+    pub(crate) fn push(&mut self, command: &'static Command, args: &[&[u8]]) {
+        let first = self.args.len();
+        for arg in args {
+            self.args.push(self.bytes.len()..self.bytes.len() + arg.len());
+            self.bytes.extend_from_slice(arg);
+        }
+        self.commands.push((command, first..self.args.len()));
+        self.writes |= command.access == Access::Write;
+    }
+
+    /// The memory that it takes.
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.args[..]) + size_of_val(&self.commands[..])
+    }
+
+    pub(crate) fn writes(&self) -> bool {
+        self.writes
+    }
+
+    pub(crate) fn clear(&mut self) {
+        if self.size() > KEEP_BYTES {
+            *self = Self::default();
+        }
+        self.bytes.clear();
+        self.args.clear();
+        self.commands.clear();
+        self.writes = false;
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
+        self.commands.iter().map(|(command, args)| {
+            (*command, self.args[args.clone()].iter().map(|at| &self.bytes[at.clone()]).collect())
+        })
+    }
+}
+
+/// `EXEC`: the whole queue, as one record or on one prefix.
+pub(crate) struct Block<'a> {
+    pub(crate) queue: &'a Queue,
+    pub(crate) watched: &'a Watched,
+    pub(crate) client: &'a mut Client,
+}
+
+impl Job for Block<'_> {
+    fn writes(&self) -> bool {
+        self.queue.writes
+    }
+
+    fn scope(&self) -> Scope {
+        let mut scope = Scope::default();
+        self.watched.keys().for_each(|key| scope.add(key));
+        self.queue.iter().for_each(|(command, args)| declare(&mut scope, command, &args));
+        scope
+    }
+
+    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        for (key, seen) in self.watched {
+            if is_alive(view, key)? != seen.alive || view.changed_since(key, seen.position)? {
+                reply.null_array();
+                return Ok(());
+            }
+        }
+        reply.array(self.queue.commands.len());
+        for (command, args) in self.queue.iter() {
+            match command.access {
+                Access::Server => self.client.answer(command, &args, reply),
+                Access::Read | Access::Write => command.run(view, &args, reply)?,
+            }
+        }
+        Ok(())
+    }
+}

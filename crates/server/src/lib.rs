@@ -1,0 +1,128 @@
+//! Client connections: pipelining, transactions, positions and Sentinel's answers.
+//!
+//! A request is read by a [`connection`], given its meaning by a [`session`], run on the store by
+//! [`execute`], and answered through [`output`], which keeps back each reply until the position
+//! that it speaks of is committed. All of that happens on one [`worker`] thread, with no lock but
+//! those of the keys' shards. What the node may do at present comes from its `Service`.
+
+mod admin;
+mod buffers;
+mod connection;
+mod errors;
+mod execute;
+mod info;
+mod input;
+mod jobs;
+mod local;
+mod output;
+mod relay;
+mod sentinel;
+mod session;
+mod sweeper;
+mod worker;
+
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use abreast_cluster::Node;
+use abreast_log::MAX_RECORD_BYTES;
+use abreast_resp::Limits;
+use tokio::sync::{broadcast, mpsc};
+
+pub use admin::Report;
+
+use crate::buffers::Buffers;
+use crate::local::{Client, Port};
+use crate::worker::{Arrival, Worker};
+
+/// There is room for well over the largest record, so that a request that is only somewhat too
+/// large gets a plain error and keeps its connection.
+const REQUEST_LIMITS: Limits =
+    Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
+
+/// How to serve.
+#[derive(Debug)]
+pub struct Options {
+    /// Where clients connect.
+    pub listener: TcpListener,
+    /// Where clients connect that want a Sentinel and nothing else.
+    pub sentinel_listener: Option<TcpListener>,
+    /// How many threads serve them.
+    pub threads: usize,
+    /// The node's memory bound, a share of which is for connections' buffers.
+    pub memory: u64,
+    /// Connections beyond this many are refused.
+    pub max_clients: usize,
+}
+
+/// What all connections share.
+struct Server {
+    node: Arc<Node>,
+    buffers: Arc<Buffers>,
+    /// News of failovers, for Sentinel's subscribers.
+    announcements: broadcast::Sender<String>,
+    started: Instant,
+    port: u16,
+    memory: u64,
+    max_clients: usize,
+    clients: AtomicUsize,
+    clients_ever: AtomicU64,
+}
+
+/// Serves clients of `node` on background threads, for as long as the process runs.
+pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
+    let buffer_bytes = (options.memory as usize / 8).max(REQUEST_LIMITS.max_request_bytes);
+    let server = Arc::new(Server {
+        node,
+        buffers: Arc::new(Buffers::new(buffer_bytes)),
+        announcements: broadcast::Sender::new(16),
+        started: Instant::now(),
+        port: options.listener.local_addr()?.port(),
+        memory: options.memory,
+        max_clients: options.max_clients,
+        clients: 0.into(),
+        clients_ever: 0.into(),
+    });
+    let workers = (0..options.threads.max(1)).map(|_| Worker::spawn(server.clone()));
+    let workers = workers.collect::<io::Result<Vec<_>>>()?;
+    let ports = [(Some(options.listener), Port::Data), (options.sentinel_listener, Port::Sentinel)];
+    for (listener, port) in ports {
+        if let Some(listener) = listener {
+            let workers = workers.clone();
+            spawn("accept", &server, move |server| accept(server, &listener, port, &workers))?;
+        }
+    }
+    spawn("announce", &server, |server| sentinel::announce_failovers(server))?;
+    spawn("expire", &server, |server| sweeper::run(&server.node))
+}
+
+fn spawn(
+    name: &str,
+    server: &Arc<Server>,
+    work: impl FnOnce(&Arc<Server>) + Send + 'static,
+) -> io::Result<()> {
+    let server = server.clone();
+    std::thread::Builder::new().name(name.into()).spawn(move || work(&server)).map(drop)
+}
+
+/// Deals connections out to the workers in turn.
+fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::Sender<Arrival>]) {
+    for worker in to.iter().cycle() {
+        let admitted = listener.accept().and_then(|(mut socket, address)| {
+            socket.set_nonblocking(true)?;
+            if server.clients.load(Ordering::Relaxed) >= server.max_clients {
+                return socket.write_all(b"-ERR max number of clients reached\r\n");
+            }
+            let client = Client::new(server.clone(), address, port);
+            worker.blocking_send((socket, client)).map_err(|_| io::Error::other("no worker"))
+        });
+        if let Err(error) = admitted {
+            // Most likely the process is out of descriptors, and trying at once would only spin.
+            tracing::warn!(%error, "a client could not be accepted");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A connection's replies, on their way out.
+//!
+//! A write does not wait for its record to commit: the connection goes on to its next request, and
+//! only the *reply* waits, here. Replies leave in order, so everything behind it waits too.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use abreast_log::Position;
+use abreast_resp::{Protocol, Reply};
+
+/// A buffer that has grown past this is given back when it is next empty.
+pub(crate) const KEEP_BYTES: usize = 64 << 10;
+
+/// A reply that shows something of a position that is not yet committed.
+#[derive(Debug)]
+struct Hold {
+    position: Position,
+    /// Nothing from here on is sent until then. It is at or before the reply.
+    gate: usize,
+    reply: Range<usize>,
+    /// What to say instead, if this node never learns whether the position committed.
+    otherwise: &'static str,
+}
+
+/// Offsets count from the start of the connection, so they survive the dropping of what was sent.
+#[derive(Debug, Default)]
+pub(crate) struct Output {
+    bytes: Vec<u8>,
+    /// The offset of `bytes[0]`.
+    base: usize,
+    sent: usize,
+    /// In order of offset. One is released only after those before it.
+    holds: VecDeque<Hold>,
+    /// Where a run of replies starts that nobody is in a hurry for.
+    unhurried: Option<usize>,
+}
+
+impl Output {
+    pub(crate) fn reply(&mut self, protocol: Protocol) -> Reply<'_> {
+        Reply::new(&mut self.bytes, protocol)
+    }
+
+    /// The offset of the next reply.
+    pub(crate) fn end(&self) -> usize {
+        self.base + self.bytes.len()
+    }
+
+    /// Turns the reply at `offset`, the last one, into `[position, reply]`, unless it is an error.
+    pub(crate) fn wrap(&mut self, offset: usize, position: Position) {
+        let (start, end) = (offset - self.base, self.bytes.len());
+        if self.bytes[start] != b'-' {
+            let mut reply = self.reply(Protocol::Resp2);
+            reply.array(2);
+            reply.integer(position.0 as i64);
+            let added = self.bytes.len() - end;
+            self.bytes[start..].rotate_right(added);
+        }
+    }
+
+    /// Lets the replies from here on wait for the next held one, if that comes before they are
+    /// sent. A pipelined `MULTI`…`EXEC` then costs one write to the socket, not two.
+    pub(crate) fn no_hurry(&mut self) {
+        self.unhurried = Some(self.end());
+    }
+
+    /// Keeps back the reply at `offset`, the last one, until `position` is committed.
+    pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
+        let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent));
+        self.holds.push_back(Hold { position, gate, reply: offset..self.end(), otherwise });
+    }
+
+    /// Ends the run that [`no_hurry`](Self::no_hurry) began.
+    pub(crate) fn hurry(&mut self) {
+        self.unhurried = None;
+    }
+
+    /// The position that the first held reply waits for.
+    pub(crate) fn waiting_for(&self) -> Option<Position> {
+        self.holds.front().map(|hold| hold.position)
+    }
+
+    /// The position that the last held reply waits for.
+    pub(crate) fn last_held(&self) -> Option<Position> {
+        self.holds.back().map(|hold| hold.position)
+    }
+
+    pub(crate) fn release(&mut self, committed: Position) {
+        while self.holds.front().is_some_and(|hold| hold.position <= committed) {
+            self.holds.pop_front();
+        }
+    }
+
+    /// Replaces every held reply with its error.
+    pub(crate) fn give_up(&mut self) {
+        let Some(first) = self.holds.front() else { return };
+        let start = first.reply.start;
+        let (tail, mut copied) = (self.bytes.split_off(start - self.base), start);
+        for hold in std::mem::take(&mut self.holds) {
+            self.bytes.extend_from_slice(&tail[copied - start..hold.reply.start - start]);
+            self.reply(Protocol::Resp2).error(hold.otherwise);
+            copied = hold.reply.end;
+        }
+        self.bytes.extend_from_slice(&tail[copied - start..]);
+        self.unhurried = None;
+    }
+
+    /// What may be sent now.
+    pub(crate) fn ready(&self) -> &[u8] {
+        let end = self.holds.front().map_or(self.end(), |hold| hold.gate);
+        &self.bytes[self.sent - self.base..end - self.base]
+    }
+
+    pub(crate) fn advance(&mut self, sent: usize) {
+        self.sent += sent;
+        let done = self.sent - self.base;
+        // Moving the rest down costs no more than sending this much did.
+        if done >= self.bytes.len() - done {
+            self.bytes.drain(..done);
+            self.base = self.sent;
+            if self.bytes.is_empty() {
+                self.bytes.shrink_to(KEEP_BYTES);
+            }
+        }
+    }
+
+    /// The memory taken by what has yet to be sent.
+    pub(crate) fn backlog(&self) -> usize {
+        self.end() - self.sent + self.holds.len() * size_of::<Hold>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn held(output: &mut Output, value: i64, position: u64) {
+        let offset = output.end();
+        output.reply(Protocol::Resp2).integer(value);
+        output.hold(offset, Position(position), "UNCERTAIN");
+    }
+
+    #[test]
+    fn replies_leave_in_order_as_their_positions_commit() {
+        let mut output = Output::default();
+        output.reply(Protocol::Resp2).ok();
+        held(&mut output, 1, 10);
+        output.reply(Protocol::Resp2).simple("PONG");
+        held(&mut output, 2, 12);
+        assert_eq!(output.ready(), b"+OK\r\n");
+        output.advance(5);
+        output.release(Position(11));
+        assert_eq!(output.ready(), b":1\r\n+PONG\r\n");
+    }
+
+    #[test]
+    fn giving_up_hides_only_what_was_not_committed() {
+        let mut output = Output::default();
+        held(&mut output, 1, 10);
+        output.no_hurry();
+        output.reply(Protocol::Resp2).ok();
+        held(&mut output, 2, 11);
+        output.reply(Protocol::Resp2).simple("PONG");
+        output.release(Position(10));
+        assert_eq!(output.ready(), b":1\r\n");
+        output.advance(4);
+        output.give_up();
+        assert_eq!(output.ready(), b"+OK\r\n-UNCERTAIN\r\n+PONG\r\n");
+    }
+}

@@ -1,0 +1,380 @@
+//! What a connection's requests mean, in order. There is no I/O here: when a request has to wait
+//! for something, the session says what, and is asked again afterwards.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_cluster::Service;
+use abreast_commands::{Access, Command, unknown_command, wrong_arity};
+use abreast_log::Position;
+use abreast_resp::{Reply, parse_integer};
+use abreast_store::Pace;
+
+use crate::admin::{self, Errand};
+use crate::execute::{Job, Outcome, execute};
+use crate::input::Input;
+use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
+use crate::local::Client;
+use crate::output::Output;
+use crate::{REQUEST_LIMITS, errors};
+
+/// A request with more arguments, or a block with more bytes, is too much work for a thread that
+/// has other clients.
+const QUICK_ARGS: usize = 512;
+const QUICK_BYTES: usize = 256 << 10;
+/// How long a connection may keep the thread that it was given for one slow request.
+const PATIENT_TURN: Duration = Duration::from_millis(1);
+/// The most keys that one connection may watch.
+const MAX_WATCHED: usize = 1 << 20;
+/// `AT` waits no longer than this, whatever it is told.
+const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Why the session stopped working through its input.
+pub(crate) enum Pause {
+    /// It needs more.
+    Input,
+    /// Its replies have piled up.
+    Output,
+    /// The next request needs a thread of its own.
+    Thread,
+    /// It has had such a thread for long enough.
+    Turn,
+    /// The next request waits for a position to be readable, for a time at most.
+    Position(Position, Option<Instant>),
+    /// The last request's reply is the result of this.
+    Errand(Errand),
+    /// There will be no more requests.
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Multi {
+    #[default]
+    No,
+    Open,
+    /// A command could not be queued, so `EXEC` will refuse.
+    Spoiled,
+}
+
+pub(crate) struct Session {
+    pub(crate) client: Client,
+    pub(crate) output: Output,
+    /// What data commands run on. It stays the same while any reply is held.
+    pub(crate) service: Option<Arc<Service>>,
+    /// A data command has run on `service` as the primary.
+    pub(crate) used_primary: bool,
+    multi: Multi,
+    queue: Queue,
+    watched: Watched,
+    /// When the current request, an `AT`, gives up.
+    deadline: Option<Instant>,
+}
+
+/// How a request is to be run.
+#[derive(Clone, Copy)]
+struct Manner {
+    /// [`Pace::Patient`] if this thread may block.
+    patience: Pace,
+    /// It came inside an `AT`, so its reply goes out with its position.
+    wrapped: bool,
+}
+
+type Handled = Result<(), Pause>;
+
+impl Session {
+    pub(crate) fn new(client: Client) -> Self {
+        let (output, multi, queue, watched) = Default::default();
+        Self {
+            client,
+            output,
+            service: None,
+            used_primary: false,
+            multi,
+            queue,
+            watched,
+            deadline: None,
+        }
+    }
+
+    /// Answers requests from `input` until something is in the way.
+    pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
+        let started = (patience == Pace::Patient).then(Instant::now);
+        loop {
+            if self.output.backlog() > self.client.server.buffers.allowance() {
+                return Pause::Output;
+            }
+            let handled = match input.peek() {
+                Ok(Some(args)) => self.handle(&args, Manner { patience, wrapped: false }),
+                Ok(None) => return Pause::Input,
+                Err(error) => {
+                    self.reply().error(format!("ERR {error}"));
+                    return Pause::Close;
+                }
+            };
+            if !matches!(handled, Err(Pause::Thread | Pause::Position(..))) {
+                input.pop();
+                self.deadline = None;
+            }
+            if let Err(pause) = handled {
+                return pause;
+            }
+            if started.is_some_and(|started| started.elapsed() > PATIENT_TURN) {
+                return Pause::Turn;
+            }
+        }
+    }
+
+    /// The memory taken by what the client has sent and by what it has yet to read.
+    pub(crate) fn backlog(&self) -> usize {
+        self.output.backlog() + self.queue.size()
+    }
+
+    pub(crate) fn reply(&mut self) -> Reply<'_> {
+        self.output.reply(self.client.protocol)
+    }
+
+    fn error(&mut self, text: impl AsRef<[u8]>) -> Handled {
+        self.reply().error(text);
+        Ok(())
+    }
+
+    fn ok(&mut self) -> Handled {
+        self.reply().ok();
+        Ok(())
+    }
+
+    fn handle(&mut self, args: &[&[u8]], manner: Manner) -> Handled {
+        let Some(command) = self.look_up(args) else { return Ok(()) };
+        if command.access != Access::Server {
+            return match self.multi {
+                Multi::No => self.run_single(command, args, manner),
+                Multi::Open | Multi::Spoiled => self.enqueue(command, args),
+            };
+        }
+        match (command.name, self.multi != Multi::No) {
+            ("multi", false) => {
+                self.multi = Multi::Open;
+                self.output.no_hurry();
+                self.ok()
+            }
+            ("exec", true) => self.exec(manner),
+            ("at", _) => self.at(args, manner),
+            ("discard", true) => {
+                self.end_block();
+                self.ok()
+            }
+            ("reset", _) => {
+                self.end_block();
+                self.client.reset();
+                self.reply().simple("RESET");
+                Ok(())
+            }
+            ("quit", _) => self.ok().and(Err(Pause::Close)),
+            ("multi", true) => self.error("ERR MULTI calls can not be nested"),
+            ("exec", false) => self.error("ERR EXEC without MULTI"),
+            ("discard", false) => self.error("ERR DISCARD without MULTI"),
+            ("watch", true) => self.error("ERR WATCH inside MULTI is not allowed"),
+            ("abreast" | "subscribe" | "unsubscribe", true) => {
+                self.multi = Multi::Spoiled;
+                self.error("ERR Command not allowed inside a transaction")
+            }
+            (_, true) => self.enqueue(command, args),
+            ("watch", false) => self.watch(&args[1..], manner),
+            ("unwatch", false) => {
+                self.watched = Watched::new();
+                self.ok()
+            }
+            ("abreast", false) => {
+                Err(Pause::Errand(admin::errand(&self.client.server, &args[1..])))
+            }
+            (_, false) => self.answer_locally(command, args),
+        }
+    }
+
+    /// Finds the command and checks its arity, or else replies with why not.
+    fn look_up(&mut self, args: &[&[u8]]) -> Option<&'static Command> {
+        let found = Command::find(args.first()?);
+        let mut reply = self.output.reply(self.client.protocol);
+        match found {
+            None => unknown_command(args, &mut reply),
+            Some(command) if !command.accepts(args.len()) => wrong_arity(command.name, &mut reply),
+            Some(command) => match self.client.permit(command) {
+                Ok(()) => return found,
+                Err(error) => reply.error(error),
+            },
+        }
+        if self.multi == Multi::Open {
+            self.multi = Multi::Spoiled;
+        }
+        None
+    }
+
+    fn answer_locally(&mut self, command: &'static Command, args: &[&[u8]]) -> Handled {
+        let offset = self.output.end();
+        self.client.answer(command, args, &mut self.output.reply(self.client.protocol));
+        // These speak of the last data command, so they share its fate.
+        let speaks_of_it = matches!(command.name, "position" | "wait" | "waitaof");
+        if speaks_of_it && let Some(position) = self.output.last_held() {
+            self.output.hold(offset, position, errors::UNCERTAIN);
+        }
+        Ok(())
+    }
+
+    fn enqueue(&mut self, command: &'static Command, args: &[&[u8]]) -> Handled {
+        if self.multi == Multi::Open {
+            self.queue.push(command, args);
+        }
+        if self.queue.size() > REQUEST_LIMITS.max_request_bytes {
+            self.multi = Multi::Spoiled;
+            self.queue.clear();
+            return self.error(errors::TOO_LARGE);
+        }
+        self.reply().simple("QUEUED");
+        Ok(())
+    }
+
+    fn end_block(&mut self) {
+        self.multi = Multi::No;
+        self.queue.clear();
+        self.output.hurry();
+        if !self.watched.is_empty() {
+            self.watched = Watched::new();
+        }
+    }
+
+    /// `AT min timeout-ms command [arg…]`.
+    fn at(&mut self, args: &[&[u8]], manner: Manner) -> Handled {
+        let inner = &args[3..];
+        let ends_block = self.multi != Multi::No && inner[0].eq_ignore_ascii_case(b"exec");
+        let writes = match Command::find(inner[0]).map(|command| (command.name, command.access)) {
+            _ if ends_block => self.queue.writes(),
+            _ if self.multi != Multi::No => {
+                self.multi = Multi::Spoiled;
+                return self.error("ERR inside MULTI, AT is only for EXEC");
+            }
+            Some(("exec", _)) | None => return self.handle(inner, manner),
+            Some((_, Access::Server)) => return self.error("ERR AT is only for data commands"),
+            Some((_, access)) => access == Access::Write,
+        };
+        let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
+        let error = match (number(args[1]).map(Position), number(args[2])) {
+            (Some(min), Some(timeout_ms)) if self.is_short_of(min, writes) => {
+                let timeout = Duration::from_millis(timeout_ms).min(MAX_WAIT);
+                let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
+                if Instant::now() < deadline {
+                    return Err(Pause::Position(min, Some(deadline)));
+                }
+                errors::NOT_REACHED
+            }
+            (Some(_), Some(_)) => return self.handle(inner, Manner { wrapped: true, ..manner }),
+            _ => errors::NOT_AN_INTEGER,
+        };
+        if ends_block {
+            self.end_block();
+        }
+        self.error(error)
+    }
+
+    /// Whether a command has to wait for `min`. One that will be refused anyway does not.
+    fn is_short_of(&self, min: Position, writes: bool) -> bool {
+        self.service.as_ref().is_some_and(|service| {
+            let refused = writes && service.sequencer.is_none();
+            !refused && service.store.readable().position < min
+        })
+    }
+
+    fn run_single(&mut self, command: &'static Command, args: &[&[u8]], manner: Manner) -> Handled {
+        let large = args.len() > QUICK_ARGS || args.iter().any(|arg| arg.len() > QUICK_BYTES);
+        let mut job = Single { command, args };
+        let position = self.runner().run(&mut job, large, manner)?;
+        self.note_data_command(position);
+        Ok(())
+    }
+
+    fn exec(&mut self, manner: Manner) -> Handled {
+        if self.multi == Multi::Spoiled {
+            self.end_block();
+            return self.error("EXECABORT Transaction discarded because of previous errors.");
+        }
+        let large = self.queue.size() > QUICK_BYTES / 8 || self.watched.len() > QUICK_ARGS;
+        let (service, protocol) = (self.service.as_deref(), self.client.protocol);
+        let mut job =
+            Block { queue: &self.queue, watched: &self.watched, client: &mut self.client };
+        let runner = Runner { service, output: &mut self.output, protocol };
+        let position = runner.run(&mut job, large, manner)?;
+        self.note_data_command(position);
+        self.end_block();
+        Ok(())
+    }
+
+    fn watch(&mut self, keys: &[&[u8]], manner: Manner) -> Handled {
+        if self.watched.len() + keys.len() > MAX_WATCHED {
+            return self.error("ERR too many watched keys");
+        }
+        let mut job = Watch { keys, alive: Vec::new() };
+        if let Some(position) = self.runner().run(&mut job, keys.len() > QUICK_ARGS, manner)? {
+            for (key, alive) in keys.iter().zip(job.alive) {
+                self.watched.entry(key.to_vec()).or_insert(Seen { position, alive });
+            }
+            self.note_data_command(None);
+        }
+        Ok(())
+    }
+
+    fn note_data_command(&mut self, position: Option<Position>) {
+        self.client.position = position.or(self.client.position);
+        self.used_primary |= self.service.as_ref().is_some_and(|s| s.sequencer.is_some());
+    }
+
+    fn runner(&mut self) -> Runner<'_> {
+        let (service, protocol) = (self.service.as_deref(), self.client.protocol);
+        Runner { service, output: &mut self.output, protocol }
+    }
+}
+
+/// The parts of a session that running a job needs.
+struct Runner<'a> {
+    service: Option<&'a Service>,
+    output: &'a mut Output,
+    protocol: abreast_resp::Protocol,
+}
+
+impl Runner<'_> {
+    /// Runs `job` and replies. Returns the position that it ran at, unless it was refused.
+    fn run(self, job: &mut impl Job, large: bool, how: Manner) -> Result<Option<Position>, Pause> {
+        let offset = self.output.end();
+        let (writes, own_writes) = (job.writes(), self.output.last_held());
+        let mut reply = self.output.reply(self.protocol);
+        let mut attempt = |pace| match self.service {
+            Some(service) => execute(job, service, own_writes.is_some(), pace, &mut reply),
+            None => Outcome::Refused(errors::LOADING),
+        };
+        let mut outcome = if large { Outcome::TooSlow } else { attempt(Pace::Quick) };
+        // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
+        let first_wait_for = own_writes.filter(|_| !writes);
+        if matches!(outcome, Outcome::TooSlow)
+            && first_wait_for.is_none()
+            && how.patience == Pace::Patient
+        {
+            outcome = attempt(Pace::Patient);
+        }
+        let (position, tentative) = match (outcome, first_wait_for) {
+            (Outcome::Read(position), _) => (position, false),
+            (Outcome::Tentative(position), _) => (position, true),
+            (Outcome::Refused(error), _) => {
+                reply.error(error);
+                return Ok(None);
+            }
+            (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
+            (Outcome::TooSlow, None) => return Err(Pause::Thread),
+        };
+        if how.wrapped {
+            self.output.wrap(offset, position);
+        }
+        if tentative {
+            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
+            self.output.hold(offset, position, otherwise);
+        }
+        Ok(Some(position))
+    }
+}

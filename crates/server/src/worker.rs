@@ -1,0 +1,71 @@
+//! The threads that serve clients. Each has its own event loop, and keeps the connections that it
+//! is given, so a request is read, run and answered without changing threads.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+
+use crate::local::Client;
+use crate::relay::Relay;
+use crate::{Server, connection};
+
+/// How many of one worker's connections may have a thread of their own at once.
+const PATIENT_THREADS: usize = 32;
+/// How many new connections may wait for a busy worker.
+const ARRIVALS: usize = 1024;
+
+/// A new connection, and who is on it.
+pub(crate) type Arrival = (std::net::TcpStream, Client);
+
+pub(crate) struct Worker {
+    server: Arc<Server>,
+    relay: RefCell<Option<Rc<Relay>>>,
+}
+
+impl Worker {
+    /// Starts a thread that serves whatever is sent to it.
+    pub(crate) fn spawn(server: Arc<Server>) -> io::Result<mpsc::Sender<Arrival>> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("patient")
+            .max_blocking_threads(PATIENT_THREADS)
+            .build()?;
+        let (arrivals, queue) = mpsc::channel(ARRIVALS);
+        std::thread::Builder::new().name("clients".into()).spawn(move || {
+            let worker = Rc::new(Self { server, relay: RefCell::default() });
+            tokio::task::LocalSet::new().block_on(&runtime, worker.run(queue));
+        })?;
+        Ok(arrivals)
+    }
+
+    async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
+        while let Some(arrival) = arrivals.recv().await {
+            let worker = self.clone();
+            tokio::task::spawn_local(async move {
+                if let Err(error) = worker.serve(arrival).await {
+                    tracing::debug!(%error, "a client's connection failed");
+                }
+            });
+        }
+    }
+
+    async fn serve(&self, (socket, client): Arrival) -> io::Result<()> {
+        let mut socket = tokio::net::TcpStream::from_std(socket)?;
+        socket.set_nodelay(true)?;
+        let (reader, writer) = socket.split();
+        connection::serve(self, client, reader, writer).await
+    }
+
+    /// This thread's relay for the node's current service, if it has one.
+    pub(crate) fn relay(&self) -> Option<Rc<Relay>> {
+        let mut relay = self.relay.borrow_mut();
+        if relay.as_ref().is_none_or(|relay| relay.progress().ended) {
+            let changes = self.server.node.changes();
+            *relay = self.server.node.service().map(|service| Relay::start(service, changes));
+        }
+        relay.clone().filter(|relay| !relay.progress().ended)
+    }
+}
