@@ -1,13 +1,15 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Condvar, Mutex};
 
 use crate::batch::OpenBatch;
 use crate::{Batch, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
+
+const POISONED: &str = "a thread panicked while appending to the log";
 
 /// A finished transaction that asks for a position.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,7 @@ pub enum Refusal {
 /// its lock is to copy the record.
 #[derive(Debug)]
 pub struct Sequencer {
+    /// Not a fair lock, which on a busy machine would be handed to threads that have no core.
     state: Mutex<State>,
     has_records: Condvar,
     /// A copy of `state.end.position`, for readers that would rather not take the lock.
@@ -73,13 +76,16 @@ struct State {
     /// Batches that filled up before the sealer came for them, oldest first.
     full: Vec<OpenBatch>,
     open: OpenBatch,
+    /// Waking it takes a system call, which is spared while it is busy anyway.
+    sealer_waits: bool,
 }
 
 impl Sequencer {
     /// Continues, in `epoch`, the log that ends at `end`.
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         let end = Mark { epoch, ..end };
-        let state = State { end, full: Vec::new(), open: OpenBatch::default() };
+        let state =
+            State { end, full: Vec::new(), open: OpenBatch::default(), sealer_waits: false };
         Self {
             state: Mutex::new(state),
             has_records: Condvar::new(),
@@ -88,13 +94,17 @@ impl Sequencer {
         }
     }
 
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED)
+    }
+
     /// Gives `draft` the next position.
     pub fn append(&self, draft: Draft<'_>) -> Result<Slot, Refusal> {
         if draft.record.size() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge);
         }
-        let mut state = self.state.lock();
-        let State { end, full, open } = &mut *state;
+        let mut state = self.lock();
+        let State { end, full, open, sealer_waits } = &mut *state;
         if self.is_closed() {
             return Err(Refusal::Closed);
         }
@@ -111,8 +121,9 @@ impl Sequencer {
         let slot = Slot { position: end.position, batch_first: Position(end.position.0 - earlier) };
         open.push(draft.record, *end);
         self.assigned.store(slot.position.0, Ordering::Release);
+        let wake_sealer = std::mem::take(sealer_waits);
         drop(state);
-        if earlier == 0 {
+        if wake_sealer {
             self.has_records.notify_one();
         }
         Ok(slot)
@@ -134,20 +145,23 @@ impl Sequencer {
 
     /// The state of the log after the last position given out.
     pub fn end(&self) -> Mark {
-        self.state.lock().end
+        self.lock().end
     }
 
     /// Waits up to `timeout` until there is something to seal, and says whether there is.
     pub fn wait_for_records(&self, timeout: Duration) -> bool {
-        let mut state = self.state.lock();
-        let idle = |state: &mut State| state.open.records() == 0 && !self.is_closed();
-        self.has_records.wait_while_for(&mut state, idle, timeout);
+        let mut state = self.lock();
+        let idle = |state: &mut State| {
+            state.sealer_waits = state.open.records() == 0 && !self.is_closed();
+            state.sealer_waits
+        };
+        (state, _) = self.has_records.wait_timeout_while(state, timeout, idle).expect(POISONED);
         state.open.records() > 0
     }
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
-        let mut state = self.state.lock();
+        let mut state = self.lock();
         if state.open.records() == 0 {
             return Vec::new();
         }
@@ -162,7 +176,7 @@ impl Sequencer {
 
     /// Refuses all further records. Those already appended can still be sealed.
     pub fn close(&self) {
-        let _state = self.state.lock();
+        let _state = self.lock();
         self.closed.store(true, Ordering::SeqCst);
         self.has_records.notify_all();
     }

@@ -13,7 +13,7 @@ use crate::relay::Relay;
 use crate::{Server, connection};
 
 /// How many of one worker's connections may have a thread of their own at once.
-const PATIENT_THREADS: usize = 32;
+const PATIENT_THREADS: usize = 16;
 /// How many new connections may wait for a busy worker.
 const ARRIVALS: usize = 1024;
 

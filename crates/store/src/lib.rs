@@ -23,6 +23,7 @@ mod filter;
 mod hot_keys;
 mod install;
 mod key;
+mod lock;
 mod memory;
 mod pages;
 mod prefix;

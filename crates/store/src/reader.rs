@@ -12,7 +12,6 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER, Interrupted, Visitor};
@@ -28,8 +27,6 @@ use crate::rows::Row;
 use crate::shard::{Miss, Shard, touch};
 use crate::{Error, Shared};
 
-/// How long a quick view waits for a lock.
-pub(crate) const QUICK_WAIT: Duration = Duration::from_millis(1);
 /// How many bytes a quick view may read: a few hundred microseconds' worth.
 const QUICK_BYTES: usize = 512 << 10;
 /// What a step counts as, besides its bytes.
@@ -75,10 +72,7 @@ impl<'a> Reader<'a> {
         if let Some(locks) = &self.locks {
             return Ok(read(&locks[find_lock(locks, index)].1));
         }
-        let shard = match self.pace {
-            Pace::Quick => self.store.memory.read_within(index, QUICK_WAIT).ok_or(Interrupted)?,
-            Pace::Patient => self.store.memory.read(index),
-        };
+        let shard = self.store.memory.read_at(index, self.pace).ok_or(Interrupted)?;
         self.check_not_overtaken()?;
         Ok(read(&shard))
     }

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use crate::install::apply;
 use crate::key::{Key, SHARDS};
 use crate::pages::{Field, Window};
-use crate::reader::{Locks, Pace, QUICK_WAIT, Reader, find_lock};
+use crate::reader::{Locks, Pace, Reader, find_lock};
 use crate::rows::Context;
 use crate::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
@@ -51,10 +51,10 @@ impl Scope {
         self.shards.dedup();
         let mut locks = Locks::new();
         for index in self.shards.into_iter().map(usize::from) {
-            let shard = match pace {
-                Pace::Quick => store.memory.write_within(index, QUICK_WAIT).ok_or(Interrupted)?,
-                Pace::Patient => store.memory.write(index),
-            };
+            let mut shard = store.memory.write_at(index, pace).ok_or(Interrupted)?;
+            if pace == Pace::Patient {
+                shard.warn_of_slowness();
+            }
             locks.push((index, shard));
         }
         Ok(locks)
