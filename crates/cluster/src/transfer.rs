@@ -73,9 +73,10 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
 /// Takes a checkpoint, and installs it if the state machine still wants it.
 pub(crate) async fn receive(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
     let stream: StreamId = link.receiver.receive().await?;
+    let progressed = || shared.handle(Input::CheckpointProgress(stream));
     let download = async {
         let scratch = shared.folder.scratch()?;
-        let mark = save_files(&mut link, scratch.path()).await?;
+        let mark = save_files(&mut link, scratch.path(), progressed).await?;
         io::Result::Ok((scratch, mark))
     };
     match download.await {
@@ -92,7 +93,7 @@ pub(crate) async fn receive(shared: &Arc<Shared>, mut link: Link) -> io::Result<
     Ok(())
 }
 
-async fn save_files(link: &mut Link, dir: &Path) -> io::Result<Mark> {
+async fn save_files(link: &mut Link, dir: &Path, progressed: impl Fn()) -> io::Result<Mark> {
     loop {
         let (name, size) = match link.receiver.receive().await? {
             Part::File { name, size } => (name, size),
@@ -106,6 +107,7 @@ async fn save_files(link: &mut Link, dir: &Path) -> io::Result<Mark> {
         while written < size {
             let chunk = link.receiver.receive_data().await?;
             file.write_all(&chunk)?;
+            progressed();
             written += chunk.len() as u64;
             if written % SYNC_SIZE == 0 {
                 file.sync_data()?;

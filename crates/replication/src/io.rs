@@ -51,10 +51,14 @@ pub enum Input {
     /// A peer's [`Output::Send`] arrived.
     Message(Envelope),
     /// The control connection to this peer was closed or refused. Only a hint, to act sooner.
+    /// Any message takes it back, so give it again with each attempt that is refused.
     Unreachable(Name),
     /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
     /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.
     StreamFailed(StreamId),
+    /// Another piece of a checkpoint has arrived. After [`Timing::patience`] without one, the node
+    /// asks afresh.
+    CheckpointProgress(StreamId),
 
     /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
     ConfigRead(Config),

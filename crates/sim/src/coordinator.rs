@@ -16,6 +16,9 @@ pub(crate) struct Coordinator {
 
 impl World {
     pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Config>) {
+        if let Some(next) = swap.as_ref().filter(|next| next.sync_set != self.config().sync_set) {
+            self.ambush_backups(next);
+        }
         let cut_off = self.coordinator.down || self.network.coordinator_hidden & 1 << machine != 0;
         let times_out = self.schedule.is_some() && self.rng.random_bool(self.settings.timeouts);
         if !cut_off && !times_out {

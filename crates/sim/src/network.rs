@@ -105,7 +105,12 @@ impl World {
         };
         if after.is_none() {
             stream.in_flight.push_back(Step::Checkpoint(id, checkpoint));
-            self.within(self.settings.transfer, Event::Stream(self.network.streams.len()));
+            let takes = self.up_to(self.settings.transfer);
+            self.after(takes, Event::Stream(self.network.streams.len()));
+            for second in 1..=takes.as_secs() {
+                let progress = Step::Input(Input::CheckpointProgress(id));
+                self.after(Duration::from_secs(second), self.for_process(receiver, progress));
+            }
         }
         self.network.streams.push(stream);
         self.ship(from);
@@ -168,14 +173,12 @@ impl World {
             if from.0 != machine && to.0 != machine {
                 continue;
             }
-            // A checkpoint's sender is waiting for it to arrive, and always finds out.
-            let mut must_notice = matches!(stream.in_flight.front(), Some(Step::Checkpoint(..)));
             if stream.sent.take().is_none() && stream.in_flight.is_empty() {
                 continue;
             }
             stream.in_flight.clear();
             for (machine, run) in [from, to] {
-                if std::mem::take(&mut must_notice) || self.rng.random_bool(0.8) {
+                if self.rng.random_bool(0.8) {
                     let failed = Event::Step(machine, run, Step::Input(Input::StreamFailed(id)));
                     self.within(self.settings.network, failed);
                 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use abreast_replication::{Command, StoreHealth};
+use abreast_replication::{Command, Config, StoreHealth};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -27,7 +27,7 @@ pub(crate) struct Schedule {
     /// The longest time between two faults, and the longest that one lasts.
     gap: Duration,
     span: Duration,
-    /// The chance that a leader is struck just after it has begun, or changed the sync set.
+    /// The chance of a fault just as a leader begins, or changes the sync set.
     ambush: f64,
     /// The machine that last lost a disk.
     victim: Option<usize>,
@@ -112,6 +112,18 @@ impl World {
             let (delay, span) = (self.up_to(soon), self.up_to(span));
             self.after(delay, Event::Fault(Fault::PowerCut(leader)));
             self.after(delay + span, Event::Fault(Fault::Start(leader)));
+        }
+    }
+
+    /// Holds up the log on its way to the sync set that is about to be.
+    pub(crate) fn ambush_backups(&mut self, next: &Config) {
+        let Some(Schedule { ambush, span, .. }) = self.schedule else { return };
+        if self.rng.random_bool(ambush) {
+            for machine in 0..self.machines.len() {
+                if next.sync_set.contains(&self.machines[machine].name) {
+                    self.inject(Fault::HoldStreams(machine, span));
+                }
+            }
         }
     }
 

@@ -117,17 +117,22 @@ impl Node {
             return;
         }
         let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
-        voices.retain(|(_, report)| is_fit(report));
-        voices.sort_by_key(|&(name, report)| {
-            // Whoever has just failed to lead goes last, in case the reason is one it cannot see.
-            let failed = self.config.leader == Some(name);
-            let in_sync = self.config.sync_set.contains(&name);
-            (failed, Reverse((in_sync, report.trusted, report.readable, report.durable)), name)
-        });
-        let Some(rank) = voices.iter().position(|(name, _)| *name == self.name) else { return };
-        if !self.is_within(self.timing.stagger * rank as u32, agreed) {
+        let Some(rank) = self.rank_among(voices) else { return };
+        if !self.is_within(self.timing.stagger * rank, agreed) {
             self.raise_epoch(self.name);
         }
+    }
+
+    /// How many nodes should try to lead before this one. None if it should not at all.
+    fn rank_among(&self, mut voices: Vec<Voice>) -> Option<u32> {
+        voices.retain(|(_, report)| is_fit(report));
+        voices.sort_by_key(|&(name, report)| {
+            (Reverse((report.readable, report.durable, self.config.sync_set.contains(&name))), name)
+        });
+        let place = voices.iter().position(|(name, _)| *name == self.name)?;
+        // The fittest may keep failing for a reason that it cannot see, so each gets two tries.
+        let failures = (self.config.epoch.0 - self.config.floor.epoch.0) as usize;
+        Some(((place + voices.len() - failures / 2 % voices.len()) % voices.len()) as u32)
     }
 
     fn campaign(&mut self, Candidate { forced, best }: Candidate) {

@@ -46,6 +46,10 @@ impl Node {
     /// How far the log may be trimmed without sending a peer that is catching up back to a
     /// checkpoint. Only a disk that is running out of room is a reason to go beyond it.
     pub fn trim_limit(&self) -> Position {
+        if let Work::Installing(..) = self.log.work {
+            // The store that is coming may be older than the one that is going.
+            return self.log.history.start().position;
+        }
         let is_coming = |peer: &&Peer| {
             self.is_within(self.timing.patience, peer.pinged)
                 && peer.report.is_none_or(|report| !report.stalled)

@@ -30,7 +30,7 @@ pub(super) struct Follow {
     committed: Position,
     /// When to ask again, or to ping.
     due: Time,
-    /// When a batch last came, or none was owed.
+    /// When something last came on the stream, or nothing was owed.
     progressed: Time,
     /// When the source last showed that it has a lease.
     vouched: Option<Time>,
@@ -58,9 +58,7 @@ impl Node {
             return false;
         }
         self.log.extend(self.now, end);
-        if let Some(follow) = &mut self.follow {
-            follow.progressed = self.now;
-        }
+        self.on_progress(stream);
         if matches!(self.state, State::Candidate(_)) {
             self.advance();
         }
@@ -91,6 +89,12 @@ impl Node {
         self.trusted = false;
         self.stop_serving();
         Some(install)
+    }
+
+    pub(super) fn on_progress(&mut self, stream: StreamId) {
+        if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
+            follow.progressed = self.now;
+        }
     }
 
     pub(super) fn on_installed(&mut self) {
@@ -244,7 +248,9 @@ impl Node {
     pub(super) fn on_pong(&mut self, stream: StreamId, pong: Pong) {
         let (now, patience) = (self.now, self.timing.patience);
         let matched = self.matched().is_some();
-        let is_owed = matched && pong.end > self.log.end().position && !self.is_stalled();
+        // A stream can die with neither end's driver noticing.
+        let is_behind = pong.end > self.log.end().position || self.awaits_checkpoint();
+        let is_owed = is_behind && self.log.work == Work::Idle && !self.is_stalled();
         let Some(follow) = self.hear_source(stream, pong.clock) else { return };
         if !is_owed {
             follow.progressed = now;

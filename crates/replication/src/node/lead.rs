@@ -24,6 +24,8 @@ pub(super) struct Leader {
     pub(super) doubted: BTreeSet<Name>,
     /// Since when it has been ready to take office.
     ready: Option<Time>,
+    /// Since when its disk has been stuck while the backups' work.
+    outdone: Option<Time>,
     /// It has stopped taking writes, to hand over to this node, at this time.
     handover: Option<(Name, Time)>,
 }
@@ -61,6 +63,7 @@ impl Node {
             lease: Time::ZERO,
             doubted: BTreeSet::new(),
             ready: None,
+            outdone: None,
             handover: None,
         });
         self.outbox.push_back(Output::Lead { epoch, after });
@@ -174,13 +177,19 @@ impl Node {
         sound.map(|(report, name)| (report.readable, name)).collect()
     }
 
+    /// This node keeps its lease until the swap, so that it can go on if the disk comes back before
+    /// the coordinator does.
     fn give_way_if_stuck(&mut self) {
-        // The successor needs a backup other than this node. And this node keeps its lease until
-        // the swap, so that it can go on if the disk comes back before the coordinator does.
-        if self.log.stuck_for(self.now) > self.timing.disk * 3 / 2
-            && self.config.sync_set.len() > 2
-            && let Some((_, successor)) = self.successors().into_iter().max()
-        {
+        let outdone = self.leader_mut().outdone.take();
+        // The successor needs a backup other than this node.
+        if !self.is_stalled() || self.config.sync_set.len() <= 2 {
+            return;
+        }
+        let Some((_, successor)) = self.successors().into_iter().max() else { return };
+        // Disks that share a fault neither stall nor recover at quite the same moment.
+        let since = outdone.unwrap_or(self.now);
+        self.leader_mut().outdone = Some(since);
+        if !self.is_within(self.timing.disk / 2, since) {
             self.raise_epoch(successor);
         }
     }

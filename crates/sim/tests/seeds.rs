@@ -1,0 +1,87 @@
+//! Random faults: the rules keep the promises, and no weaker rules do.
+
+use abreast_replication::Weakening;
+use abreast_sim::{Promise, run_seed, run_seeds};
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let counts = run_seeds(0..5000, None, threads).unwrap_or_else(|failure| panic!("{failure}"));
+    // A simulator that never got this far would pass too.
+    let rare = [counts.uncertain_writes, counts.cuts, counts.installs, counts.unknown_swaps];
+    assert!(rare.iter().all(|&count| count > 100), "{counts:?}");
+    assert!(counts.primaries > 10_000 && counts.stale_refusals > 10_000, "{counts:?}");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed, None, false).ok(), run_seed(seed, None, false).ok());
+    }
+}
+
+/// Some seed must break this very promise with the weakening, and nothing without it. The search
+/// begins at the seed that did when this was written, and goes on if the code has changed since.
+fn breaks(weakening: Weakening, promise: Promise, from: u64) {
+    let is_broken = |&seed: &u64| {
+        run_seed(seed, Some(weakening), false).is_err_and(|f| f.violation.promise == promise)
+    };
+    let seed = (from..from + 100_000).find(is_broken).expect("the simulator notices");
+    println!("{weakening:?} breaks {promise:?} with seed {seed}");
+    run_seed(seed, None, false).unwrap();
+}
+
+#[test]
+fn trusting_a_restarted_node_loses_a_write() {
+    breaks(Weakening::TrustRestarted, Promise::Saved, 17);
+}
+
+#[test]
+fn electing_the_longest_log_loses_a_write() {
+    breaks(Weakening::ElectLongest, Promise::Saved, 6858);
+}
+
+#[test]
+fn electing_with_two_missing_loses_a_write() {
+    breaks(Weakening::ElectWithTwoMissing, Promise::Saved, 50);
+}
+
+#[test]
+fn taking_the_promise_from_disk_loses_a_write() {
+    breaks(Weakening::PromiseFromDisk, Promise::Saved, 3217);
+}
+
+#[test]
+fn trusting_at_the_committed_position_loses_a_write() {
+    breaks(Weakening::TrustAtCommitted, Promise::Saved, 468);
+}
+
+#[test]
+fn counting_an_outsider_loses_a_write() {
+    breaks(Weakening::CountOutsiders, Promise::Saved, 231);
+}
+
+#[test]
+fn shrinking_the_sync_set_early_loses_a_write() {
+    breaks(Weakening::ShrinkEarly, Promise::Saved, 220);
+}
+
+#[test]
+fn counting_a_leaving_backup_loses_a_write() {
+    breaks(Weakening::CountLeaving, Promise::Saved, 6745);
+}
+
+#[test]
+fn leading_without_the_best_log_loses_a_write() {
+    breaks(Weakening::LeadWithoutBestLog, Promise::Saved, 9);
+}
+
+#[test]
+fn not_waiting_out_the_lease_makes_two_writers() {
+    breaks(Weakening::IgnoreLease, Promise::OneWriter, 459);
+}
+
+#[test]
+fn vouching_without_a_lease_serves_a_stale_read() {
+    breaks(Weakening::VouchWithoutLease, Promise::Fresh, 0);
+}
