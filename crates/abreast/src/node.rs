@@ -4,17 +4,21 @@ use std::io::IsTerminal;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use abreast_cluster::{Node, Tuning, Url};
 use abreast_replay::Strategy;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use rustix::net::sockopt;
 use tracing_subscriber::EnvFilter;
 
 use crate::machine;
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+/// How long a client may be silent before its machine is asked whether it is still there.
+const KEEPALIVE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -143,6 +147,9 @@ fn listen(address: &str) -> anyhow::Result<TcpListener> {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     // After a failover every client arrives at once, and the default queue holds only 128.
     rustix::net::listen(&listener, 16_384)?;
+    // Connections inherit this. Without it, a client whose machine vanished would stay for ever.
+    sockopt::set_socket_keepalive(&listener, true)?;
+    sockopt::set_tcp_keepidle(&listener, KEEPALIVE)?;
     Ok(listener)
 }
 

@@ -51,7 +51,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
         .with_context(|| format!("cannot create {}", args.dir.display()))?;
     let dir = args.dir.canonicalize()?;
     let lock = File::create(dir.join("up.lock"))?;
-    ensure!(lock.try_lock().is_ok(), "{} is in use by another `abreast up`", dir.display());
+    ensure!(lock_soon(&lock), "{} is in use by another `abreast up`", dir.display());
     let coordinator = format!("file://{}", dir.join("coordinator").display());
     let members = find_or_create(args, &dir, &coordinator)?;
     machine::block_on(async {
@@ -65,6 +65,11 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
         stop_all(nodes);
         outcome
     })
+}
+
+/// An `up` whose nodes were all just killed takes a moment to notice, and to let go.
+fn lock_soon(lock: &File) -> bool {
+    (0..20).any(|_| lock.try_lock().inspect_err(|_| std::thread::sleep(POLL)).is_ok())
 }
 
 /// Each member's name and peer address, which stay the same from one run to the next.
@@ -155,6 +160,7 @@ fn look(nodes: &mut Vec<Process>, ready: &mut bool) -> anyhow::Result<()> {
         }
         println!("{name} has stopped ({status}), and will not be restarted. Its log is {log}");
     }
+    ensure!(!nodes.is_empty(), "every node has stopped");
     if !*ready && let Some(primary) = primary_if_ready(nodes) {
         *ready = true;
         println!("Abreast is up.\n");

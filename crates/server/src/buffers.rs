@@ -20,13 +20,19 @@ impl Buffers {
         Self { used: AtomicUsize::new(0), limit }
     }
 
-    fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         self.used.load(Ordering::Relaxed) <= self.limit
     }
 
-    /// The backlog of replies at which a connection stops taking requests.
+    /// The backlog of replies at which a connection stops taking requests. Replies get half of the
+    /// memory, so that clients who do not read cannot have everyone's large requests refused.
     pub(crate) fn allowance(&self) -> usize {
-        if self.has_room() { BACKLOG_BYTES.min(self.limit / 2) } else { Share::LARGE }
+        let half = self.limit / 2;
+        if self.used.load(Ordering::Relaxed) < half {
+            BACKLOG_BYTES.min(half)
+        } else {
+            Share::LARGE
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 use std::future::pending;
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_store::Pace;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -17,10 +17,15 @@ use crate::local::Client;
 use crate::relay::Relay;
 use crate::session::{Pause, Session};
 use crate::worker::Worker;
-use crate::{REQUEST_LIMITS, admin};
+use crate::{REQUEST_LIMITS, admin, errors};
 
 /// How long a closing connection waits for its client to take the last replies.
 const LINGER: Duration = Duration::from_secs(2);
+/// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
+const ABANDONED_WAIT: Duration = Duration::from_secs(5);
+/// How soon to look again whether there is room for replies, or for writes. Nothing announces it.
+const OUTPUT_POLL: Duration = Duration::from_millis(100);
+const OVERLOAD_POLL: Duration = Duration::from_millis(5);
 
 /// What goes along when a request is taken to a thread of its own.
 struct State {
@@ -44,6 +49,9 @@ pub(crate) async fn serve(
     let (mut input_ended, mut closing) = (false, false);
     loop {
         input_ended |= follow(worker, &mut relay, &mut state.session);
+        if input_ended {
+            state.session.wait_at_most(ABANDONED_WAIT);
+        }
         let mut pause = Pause::Close;
         if !closing {
             pause = state.session.work(&mut state.input, Pace::Quick);
@@ -53,29 +61,35 @@ pub(crate) async fn serve(
             }
         }
         let State { input, session } = &mut *state;
+        let has_room = share.set(input.backlog() + session.backlog());
+        let (mut wanted, mut deadline) = (None, None);
         match pause {
-            Pause::Turn => continue,
+            Pause::Turn => {
+                send_at_once(&mut writer, session).await?;
+                tokio::task::yield_now().await;
+                continue;
+            }
             Pause::Errand(errand) => {
                 send_at_once(&mut writer, session).await?;
                 admin::reply(errand.await, &mut session.reply());
                 continue;
             }
-            Pause::Input => closing = input_ended,
+            Pause::Input if !has_room && input.backlog() > Share::LARGE => {
+                session.reply().error(errors::NO_MEMORY);
+                closing = true;
+            }
+            Pause::Input => closing = input_ended || session.has_lost_primary(),
             Pause::Close => closing = true,
-            Pause::Output | Pause::Thread | Pause::Position(..) => {}
-        }
-        if !share.set(input.backlog() + session.backlog()) && input.backlog() > Share::LARGE {
-            session.reply().error("TRYAGAIN this node has no memory for so large a request now");
-            closing = true;
+            Pause::Output => deadline = Some(Instant::now() + OUTPUT_POLL),
+            Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
+            Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
+            Pause::Thread => unreachable!("it has just had one"),
         }
         if closing && session.output.backlog() == 0 {
+            drop((state, share));
             return close(reader, writer).await;
         }
 
-        let (wanted, deadline) = match pause {
-            Pause::Position(position, deadline) => (Some(position), deadline),
-            _ => (None, None),
-        };
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = matches!(pause, Pause::Input) || input.backlog() < Share::LARGE;
@@ -117,6 +131,7 @@ fn follow(worker: &Worker, relay: &mut Option<Rc<Relay>>, session: &mut Session)
     }
     *relay = worker.relay();
     session.service = relay.as_ref().map(|relay| relay.service.clone());
+    session.met_primary |= session.is_on_primary();
     false
 }
 
@@ -162,7 +177,7 @@ async fn wake(relay: Option<&Relay>, position: Option<abreast_log::Position>, on
     }
 }
 
-async fn sleep_until(deadline: Option<std::time::Instant>) {
+async fn sleep_until(deadline: Option<Instant>) {
     match deadline {
         Some(deadline) => tokio::time::sleep_until(deadline.into()).await,
         None => pending().await,

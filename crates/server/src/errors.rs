@@ -8,6 +8,8 @@ pub(crate) const LOADING: &str = "LOADING this node is catching up";
 pub(crate) const NOT_REACHED: &str = "TRYAGAIN this node has not reached that position";
 pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on one prefix";
 pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
+pub(crate) const OVERLOADED: &str = "TRYAGAIN the primary is overloaded";
+pub(crate) const NO_MEMORY: &str = "TRYAGAIN this node has no memory for so large a request now";
 pub(crate) const UNCERTAIN: &str =
     "UNCERTAIN this node stopped being the primary before the write was confirmed";
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
@@ -21,6 +23,6 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::Ended => ROLE_CHANGED,
         Unavailable::Stale => "MASTERDOWN this node cannot show that it is less than 2 s behind",
         Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
-        Unavailable::Overloaded => "TRYAGAIN the primary is overloaded",
+        Unavailable::Overloaded => OVERLOADED,
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use abreast_cluster::Service;
+use abreast_cluster::{Service, Unavailable};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Pace, Scope, Versioned};
@@ -36,6 +36,8 @@ pub(crate) enum Outcome {
     Tentative(Position),
     /// It was refused with this error, and wrote nothing.
     Refused(&'static str),
+    /// It has to wait until the primary takes writes again.
+    Overloaded,
     /// It needs a thread of its own.
     TooSlow,
 }
@@ -53,8 +55,10 @@ pub(crate) fn execute(
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
         let admitted = if job.writes() { service.may_write() } else { service.may_read() };
-        if let Err(why) = admitted {
-            return Outcome::Refused(errors::unavailable(why, job.writes()));
+        match admitted {
+            Ok(()) => {}
+            Err(Unavailable::Overloaded) => return Outcome::Overloaded,
+            Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         }
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {

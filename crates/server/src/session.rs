@@ -11,6 +11,7 @@ use abreast_resp::{Reply, parse_integer};
 use abreast_store::Pace;
 
 use crate::admin::{self, Errand};
+use crate::buffers::Share;
 use crate::execute::{Job, Outcome, execute};
 use crate::input::Input;
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
@@ -28,6 +29,9 @@ const PATIENT_TURN: Duration = Duration::from_millis(1);
 const MAX_WATCHED: usize = 1 << 20;
 /// `AT` waits no longer than this, whatever it is told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
+/// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
+/// retries nothing, so it has to be slowed down instead.
+const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
 /// Why the session stopped working through its input.
 pub(crate) enum Pause {
@@ -35,9 +39,11 @@ pub(crate) enum Pause {
     Input,
     /// Its replies have piled up.
     Output,
+    /// The next request writes, and the primary is overloaded.
+    Overload,
     /// The next request needs a thread of its own.
     Thread,
-    /// It has had such a thread for long enough.
+    /// It has had its thread for long enough.
     Turn,
     /// The next request waits for a position to be readable, for a time at most.
     Position(Position, Option<Instant>),
@@ -61,13 +67,18 @@ pub(crate) struct Session {
     pub(crate) output: Output,
     /// What data commands run on. It stays the same while any reply is held.
     pub(crate) service: Option<Arc<Service>>,
-    /// A data command has run on `service` as the primary.
+    /// The node has been the primary at some time during this connection.
+    pub(crate) met_primary: bool,
+    /// A data command has run on it as the primary, or been refused since.
     pub(crate) used_primary: bool,
     multi: Multi,
     queue: Queue,
     watched: Watched,
     /// When the current request, an `AT`, gives up.
     deadline: Option<Instant>,
+    max_wait: Duration,
+    /// When a write was first held back, if none has run since.
+    overloaded_since: Option<Instant>,
 }
 
 /// How a request is to be run.
@@ -88,17 +99,21 @@ impl Session {
             client,
             output,
             service: None,
+            met_primary: false,
             used_primary: false,
             multi,
             queue,
             watched,
             deadline: None,
+            max_wait: MAX_WAIT,
+            overloaded_since: None,
         }
     }
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
         let started = (patience == Pace::Patient).then(Instant::now);
+        let enough_output = self.output.end() + Share::LARGE;
         loop {
             if self.output.backlog() > self.client.server.buffers.allowance() {
                 return Pause::Output;
@@ -111,17 +126,34 @@ impl Session {
                     return Pause::Close;
                 }
             };
-            if !matches!(handled, Err(Pause::Thread | Pause::Position(..))) {
+            if !matches!(handled, Err(Pause::Thread | Pause::Position(..) | Pause::Overload)) {
                 input.pop();
                 self.deadline = None;
             }
             if let Err(pause) = handled {
                 return pause;
             }
-            if started.is_some_and(|started| started.elapsed() > PATIENT_TURN) {
+            if self.output.end() > enough_output
+                || started.is_some_and(|started| started.elapsed() > PATIENT_TURN)
+            {
                 return Pause::Turn;
             }
         }
+    }
+
+    /// Whether the client took this node for the primary, and has found that it no longer is.
+    pub(crate) fn has_lost_primary(&self) -> bool {
+        self.used_primary && !self.is_on_primary()
+    }
+
+    pub(crate) fn is_on_primary(&self) -> bool {
+        self.service.as_ref().is_some_and(|service| service.sequencer.is_some())
+    }
+
+    /// Cuts short the wait of every `AT` from now on, and of one that is waiting.
+    pub(crate) fn wait_at_most(&mut self, limit: Duration) {
+        self.max_wait = limit;
+        self.deadline = self.deadline.map(|deadline| deadline.min(Instant::now() + limit));
     }
 
     /// The memory taken by what the client has sent and by what it has yet to read.
@@ -224,13 +256,19 @@ impl Session {
         if self.multi == Multi::Open {
             self.queue.push(command, args);
         }
-        if self.queue.size() > REQUEST_LIMITS.max_request_bytes {
-            self.multi = Multi::Spoiled;
-            self.queue.clear();
-            return self.error(errors::TOO_LARGE);
-        }
-        self.reply().simple("QUEUED");
-        Ok(())
+        let error = match self.queue.size() {
+            size if size > REQUEST_LIMITS.max_request_bytes => errors::TOO_LARGE,
+            size if size > Share::LARGE && !self.client.server.buffers.has_room() => {
+                errors::NO_MEMORY
+            }
+            _ => {
+                self.reply().simple("QUEUED");
+                return Ok(());
+            }
+        };
+        self.multi = Multi::Spoiled;
+        self.queue.clear();
+        self.error(error)
     }
 
     fn end_block(&mut self) {
@@ -259,7 +297,7 @@ impl Session {
         let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
         let error = match (number(args[1]).map(Position), number(args[2])) {
             (Some(min), Some(timeout_ms)) if self.is_short_of(min, writes) => {
-                let timeout = Duration::from_millis(timeout_ms).min(MAX_WAIT);
+                let timeout = Duration::from_millis(timeout_ms).min(self.max_wait);
                 let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
                 if Instant::now() < deadline {
                     return Err(Pause::Position(min, Some(deadline)));
@@ -278,7 +316,7 @@ impl Session {
     /// Whether a command has to wait for `min`. One that will be refused anyway does not.
     fn is_short_of(&self, min: Position, writes: bool) -> bool {
         self.service.as_ref().is_some_and(|service| {
-            let refused = writes && service.sequencer.is_none();
+            let refused = service.has_ended() || writes && service.sequencer.is_none();
             !refused && service.store.readable().position < min
         })
     }
@@ -300,7 +338,8 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let mut job =
             Block { queue: &self.queue, watched: &self.watched, client: &mut self.client };
-        let runner = Runner { service, output: &mut self.output, protocol };
+        let overloaded_since = &mut self.overloaded_since;
+        let runner = Runner { service, output: &mut self.output, protocol, overloaded_since };
         let position = runner.run(&mut job, large, manner)?;
         self.note_data_command(position);
         self.end_block();
@@ -323,12 +362,13 @@ impl Session {
 
     fn note_data_command(&mut self, position: Option<Position>) {
         self.client.position = position.or(self.client.position);
-        self.used_primary |= self.service.as_ref().is_some_and(|s| s.sequencer.is_some());
+        self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
     }
 
     fn runner(&mut self) -> Runner<'_> {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        Runner { service, output: &mut self.output, protocol }
+        let overloaded_since = &mut self.overloaded_since;
+        Runner { service, output: &mut self.output, protocol, overloaded_since }
     }
 }
 
@@ -337,6 +377,7 @@ struct Runner<'a> {
     service: Option<&'a Service>,
     output: &'a mut Output,
     protocol: abreast_resp::Protocol,
+    overloaded_since: &'a mut Option<Instant>,
 }
 
 impl Runner<'_> {
@@ -365,9 +406,20 @@ impl Runner<'_> {
                 reply.error(error);
                 return Ok(None);
             }
+            (Outcome::Overloaded, _) => {
+                if self.overloaded_since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
+                {
+                    return Err(Pause::Overload);
+                }
+                reply.error(errors::OVERLOADED);
+                return Ok(None);
+            }
             (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
             (Outcome::TooSlow, None) => return Err(Pause::Thread),
         };
+        if writes {
+            *self.overloaded_since = None;
+        }
         if how.wrapped {
             self.output.wrap(offset, position);
         }
