@@ -1,27 +1,33 @@
 //! What has to be done now and then, and may wait for a disk.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_replication::{Input, Name, Report, Status, StoreHealth};
+use abreast_log::Position;
+use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 
 use crate::peers::Note;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// While a member is rebuilt, the log may grow to this many times its usual bound. If the log
-/// after its checkpoint were trimmed, it would have to start again.
-const REBUILD_ALLOWANCE: u64 = 16;
+/// The most log that is kept for a member that is following, or is being rebuilt and would
+/// otherwise have to start again.
+const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
+
+/// How much of the log each member was last known to hold for good. It outlives their processes.
+type Held = HashMap<Name, Position>;
 
 pub(crate) async fn run(shared: &Arc<Shared>) {
+    let mut held = Held::new();
     while shared.is_running() {
-        do_all(shared).unwrap_or_else(|error| shared.fail(error.into()));
+        do_all(shared, &mut held).unwrap_or_else(|error| shared.fail(error.into()));
         tokio::time::sleep(INTERVAL).await;
     }
 }
 
-fn do_all(shared: &Arc<Shared>) -> io::Result<()> {
+fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
     let status = shared.driver.lock().machine.status();
     announce(shared);
@@ -29,7 +35,7 @@ fn do_all(shared: &Arc<Shared>) -> io::Result<()> {
     if report_of(&status, shared.name).is_some_and(|own| own.trusted) {
         shared.folder.forget_loss()?;
     }
-    trim(shared, &status)
+    trim(shared, &status, held)
 }
 
 fn report_of(status: &Status, name: Name) -> Option<Report> {
@@ -70,18 +76,23 @@ pub(crate) fn set_health(shared: &Arc<Shared>, health: StoreHealth) -> io::Resul
     shared.folder.set_health(health)
 }
 
-fn trim(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
-    let (needed_after, checkpointed) = {
+/// Gives up the log behind the checkpoint, except what some member lacks, within a bound. Backups
+/// keep that too, since any of them may be the next primary.
+fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()> {
+    let last_heard =
+        |m: &MemberStatus| m.report.map(|r| r.committed).or(held.get(&m.name).copied());
+    *held = status.members.iter().map(|m| (m.name, last_heard(m).unwrap_or_default())).collect();
+    let (followed, checkpointed) = {
         let driver = shared.driver.lock();
         (driver.machine.trim_limit(), driver.store.checkpointed().position)
     };
-    // A member that has no lag to report is being rebuilt, or catching up afterwards.
-    let mut present = status.members.iter().filter(|m| m.reachable).filter_map(|m| m.report);
-    let recovering = present.any(|report| report.rebuilding || report.lag.is_none());
-    let allowance = if recovering { REBUILD_ALLOWANCE } else { 1 };
+    let needed_after = held.values().copied().min().unwrap_or_default();
     let log = &shared.tail.log;
     let before = log.history().start;
-    log.trim(needed_after, checkpointed, shared.options.tuning.max_log_bytes * allowance)?;
+    log.trim(needed_after, followed.min(checkpointed), shared.options.tuning.max_log_bytes)?;
+    // No other member's need is worth filling this one's disk.
+    let room = log.bytes_after(Position::ZERO) + shared.folder.free_bytes()?;
+    log.trim(Position::ZERO, checkpointed, MAX_FOLLOWED_BYTES.min(room / 2))?;
     let start = log.history().start;
     if start != before {
         shared.handle(Input::Trimmed(start.position));

@@ -8,37 +8,38 @@
 use std::collections::{HashMap, VecDeque};
 
 use abreast_log::Position;
-use abreast_replication::{Name, StoreHealth};
+use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
 /// How many digests of each kind a node remembers. One that is further behind cannot compare.
 const REMEMBERED: usize = 32;
 
-/// A node's last digests, oldest first.
+/// A node's last digests, oldest first. Each names its epoch too, because after a loss has been
+/// accepted a position may be used again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Bulletin {
     /// Of what changed before each checkpoint.
-    changes: VecDeque<(Position, Digest)>,
+    changes: VecDeque<(LogId, Digest)>,
     /// Of the whole state.
-    wholes: VecDeque<(Position, Digest)>,
+    wholes: VecDeque<(LogId, Digest)>,
     /// The last position at which it has begun to digest the whole state.
     pub(crate) verifying: Position,
 }
 
 impl Bulletin {
     pub(crate) fn whole_at(&self, position: Position) -> Option<Digest> {
-        self.wholes.iter().find(|(at, _)| *at == position).map(|(_, digest)| *digest)
+        self.wholes.iter().find(|(at, _)| at.position == position).map(|(_, digest)| *digest)
     }
 
     /// Each digest, under a key that only comparable ones share.
-    fn entries(&self) -> impl Iterator<Item = ((Position, bool), Digest)> {
+    fn entries(&self) -> impl Iterator<Item = ((LogId, bool), Digest)> {
         let changes = self.changes.iter().map(|(at, digest)| ((*at, false), *digest));
         changes.chain(self.wholes.iter().map(|(at, digest)| ((*at, true), *digest)))
     }
 
     /// Each position at which both have a digest of one kind, and whether those agree.
-    fn compare(&self, other: &Self) -> impl Iterator<Item = ((Position, bool), bool)> {
+    fn compare(&self, other: &Self) -> impl Iterator<Item = ((LogId, bool), bool)> {
         self.entries().filter_map(|(key, own)| {
             other.entries().find(|(at, _)| *at == key).map(|(_, theirs)| (key, own == theirs))
         })
@@ -65,16 +66,16 @@ pub(crate) struct Digests {
 }
 
 impl Digests {
-    pub(crate) fn checkpointed(&mut self, position: Position, digest: Digest) {
-        remember(&mut self.own.changes, (position, digest));
+    pub(crate) fn checkpointed(&mut self, at: LogId, digest: Digest) {
+        remember(&mut self.own.changes, (at, digest));
     }
 
     pub(crate) fn expect_whole(&mut self, position: Position) {
         self.own.verifying = position;
     }
 
-    pub(crate) fn verified(&mut self, position: Position, digest: Digest) {
-        remember(&mut self.own.wholes, (position, digest));
+    pub(crate) fn verified(&mut self, at: LogId, digest: Digest) {
+        remember(&mut self.own.wholes, (at, digest));
     }
 
     /// The store that they came from has been replaced.
@@ -94,7 +95,8 @@ impl Digests {
     pub(crate) fn check(&self, name: Name, primary: Name, me: Name) -> DigestCheck {
         let both = self.of(name, me).zip(self.of(primary, me));
         let compared: Vec<_> = both.into_iter().flat_map(|(a, b)| a.compare(b)).collect();
-        let at = |agree| compared.iter().filter(move |c| c.1 == agree).map(|((at, _), _)| *at);
+        let at =
+            |agree| compared.iter().filter(move |c| c.1 == agree).map(|((at, _), _)| at.position);
         let differs = at(false).min().map(DigestCheck::Differs);
         differs.or(at(true).max().map(DigestCheck::Agrees)).unwrap_or(DigestCheck::Unknown)
     }
@@ -117,7 +119,7 @@ impl Digests {
     }
 }
 
-fn remember(digests: &mut VecDeque<(Position, Digest)>, entry: (Position, Digest)) {
+fn remember(digests: &mut VecDeque<(LogId, Digest)>, entry: (LogId, Digest)) {
     if digests.len() == REMEMBERED {
         digests.pop_front();
     }
@@ -129,7 +131,8 @@ mod tests {
     use super::*;
 
     fn bulletin(position: u64, digest: u128) -> Bulletin {
-        Bulletin { changes: [(Position(position), Digest(digest))].into(), ..Bulletin::default() }
+        let at = LogId { position: Position(position), ..LogId::default() };
+        Bulletin { changes: [(at, Digest(digest))].into(), ..Bulletin::default() }
     }
 
     #[test]

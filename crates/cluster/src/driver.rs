@@ -145,8 +145,7 @@ impl Driver {
     fn lead(&mut self, shared: &Shared, epoch: Epoch, after: LogId) {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
-        let interval = shared.options.tuning.checkpoint_interval;
-        self.leadership = Some(Leadership::begin(self.end, epoch, interval));
+        self.leadership = Some(Leadership::begin(self.end, epoch, shared.options.tuning));
         shared.disk.wake_sealer();
     }
 

@@ -93,13 +93,21 @@ impl Folder {
         self.dir.join(STORE)
     }
 
+    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        Ok(disk.f_bavail * disk.f_frsize)
+    }
+
     /// An empty folder on the same disk, which is deleted when dropped, or at the next start.
     pub(crate) fn scratch(&self) -> io::Result<TempDir> {
         TempDir::new_in(self.dir.join(SCRATCH))
     }
 
     pub(crate) fn health(&self) -> Result<StoreHealth, Error> {
-        Ok(read_json(&self.store().join(HEALTH))?.unwrap_or_default())
+        match read_json(&self.store().join(HEALTH)) {
+            Err(Error::Format(_)) => Ok(StoreHealth::Suspect),
+            read => Ok(read?.unwrap_or_default()),
+        }
     }
 
     pub(crate) fn set_health(&self, health: StoreHealth) -> io::Result<()> {

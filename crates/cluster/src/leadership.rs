@@ -7,7 +7,7 @@ use std::time::Duration;
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer};
 use abreast_replication::Time;
 
-use crate::{Service, clock};
+use crate::{Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while any key has a deadline.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
@@ -36,7 +36,8 @@ pub(crate) struct Leadership {
     pub(crate) sealed_at: Time,
     /// What the next seal must end in, at least.
     due: Point,
-    checkpoint_interval: Duration,
+    tuning: Tuning,
+    scrubbed_at: Time,
     /// When the first batch after the last checkpoint was sealed, and the size of all since.
     unchecked_since: Time,
     unchecked_bytes: u64,
@@ -48,7 +49,7 @@ pub(crate) struct Leadership {
 
 impl Leadership {
     /// Appends the epoch's first record. It is a checkpoint, since nobody knows how overdue one is.
-    pub(crate) fn begin(end: Mark, epoch: Epoch, checkpoint_interval: Duration) -> Self {
+    pub(crate) fn begin(end: Mark, epoch: Epoch, tuning: Tuning) -> Self {
         let sequencer = Arc::new(Sequencer::new(end, epoch));
         sequencer.append(Draft::tick(clock::wall_ms())).expect("a new sequencer takes a tick");
         Self {
@@ -60,7 +61,8 @@ impl Leadership {
             sealed: end.position,
             sealed_at: clock::now(),
             due: Point::Checkpoint,
-            checkpoint_interval,
+            tuning,
+            scrubbed_at: clock::now(),
             unchecked_since: clock::now(),
             unchecked_bytes: 0,
             pace: Duration::ZERO,
@@ -95,6 +97,9 @@ impl Leadership {
             if self.is_checkpoint_due(service, now) {
                 self.due = self.due.max(Point::Checkpoint);
             }
+            if now >= self.scrubbed_at + self.tuning.scrub_interval {
+                (self.due, self.scrubbed_at) = (Point::Verify, now);
+            }
             let idle = now >= self.sealed_at + IDLE_TICK;
             let wanted =
                 self.due != Point::Plain || idle && self.sequencer.end().totals.expiring > 0;
@@ -123,8 +128,8 @@ impl Leadership {
 
     fn is_checkpoint_due(&self, service: &Service, now: Time) -> bool {
         let interval = match service.store.is_congested() {
-            true => self.checkpoint_interval.min(CONGESTED_CHECKPOINT_INTERVAL),
-            false => self.checkpoint_interval,
+            true => self.tuning.checkpoint_interval.min(CONGESTED_CHECKPOINT_INTERVAL),
+            false => self.tuning.checkpoint_interval,
         };
         self.unchecked_bytes > 0
             && (self.unchecked_bytes >= service.store.checkpoint_bytes()

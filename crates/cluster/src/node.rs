@@ -17,7 +17,7 @@ use crate::link::Identity;
 use crate::requests::{self, Request};
 use crate::shared::{Outlets, Shared};
 use crate::tail::Tail;
-use crate::worker::{Worker, block_on};
+use crate::worker::{Launcher, Worker, block_on};
 use crate::{Error, Options, RequestError, Secret, Service, Status, Verification};
 use crate::{chores, clock, coordination, peers};
 
@@ -69,6 +69,7 @@ impl Node {
             identity: Identity { cluster: config.cluster, name, secret },
             folder,
             outlets,
+            launcher: Launcher::start(),
             tail: Tail::new(Arc::clone(writer.log()), options.memory),
             replayer: Default::default(),
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),

@@ -37,10 +37,12 @@ pub struct Tuning {
     pub timing: Timing,
     /// The size of the log's files.
     pub segment_bytes: u64,
-    /// How much log is kept for a member that is behind. Past that, it gets a checkpoint.
+    /// How much log is kept for a member that is away. Past that, it gets a checkpoint.
     pub max_log_bytes: u64,
     /// The longest that a write waits for a checkpoint, and so for a comparison of digests.
     pub checkpoint_interval: Duration,
+    /// How often all nodes digest and compare their whole state, which finds what rots at rest.
+    pub scrub_interval: Duration,
 }
 
 impl Default for Tuning {
@@ -50,6 +52,7 @@ impl Default for Tuning {
             segment_bytes: 64 << 20,
             max_log_bytes: 4 << 30,
             checkpoint_interval: Duration::from_secs(10),
+            scrub_interval: Duration::from_secs(6 * 60 * 60),
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::link::Identity;
 use crate::replayer::Replayer;
 use crate::service::Services;
 use crate::tail::Tail;
-use crate::worker::Worker;
+use crate::worker::{Launcher, Worker};
 use crate::{Error, Options, clock};
 
 pub(crate) struct Shared {
@@ -25,6 +25,7 @@ pub(crate) struct Shared {
     pub(crate) identity: Identity,
     pub(crate) folder: Folder,
     pub(crate) outlets: Arc<Outlets>,
+    pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
     pub(crate) tail: Tail,
     pub(crate) replayer: Replayer,
@@ -78,9 +79,9 @@ impl Outlets {
         match event {
             Event::Readable(mark) => self.services.advance(mark.position),
             Event::Checkpointed { mark, digest } => {
-                self.digests.lock().checkpointed(mark.position, digest)
+                self.digests.lock().checkpointed(mark.into(), digest)
             }
-            Event::Verified { mark, digest } => self.digests.lock().verified(mark.position, digest),
+            Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
             Event::Failed(error) => self.fail(error.into()),
         }
     }
@@ -149,7 +150,7 @@ impl Shared {
             }
         }
         let guard = Guard(Arc::clone(self), name);
-        Worker::spawn(name, async move || {
+        self.launcher.spawn(name, async move || {
             let guard = guard;
             work(&guard.0).await;
         })

@@ -4,21 +4,39 @@
 //! without a hand-off, and without delaying any other. Being a future, it can still be timed out
 //! and cancelled wherever it waits for the network.
 
-use std::thread::JoinHandle;
+use std::sync::mpsc;
+use std::thread;
 
 use tokio::sync::oneshot;
 
-/// Dropping it cancels the future at its next `await`, and does not wait for that.
-#[derive(Debug)]
-pub(crate) struct Worker {
-    cancel: oneshot::Sender<()>,
-    thread: JoinHandle<()>,
-}
+type Launch = (thread::Builder, Box<dyn FnOnce() + Send>);
 
-impl Worker {
-    pub(crate) fn spawn(name: &str, work: impl AsyncFnOnce() + Send + 'static) -> Self {
+/// Starts threads for callers that hold a lock: on a busy machine that can take a good part of a
+/// lease. Its queue is bounded by the connections that a node may have.
+#[derive(Debug)]
+pub(crate) struct Launcher(mpsc::Sender<Launch>);
+
+impl Launcher {
+    pub(crate) fn start() -> Self {
+        let (launcher, launches) = mpsc::channel::<Launch>();
+        thread::spawn(move || {
+            for (builder, run) in launches {
+                if let Err(error) = builder.spawn(run) {
+                    // A node with a thread missing would look alive.
+                    tracing::error!("cannot start a thread: {error}");
+                    std::process::abort();
+                }
+            }
+        });
+        Self(launcher)
+    }
+
+    /// Returns at once.
+    pub(crate) fn spawn(&self, name: &str, work: impl AsyncFnOnce() + Send + 'static) -> Worker {
         let (cancel, cancelled) = oneshot::channel();
+        let (alive, running) = mpsc::channel();
         let run = move || {
+            let _alive = alive;
             block_on(async {
                 tokio::select! {
                     biased;
@@ -27,19 +45,29 @@ impl Worker {
                 }
             });
         };
-        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(run);
-        Self { cancel, thread: thread.expect("the system has room for a thread") }
+        let builder = thread::Builder::new().name(name.to_owned());
+        self.0.send((builder, Box::new(run))).expect("its thread outlives the launcher");
+        Worker { cancel, running }
     }
+}
 
+/// Dropping it cancels the future at its next `await`, and does not wait for that.
+#[derive(Debug)]
+pub(crate) struct Worker {
+    cancel: oneshot::Sender<()>,
+    /// Closes when the thread ends, in whatever way.
+    running: mpsc::Receiver<()>,
+}
+
+impl Worker {
     pub(crate) fn is_finished(&self) -> bool {
-        self.thread.is_finished()
+        self.running.try_recv() == Err(mpsc::TryRecvError::Disconnected)
     }
 
     /// Cancels the future, and waits until the thread has ended.
     pub(crate) fn join(self) {
         drop(self.cancel);
-        // A panic has been printed and reported already.
-        drop(self.thread.join());
+        self.running.iter().for_each(drop);
     }
 }
 

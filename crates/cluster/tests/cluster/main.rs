@@ -125,6 +125,50 @@ fn a_stopping_primary_hands_over() {
 }
 
 #[test]
+fn a_primary_whose_log_fails_stops_and_gives_way() {
+    let mut cluster = Cluster::start();
+    let (primary, service) = cluster.primary();
+    // Its next segment cannot be made.
+    fs::rename(cluster.dir(primary).join("log"), cluster.dir(primary).join("away")).unwrap();
+    cluster.write(2000);
+    let error = cluster.runtime.block_on(cluster.node(primary).failed());
+    assert!(matches!(error, Error::Log(_) | Error::Folder(_)), "{error}");
+    assert!(service.has_ended());
+    cluster.kill(primary);
+    cluster.check();
+}
+
+#[test]
+fn writes_go_on_without_the_coordinator() {
+    let mut cluster = Cluster::start();
+    let Url::File(path) = cluster.options(0).coordinator else { unreachable!() };
+    fs::rename(&path, path.with_extension("away")).unwrap();
+    eventually(|| {
+        cluster.node(0).status().troubles.into_iter().find(|t| t.contains("coordinator"))
+    });
+    cluster.write(1000);
+    fs::rename(path.with_extension("away"), &path).unwrap();
+    cluster.check();
+}
+
+#[test]
+fn the_log_is_kept_for_a_member_that_is_away() {
+    let mut cluster = Cluster::start();
+    let backup = cluster.backup();
+    cluster.kill(backup);
+    // By now the state machine has stopped expecting it.
+    std::thread::sleep(cluster.options(0).tuning.timing.patience);
+    cluster.write(2000);
+    cluster.check();
+    // A checkpoint from another node would replace the folder, and this with it.
+    let witness = cluster.dir(backup).join("store/witness");
+    fs::write(&witness, "").unwrap();
+    cluster.launch(backup);
+    cluster.check();
+    assert!(witness.exists());
+}
+
+#[test]
 fn a_backup_that_the_log_no_longer_reaches_is_rebuilt_under_load() {
     let mut cluster = Cluster::start();
     for wipe in [false, true] {

@@ -69,9 +69,9 @@ impl Writer {
         });
         self.change(|writer| {
             while !batches.is_empty() {
-                let mut size = 0;
+                let (room, mut size) = (writer.make_room()?, 0);
                 let fits = batches.iter().take_while(|batch| {
-                    let has_room = size < GROUP_SIZE;
+                    let has_room = size < room;
                     size += batch.bytes().len();
                     has_room
                 });
@@ -133,10 +133,16 @@ impl Writer {
         work(self.log.segments.lock().back_mut().expect("a log has a segment"))
     }
 
-    fn append_group(&mut self, batches: &[Batch]) -> io::Result<()> {
+    /// Begins a segment if the last is full, and says how large the next group may grow.
+    fn make_room(&mut self) -> io::Result<usize> {
         if self.with_last(|last| last.size() >= self.segment_bytes) {
             self.begin_segment(self.end())?;
         }
+        let left = self.segment_bytes.saturating_sub(self.with_last(|last| last.size()));
+        Ok((left as usize).clamp(1, GROUP_SIZE))
+    }
+
+    fn append_group(&mut self, batches: &[Batch]) -> io::Result<()> {
         let (file, salt, offset) = self.with_last(|s| (Arc::clone(&s.file), s.salt, s.size()));
         let size = group_size(batches);
         let grows = offset + size as u64 > self.file_size;

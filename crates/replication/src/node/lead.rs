@@ -28,6 +28,8 @@ pub(super) struct Leader {
     outdone: Option<Time>,
     /// It has stopped taking writes, to hand over to this node, at this time.
     handover: Option<(Name, Time)>,
+    /// Since when it has been trying to give the next epoch away.
+    yielding: Option<Time>,
 }
 
 impl Node {
@@ -65,6 +67,7 @@ impl Node {
             ready: None,
             outdone: None,
             handover: None,
+            yielding: None,
         });
         self.outbox.push_back(Output::Lead { epoch, after });
     }
@@ -202,10 +205,16 @@ impl Node {
     /// Gives the next epoch away once every write has had its answer. Adopting it ends this one.
     fn advance_handover(&mut self, to: Name, since: Time) {
         let drained = self.log.work == Work::Idle && self.log.committed == self.log.end().position;
-        if !self.is_within(self.timing.silence * 2, since) {
-            self.step_down();
-        } else if drained || !self.is_within(self.timing.silence, since) {
+        // A disk that is merely slow is waited for: new writes would be no quicker.
+        if !drained && self.is_within(self.timing.disk, since) {
+            return;
+        }
+        let now = self.now;
+        let yielding = *self.leader_mut().yielding.get_or_insert(now);
+        if self.is_within(self.timing.silence * 2, yielding) {
             self.raise_epoch(to);
+        } else {
+            self.step_down();
         }
     }
 }

@@ -1,0 +1,42 @@
+# Driving replication
+
+**Problem.** The state machine does no I/O. Something has to, with few changes of thread between a seal and its acknowledgement,
+since on a busy machine each is a wait for a core.
+
+| option | changes of thread, from the sealer to the publish | |
+| --- | --- | --- |
+| a thread that owns the state machine, with channels to sockets and disks | 8, by count | not built |
+| **a lock around it, and a thread for each connection** | 3: shipper, the backup's receiver, shipper | chosen |
+| the same, but the sealer writes to the sockets | 2 | not built: compression and a slow socket would come before the primary's own sync |
+
+Each connection's thread runs one future, so it can sync or compress in line and still be cancelled and timed out. The backup's
+receiver syncs and confirms by itself, on the same connection.
+
+**Pace.** A fixed wait between seals would slow a lone client. The wait is in proportion to the rate instead, up to 0.75 ms at
+200,000 records a second, so below some 20,000 it is shorter than a sync.
+
+**Measured** once, with four nodes in one process, writes of 180 bytes straight into the store, and a load average near 100 from other work:
+
+| | |
+| --- | --- |
+| one writer, to its acknowledgement | median 0.59 ms, p99 3.9 ms |
+| the same beside 384,000 writes a second, for 12 s | median 0.97 ms, p99 4.7 ms, longest 24 ms; none refused |
+| CPU in those 13 s, all four nodes | sealer 3.3 s, shippers 5.1 s, receivers 10.7 s, control 2.3 s; replay 43.6 s |
+| switchover, idle, from the request to the next primary's lease | 21, 13 and 19 ms |
+| a primary stops without a word, idle | 575 ms, twice: the lease and its slack |
+
+**What went wrong.**
+
+- The state machine dropped any message older than the last one seen. Confirmations take the quicker connection, so under load they
+  could have made pings look old, and cost the lease. Found by reading. Now only reports are numbered.
+- The log was first kept only for members heard from in the last 10 s, so a reboot would have cost a whole rebuild. Now every node
+  keeps what any member lacks, within a bound.
+- That bound first applied to members that were following, too. In a test with a small bound, one 60 MiB record sent two healthy backups to a
+  rebuild. Only the disk's room, or 64 GiB, now takes the log from under a member that is there.
+- Threads for new streams were started under the lock. On a swamped machine that took up to 0.4 s, and held up heartbeats. Another thread starts them now.
+- A switchover waited 0.9 s for its last writes. With the disk swamped by other work, a test saw one end with a write left uncertain
+  (not lost). It now waits as long as a sync may take, 3 s.
+
+**Who is wrong, when digests differ?** Backups share their bugs, so their vote against the primary shows nothing, and they stop serving until an
+operator decides. But a backup that agrees with the primary shows that commands and replay gave one state, so a third node that differs is rebuilt
+without asking. That happens once: while its old store lies in `kept/`, it waits for an operator, so that bad hardware cannot loop.
