@@ -19,6 +19,6 @@ lint: tools
 tools:
 	@scripts/install-packages.sh g++ libclang-dev protobuf-compiler redis-tools
 
-# The tests run against a real etcd, and compare replies with a real Redis.
+# The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
 test-tools:
-	@scripts/install-packages.sh etcd-server redis-server
+	@scripts/install-packages.sh etcd-server redis-server chromium

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use abreast_cluster::{MemberStatus, StoreHealth, Verification};
+use abreast_cluster::{MemberStatus, Status, StoreHealth, Verification};
 use abreast_server::Report;
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
@@ -11,6 +11,8 @@ use clap::Subcommand;
 use serde::de::DeserializeOwned;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// Under load some batch is always being replayed. Only a slow one is worth a line.
+const NOTABLE_HOLDUP_MS: u64 = 100;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -101,6 +103,23 @@ impl Target {
         self.ask(&["STATUS"], Some(ANSWER_WITHIN))
     }
 
+    /// A node hears from the others only with their heartbeats, so this asks each for its own
+    /// positions, where it can. The primary is asked last, so that no backup seems ahead of it.
+    fn current_report(&self) -> anyhow::Result<Report> {
+        let mut report = self.report()?;
+        let Status { members, primary, .. } = &mut report.cluster;
+        let mut members: Vec<_> = members.iter_mut().filter(|member| member.reachable).collect();
+        members.sort_by_key(|member| Some(&member.name) == primary.as_ref());
+        for member in members {
+            let Some(address) = member.client_address.clone() else { continue };
+            let Ok(Report { cluster, .. }) = (Self { address }).report() else { continue };
+            if let Some(own) = cluster.member(&member.name).filter(|own| own.name == cluster.name) {
+                member.clone_from(own);
+            }
+        }
+        Ok(report)
+    }
+
     /// Has the cluster do something, and says `done`.
     fn order(&self, words: &[&str], done: &str) -> anyhow::Result<()> {
         self.ask::<()>(words, Some(Duration::from_secs(120)))?;
@@ -112,9 +131,9 @@ impl Target {
 pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Status { node, json: true } => {
-            println!("{}", serde_json::to_string(&node.report()?)?)
+            println!("{}", serde_json::to_string(&node.current_report()?)?)
         }
-        Command::Status { node, json: false } => print_report(&node.report()?),
+        Command::Status { node, json: false } => print_report(&node.current_report()?),
         Command::Verify(node) => return Ok(print_verification(&node.ask(&["VERIFY"], None)?)),
         Command::Switchover { node, to } => {
             let words: Vec<&str> = ["SWITCHOVER"].into_iter().chain(to.as_deref()).collect();
@@ -161,8 +180,21 @@ fn print_report(Report { cluster, store }: &Report) {
         let hot = store.hot_keys.iter().take(3).filter(|(_, share)| *share >= 0.01);
         hot.for_each(|(key, share)| println!("Hot: {key}, in {:.0}% of writes", share * 100.0));
     }
+    cluster.members.iter().filter_map(holdup).for_each(|line| println!("{line}"));
     cluster.throttled.iter().for_each(|why| println!("Refusing some writes: {why}"));
     cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
+}
+
+fn holdup(member: &MemberStatus) -> Option<String> {
+    let batch = member.holdup.filter(|batch| batch.waiting_ms >= NOTABLE_HOLDUP_MS)?;
+    Some(format!(
+        "{} has waited {} ms for the replay of {} records ({}) at position {}.",
+        member.name,
+        batch.waiting_ms,
+        batch.records,
+        ByteSize(batch.bytes as u64),
+        batch.first
+    ))
 }
 
 fn row(member: &MemberStatus) -> [String; 9] {
@@ -171,6 +203,7 @@ fn row(member: &MemberStatus) -> [String; 9] {
         (!member.in_sync_set, "outside the sync set"),
         (member.rebuilding, "rebuilding"),
         (member.store != StoreHealth::Sound, "its digest differs"),
+        (member.congested, "waiting for its checkpoints"),
     ];
     let notes: Vec<_> = notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note).collect();
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());

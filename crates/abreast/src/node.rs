@@ -81,6 +81,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
+    let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
     let client_address = args.client_address(&listener)?;
     let host = client_address.rsplit_once(':').map_or("", |(host, _)| host);
     let sentinel_port = sentinel_listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -110,6 +111,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
     };
     abreast_server::start(node.clone(), serving)?;
+    if let Some(listener) = http_listener {
+        abreast_monitor::start(node.clone(), listener)?;
+    }
 
     machine::block_on(async {
         tokio::select! {

@@ -42,6 +42,7 @@ pub(crate) struct Args {
 struct Process {
     name: String,
     address: String,
+    http_address: String,
     log: PathBuf,
     child: Child,
 }
@@ -113,6 +114,7 @@ impl Args {
         let (name, peer_address) = members[index].clone();
         let port = self.port + index as u16;
         let (address, log) = (format!("{HOST}:{port}"), dir.join(format!("{name}.log")));
+        let http_address = free_address(port + HTTP_OFFSET)?;
         let output = File::options().create(true).append(true).open(&log)?;
         // The nodes share the machine. Options that are given later replace these.
         let memory = machine::memory() / 5 * 3 / members.len() as u64;
@@ -122,7 +124,7 @@ impl Args {
             .args(["--coordinator", coordinator, "--dir"])
             .arg(dir.join(&name))
             .args(["--sentinel-listen", &free_address(port + SENTINEL_OFFSET)?])
-            .args(["--http-listen", &free_address(port + HTTP_OFFSET)?])
+            .args(["--http-listen", &http_address])
             .args(["--memory", &memory.to_string(), "--threads", &threads.to_string()])
             .args(&self.node_options)
             .env(PARENT_VARIABLE, std::process::id().to_string())
@@ -130,7 +132,7 @@ impl Args {
             .stdout(output.try_clone()?)
             .stderr(output)
             .spawn()?;
-        Ok(Process { name, address, log, child })
+        Ok(Process { name, address, http_address, log, child })
     }
 }
 
@@ -163,15 +165,23 @@ fn look(nodes: &mut Vec<Process>, ready: &mut bool) -> anyhow::Result<()> {
     ensure!(!nodes.is_empty(), "every node has stopped");
     if !*ready && let Some(primary) = primary_if_ready(nodes) {
         *ready = true;
-        println!("Abreast is up.\n");
-        for Process { name, address, child, .. } in nodes.iter() {
-            let role = if *address == primary { "primary" } else { "backup " };
-            println!("  {name}  {role}  {address}  pid {}", child.id());
-        }
-        let port = primary.rsplit(':').next().unwrap_or_default();
-        println!("\nTry:  redis-cli -p {port} set greeting hello\nCtrl-C stops every node.");
+        announce(nodes, &primary);
     }
     Ok(())
+}
+
+fn announce(nodes: &[Process], primary: &str) {
+    println!("Abreast is up.\n");
+    for Process { name, address, http_address, child, .. } in nodes {
+        let role = if address == primary { "primary" } else { "backup " };
+        println!("  {name}  {role}  {address}  pid {}  http://{http_address}", child.id());
+    }
+    // A backup's, since the first thing that anybody tries is to kill the primary.
+    if let Some(backup) = nodes.iter().rfind(|node| node.address != primary) {
+        println!("\nDashboard:  http://{}", backup.http_address);
+    }
+    let port = primary.rsplit(':').next().unwrap_or_default();
+    println!("Try:        redis-cli -p {port} set greeting hello\nCtrl-C stops every node.");
 }
 
 /// The primary's address, once every node is serving.

@@ -10,6 +10,7 @@ use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth
 
 use crate::peers::Note;
 use crate::shared::Shared;
+use crate::status::Remarks;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The most log that is kept for a member that is following, or is being rebuilt and would
@@ -44,10 +45,12 @@ fn report_of(status: &Status, name: Name) -> Option<Report> {
 
 fn announce(shared: &Shared) {
     let digests = shared.outlets.digests.lock().own.clone();
-    shared.driver.lock().peers.broadcast(|| Note::Bulletin {
-        sentinel_address: shared.options.sentinel_address.clone(),
-        digests: digests.clone(),
-    });
+    let remarks = Remarks::own(shared);
+    shared
+        .driver
+        .lock()
+        .peers
+        .broadcast(|| Note::Bulletin { remarks: remarks.clone(), digests: digests.clone() });
 }
 
 fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
+use crate::status::Remarks;
 use crate::worker::Worker;
 use crate::{requests, shipping, transfer};
 
@@ -30,7 +31,7 @@ const MAX_CALLERS: usize = 256;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     Protocol(Envelope),
-    Bulletin { sentinel_address: Option<String>, digests: Bulletin },
+    Bulletin { remarks: Remarks, digests: Bulletin },
 }
 
 /// A member, and where to call it.
@@ -50,7 +51,7 @@ impl Contact {
 #[derive(Debug)]
 struct Peer {
     contact: Contact,
-    sentinel_address: Option<String>,
+    remarks: Remarks,
     outbox: mpsc::Sender<Note>,
     worker: Worker,
 }
@@ -71,7 +72,7 @@ impl Peers {
                 let to = contact.clone();
                 let worker =
                     shared.spawn("control-out", async |s| keep_sending(s, to, notes).await);
-                Peer { contact, sentinel_address: None, outbox, worker }
+                Peer { contact, remarks: Remarks::default(), outbox, worker }
             });
         }
     }
@@ -81,8 +82,8 @@ impl Peers {
         self.0.get(&name).map_or_else(unknown, |peer| peer.contact.clone())
     }
 
-    pub(crate) fn sentinel_address(&self, name: Name) -> Option<String> {
-        self.0.get(&name)?.sentinel_address.clone()
+    pub(crate) fn remarks(&self, name: Name) -> Remarks {
+        self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
     }
 
     pub(crate) fn send(&self, to: Name, note: Note) {
@@ -136,9 +137,9 @@ async fn receive_notes(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::
     loop {
         match link.receiver.receive().await? {
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
-            Note::Bulletin { sentinel_address, digests } => {
+            Note::Bulletin { remarks, digests } => {
                 if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {
-                    peer.sentinel_address = sentinel_address;
+                    peer.remarks = remarks;
                     shared.outlets.digests.lock().heard(from, digests);
                 }
             }

@@ -4,18 +4,20 @@
 use std::sync::Arc;
 
 use abreast_log::{DiskError, Point, Position};
-use abreast_replay::Replay;
+use abreast_replay::{Holdup, Replay};
 use abreast_store::Store;
 use parking_lot::{Condvar, Mutex};
 
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Replayer {
     orders: Mutex<Orders>,
     changed: Condvar,
     worker: Mutex<Option<Worker>>,
+    /// The replay that is being fed, for those who ask how it is doing.
+    current: Mutex<Option<Arc<Replay>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,6 +55,10 @@ impl Replayer {
         worker.into_iter().for_each(Worker::join);
     }
 
+    pub(crate) fn holdup(&self) -> Option<Holdup> {
+        self.current.lock().as_ref()?.holdup()
+    }
+
     fn order(&self, change: impl FnOnce(&mut Orders)) {
         change(&mut self.orders.lock());
         self.changed.notify_one();
@@ -69,8 +75,11 @@ impl Replayer {
 
 fn run(shared: &Shared, store: &Arc<Store>) -> Result<(), DiskError> {
     loop {
-        let replay = Replay::start(Arc::clone(store), shared.options.replay.clone());
-        let orders = feed(shared, &replay, store.readable().position)?;
+        let replay = Arc::new(Replay::start(Arc::clone(store), shared.options.replay.clone()));
+        *shared.replayer.current.lock() = Some(Arc::clone(&replay));
+        let orders = feed(shared, &replay, store.readable().position);
+        *shared.replayer.current.lock() = None;
+        let orders = orders?;
         replay.finish();
         if orders.stop {
             return Ok(());

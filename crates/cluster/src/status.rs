@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use abreast_log::{Epoch, Position};
+use abreast_replay::Holdup;
 use abreast_replication::{Member, Role, StoreHealth};
 use serde::{Deserialize, Serialize};
 
@@ -58,8 +59,12 @@ pub struct MemberStatus {
     pub committed: Position,
     /// What its reads see.
     pub readable: Position,
-    /// How long ago it was last known to be up to date. None if it serves no reads.
+    /// How long ago it was last known to be up to date. None if it is loading or unreachable.
     pub lag_ms: Option<u64>,
+    /// The batch that its readable position is waiting for.
+    pub holdup: Option<Holdup>,
+    /// Whether its checkpoints are so far behind that replay, or writing, waits for them.
+    pub congested: bool,
     /// Whether it is taking a checkpoint from another node.
     pub rebuilding: bool,
     /// Whether its store can be believed.
@@ -81,6 +86,25 @@ pub struct Failover {
     pub to: String,
 }
 
+/// What a node tells the others only so that they can pass it on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Remarks {
+    sentinel_address: Option<String>,
+    holdup: Option<Holdup>,
+    congested: bool,
+}
+
+impl Remarks {
+    /// It may wait for replay, so the caller must not hold the driver's lock.
+    pub(crate) fn own(shared: &Shared) -> Self {
+        Self {
+            sentinel_address: shared.options.sentinel_address.clone(),
+            holdup: shared.replayer.holdup(),
+            congested: shared.driver.lock().store.is_congested(),
+        }
+    }
+}
+
 impl Status {
     /// The member called `name`.
     pub fn member(&self, name: &str) -> Option<&MemberStatus> {
@@ -89,6 +113,7 @@ impl Status {
 
     pub(crate) fn gather(shared: &Shared) -> Self {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
+        let own = Remarks::own(shared);
         let driver = shared.driver.lock();
         let seen = driver.machine.status();
         let members = seen.config.iter().flat_map(|config| &config.members);
@@ -96,7 +121,7 @@ impl Status {
             name: shared.name.to_string(),
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
             primary: seen.primary.map(|name| name.to_string()),
-            members: members.map(|member| describe(shared, &driver, &seen, member)).collect(),
+            members: members.map(|member| describe(shared, &driver, &seen, member, &own)).collect(),
             failovers: driver.failovers.recent.iter().cloned().collect(),
             troubles: seen.troubles.iter().map(ToString::to_string).collect(),
             throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
@@ -110,27 +135,33 @@ fn describe(
     driver: &Driver,
     seen: &abreast_replication::Status,
     member: &Member,
+    own: &Remarks,
 ) -> MemberStatus {
     let name = member.name;
     let heard = seen.members.iter().find(|heard| heard.name == name);
     let report = heard.and_then(|heard| heard.report);
+    let reachable = heard.is_some_and(|heard| heard.reachable);
+    let (remarks, readable) = match name == shared.name {
+        // The state machine hears of this only once a tick.
+        true => (own.clone(), Some(driver.store.readable().position)),
+        false => (driver.peers.remarks(name), report.map(|r| r.readable)),
+    };
     let check = |primary| shared.outlets.digests.lock().check(name, primary, shared.name);
     MemberStatus {
         name: name.to_string(),
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
-        sentinel_address: match name == shared.name {
-            true => shared.options.sentinel_address.clone(),
-            false => driver.peers.sentinel_address(name),
-        },
-        reachable: heard.is_some_and(|heard| heard.reachable),
+        sentinel_address: remarks.sentinel_address,
+        reachable,
         in_sync_set: heard.is_some_and(|heard| heard.in_sync_set),
         role: report.map(|r| r.role),
         epoch: report.map(|r| r.epoch).unwrap_or_default(),
         durable: report.map(|r| r.durable.position).unwrap_or_default(),
         committed: report.map(|r| r.committed).unwrap_or_default(),
-        readable: report.map(|r| r.readable).unwrap_or_default(),
-        lag_ms: report.and_then(|r| r.lag).map(|lag| lag.as_millis() as u64),
+        readable: readable.unwrap_or_default(),
+        lag_ms: report.and_then(|r| r.lag).filter(|_| reachable).map(|lag| lag.as_millis() as u64),
+        holdup: remarks.holdup.filter(|_| reachable),
+        congested: remarks.congested && reachable,
         rebuilding: report.is_some_and(|r| r.rebuilding),
         store: report.map(|r| r.store).unwrap_or_default(),
         digests: seen.primary.map_or(DigestCheck::Unknown, check),

@@ -1,0 +1,100 @@
+//! What an operator sees: `status`, the HTTP port, and the dashboard in a real browser.
+
+mod browser;
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use browser::Browser;
+use common::{Cluster, cli, eventually, wait_until};
+
+/// The status code and the body.
+fn request(cluster: &Cluster, node: usize, line: &str) -> (u16, String) {
+    let mut socket = TcpStream::connect(cluster.ports.http(node)).unwrap();
+    socket.write_all(format!("{line} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+}
+
+/// The checks that a node passes.
+fn passed(cluster: &Cluster, node: usize) -> Vec<&'static str> {
+    let passes = |path: &&str| request(cluster, node, &format!("GET /{path}")).0 == 200;
+    ["health", "ready", "primary", "backup"].into_iter().filter(passes).collect()
+}
+
+fn metric(cluster: &Cluster, node: usize, name: &str) -> Option<f64> {
+    let (_, text) = request(cluster, node, "GET /metrics");
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+}
+
+#[test]
+fn the_checks_follow_a_failover_and_fail_on_a_node_that_is_left_alone() {
+    let mut cluster = Cluster::start(3);
+    let old = cluster.primary();
+    assert_eq!(passed(&cluster, old), ["health", "ready", "primary"]);
+    assert_eq!(passed(&cluster, cluster.backups()[0]), ["health", "ready", "backup"]);
+    assert_eq!(request(&cluster, old, "POST /primary").0, 405);
+
+    cluster.kill(old);
+    let (new, backup) = (cluster.primary(), cluster.backups()[0]);
+    assert_eq!(passed(&cluster, new), ["health", "ready", "primary"]);
+    cluster.kill(new);
+    wait_until("the last node is not ready", || passed(&cluster, backup) == ["health"]);
+    assert!(request(&cluster, backup, "GET /ready").1.contains("up to date"));
+}
+
+#[test]
+fn status_and_metrics_show_the_last_write() {
+    let cluster = Cluster::start(2);
+    let (primary, backup) = (cluster.primary(), cluster.backups()[0]);
+    let (mut writer, mut reader) = (cluster.connect(primary), cluster.connect(backup));
+    let mut position = 0;
+    for _ in 0..10 {
+        position = writer.pipeline(&["INCR n", "POSITION"]).list()[1].int();
+        reader.ask(&format!("AT {position} 60000 GET n")).list();
+        let status = cli(&["status", "--json", &cluster.address(backup)]).success();
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        for node in [primary, backup] {
+            assert!(status["members"][node]["readable"].as_i64() >= Some(position), "{status}");
+        }
+    }
+    for (node, is_primary) in [(primary, 1.0), (backup, 0.0)] {
+        let readable = || metric(&cluster, node, "abreast_readable_position");
+        wait_until("the metrics catch up", || readable() >= Some(position as f64));
+        assert_eq!(metric(&cluster, node, "abreast_primary"), Some(is_primary));
+    }
+}
+
+#[test]
+fn the_dashboard_shows_a_failover_and_says_when_its_node_has_gone() {
+    let mut cluster = Cluster::start(3);
+    let (old, watched) = (cluster.primary(), cluster.backups()[1]);
+    let mut page = Browser::open(&format!("http://{}", cluster.ports.http(watched)));
+    let mut shows = |id: &str, text: &str| {
+        wait_until(&format!("#{id} shows {text}"), || page.text(id).contains(text));
+    };
+    shows("primary", &format!("n{old}"));
+    // Were this taken for HTML, its tags would not be shown.
+    cluster.connect(old).pipeline(&vec!["INCR <b>hot</b>"; 5000]);
+    shows("hot", "<b>hot</b>");
+    cluster.admin("verify", &[]).success();
+    shows("digest", "Identical");
+
+    cluster.kill(old);
+    shows("failovers", &format!("n{} took over from n{old}", cluster.primary()));
+    shows("nodes", "Unreachable");
+    cluster.kill(watched);
+    shows("lost", &format!("n{watched} has not answered"));
+    cluster.start_all();
+    wait_until("the page recovers", || page.text("lost").is_empty());
+
+    for chart in ["rate-chart", "lag-chart"] {
+        let pen = format!("document.getElementById('{chart}').getContext('2d')");
+        let inked = format!("{pen}.getImageData(0, 0, 300, 150).data.some((byte) => byte)");
+        assert!(eventually("the chart is read", || page.evaluate(&inked).as_bool()));
+    }
+}

@@ -1,0 +1,172 @@
+// Asks the node for its report each second, and shows it. Text from the node is never parsed as HTML.
+
+import { clock, drawChart, themed } from "./chart.js";
+
+const POLL_MS = 1000;
+const SILENCE_MS = 3000;
+const SPAN_MS = { least: 60_000, most: 300_000 };
+// A backup that is further behind refuses reads.
+const MAX_LAG_MS = 2000;
+// Batches that take less than this to replay are not worth a mention.
+const HOLDUP_MS = 100;
+
+const $ = (id) => document.getElementById(id);
+const count = (n) => Math.round(n).toLocaleString("en");
+const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+let samples = [];
+let last = null;
+
+async function poll() {
+  const report = await fetchReport().catch(() => null);
+  $("lost").hidden = report !== null;
+  if (report) {
+    const all = samples.concat(report.samples);
+    samples = all.filter((sample) => sample.time_ms >= all.at(-1).time_ms - SPAN_MS.most);
+    last = { name: report.name, time: Date.now() };
+    show(report);
+  } else {
+    document.title = "No answer · Abreast";
+    const since = last ? `${last.name} has not answered since ${clock(last.time)}, and this is what it last knew` : "This node does not answer";
+    $("lost").textContent = `${since}. The cluster may be fine: every other node serves this page too. Still trying.`;
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+async function fetchReport() {
+  const since = samples.at(-1)?.time_ms ?? 0;
+  const response = await fetch(`report?since=${since}`, { signal: AbortSignal.timeout(SILENCE_MS) });
+  const report = await response.json();
+  return report.age_ms < SILENCE_MS ? report : null;
+}
+
+function show(report) {
+  const series = themed("--series").split(/\s+/);
+  report.members.forEach((member, index) => (member.colour = series[index % series.length]));
+  const troubles = report.troubles.concat(report.throttled ? [`refusing some writes: ${report.throttled}`] : []);
+  document.title = `${troubles.length ? "Trouble · " : ""}${report.name} · Abreast`;
+  const { store } = report;
+  const usage = store ? ` · ${size(store.memory_bytes)} in memory · ${size(store.disk_bytes + report.log_bytes)} on disk` : "";
+  $("viewpoint").textContent = `As seen from ${report.name}${usage}`;
+  $("troubles").replaceChildren(...troubles.map((trouble) => tag("li", "notice", sentence(trouble))));
+  $("nodes").replaceChildren(...report.members.map((member) => nodeRow(member, report)));
+  showSummary(report);
+  showDigests(report);
+  showCharts(report);
+  list("hot", (store?.hot_keys ?? []).slice(0, 5).map(hotKey), store ? "No key stands out." : "This node is not serving.");
+  list("failovers", report.failovers.slice(-5).reverse().map(failover), `None since ${report.name} started.`);
+}
+
+function showSummary({ primary, epoch, members }) {
+  const up = members.filter((member) => member.reachable);
+  figure("primary", primary ?? "None", primary ? "" : "bad", `Epoch ${epoch} · ${up.length} of ${members.length} nodes up`);
+  const recent = samples.slice(-5);
+  if (recent.length > 1) {
+    figure("rate", count(rate(recent[0], recent.at(-1))), "", `Position ${count(recent.at(-1).committed)}`);
+  }
+  const backups = members.filter((member) => member.name !== primary);
+  const lags = backups.map((member) => member.lag_ms).filter((lag) => lag !== null);
+  const serving = lags.filter((lag) => lag < MAX_LAG_MS).length;
+  const worst = Math.max(...lags);
+  const note = `${serving} of ${backups.length} backups serving reads`;
+  figure("lag", lags.length ? `${count(worst)} ms` : "None", lags.length && worst < MAX_LAG_MS ? "" : "bad", note);
+}
+
+function showDigests({ primary, members }) {
+  const backups = members.filter((member) => member.name !== primary);
+  const differing = members.filter((member) => member.digests.differs !== undefined || member.store !== "sound");
+  const agreed = backups.filter((member) => member.reachable && member.digests.agrees !== undefined);
+  if (differing.length) {
+    figure("digest", "Differs", "bad", `On ${differing.map((member) => member.name).join(", ")}`);
+  } else if (agreed.length) {
+    const at = count(Math.min(...agreed.map((member) => member.digests.agrees)));
+    figure("digest", "Identical", agreed.length < backups.length ? "warn" : "good", `${agreed.length} of ${backups.length} backups, at ${at}`);
+  } else {
+    figure("digest", "Not compared", "faint", "No checkpoint in common yet");
+  }
+}
+
+function showCharts({ members, failovers }) {
+  if (!samples.length) return;
+  const to = samples.at(-1).time_ms;
+  const from = Math.min(samples[0].time_ms, to - SPAN_MS.least);
+  const marks = failovers.map(({ time_ms, from, to }) => ({ time: time_ms, label: `${from} → ${to}` }));
+  const points = samples.slice(1).map((sample, index) => [sample.time_ms, rate(samples[index], sample, null)]);
+  drawChart($("rate-chart"), { from, to, marks, least: 4, lines: [{ colour: themed("--accent"), points, filled: true }] });
+  const lines = members.map(({ name, colour }) => ({ colour, points: samples.map((s) => [s.time_ms, s.lag_ms[name] ?? null]) }));
+  drawChart($("lag-chart"), { from, to, marks, least: 200, lines });
+  $("legend").replaceChildren(...members.map((member) => tag("span", "", dot(member), member.name)));
+}
+
+// A node that has just started knows of no position, and that is not a burst of writes.
+function rate(earlier, later, unknown = 0) {
+  if (earlier.committed === 0 || later.committed < earlier.committed) return unknown;
+  return (later.committed - earlier.committed) / (later.time_ms - earlier.time_ms) * 1000;
+}
+
+function nodeRow(member, report) {
+  const cells = [
+    member.reachable ? member.role ?? "–" : "–",
+    member.client_address ?? "–",
+    ...[member.durable, member.committed, member.readable].map(count),
+    member.lag_ms === null ? "–" : `${count(member.lag_ms)} ms`,
+  ];
+  const [tone, words] = state(member);
+  const kind = member.name === report.primary ? "primary" : member.reachable ? "" : "faint";
+  return tag("tr", kind, tag("td", "", dot(member), member.name), ...cells.map((cell) => tag("td", "", cell)), tag("td", tone, words));
+}
+
+// The gravest thing that can be said of a member.
+function state({ reachable, store, rebuilding, holdup, congested, lag_ms, in_sync_set }) {
+  if (!reachable) return ["bad", "Unreachable"];
+  if (rebuilding) return ["warn", "Being rebuilt"];
+  if (store !== "sound") return ["bad", "Its data differs"];
+  if (congested) return ["warn", "Waiting for its checkpoints"];
+  if (holdup?.waiting_ms >= HOLDUP_MS) {
+    const batch = `${count(holdup.records)} records (${size(holdup.bytes)}) at ${count(holdup.first)}`;
+    return ["warn", `Held ${count(holdup.waiting_ms)} ms by ${batch}`];
+  }
+  if (lag_ms === null) return ["warn", "Catching up"];
+  if (lag_ms >= MAX_LAG_MS) return ["bad", "Behind, and refusing reads"];
+  return in_sync_set ? ["good", "In sync"] : ["warn", "Outside the sync set"];
+}
+
+function hotKey([key, share]) {
+  const filled = tag("span");
+  filled.style.width = `${Math.min(share, 1) * 100}%`;
+  return tag("li", "", tag("code", "", key), tag("span", "bar", filled), tag("span", "share", `${(share * 100).toFixed(1)}%`));
+}
+
+function failover({ time_ms, epoch, from, to }) {
+  const when = `${new Date(time_ms).toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${clock(time_ms)}`;
+  const what = from === to ? `${to} was elected again` : `${to} took over from ${from}`;
+  return tag("li", "", tag("span", "faint", when), `${what}, in epoch ${epoch}`);
+}
+
+function size(bytes) {
+  const power = Math.min(Math.floor(Math.log2(bytes || 1) / 10), 4);
+  return `${Number((bytes / 1024 ** power).toFixed(1))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+function tag(name, className = "", ...children) {
+  const element = Object.assign(document.createElement(name), { className });
+  element.append(...children);
+  return element;
+}
+
+function dot({ colour }) {
+  const element = tag("span", "dot");
+  element.style.background = colour;
+  return element;
+}
+
+function figure(id, text, tone, note) {
+  Object.assign($(id), { textContent: text, className: `figure ${tone}` });
+  $(`${id}-note`).textContent = note;
+}
+
+function list(id, items, otherwise) {
+  $(id).replaceChildren(...(items.length ? items : [tag("li", "faint", otherwise)]));
+}
+
+poll();

@@ -1,0 +1,116 @@
+//! A report as Prometheus metrics. Each node speaks for itself, so none has labels.
+
+use std::fmt;
+
+use abreast_cluster::{DigestCheck, MemberStatus, StoreHealth};
+use abreast_server::Report;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What one request for `/metrics` is told.
+#[derive(Debug)]
+pub(crate) struct Scrape {
+    pub(crate) is_primary: bool,
+    pub(crate) serves_reads: bool,
+    pub(crate) report: Report,
+}
+
+impl Scrape {
+    pub(crate) fn into_text(self) -> String {
+        let mut registry = Registry::with_prefix("abreast");
+        registry.register_collector(Box::new(self));
+        let mut out = String::new();
+        text::encode(&mut out, &registry).expect("a string takes any text");
+        out
+    }
+
+    fn cluster(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let status = &self.report.cluster;
+        let count =
+            |is: fn(&&MemberStatus) -> bool| status.members.iter().filter(is).count() as u64;
+        out.flag("primary", "Whether this node takes writes", self.is_primary)?;
+        out.flag("ready", "Whether this node serves reads", self.serves_reads)?;
+        out.flag("throttled", "Whether it refuses writes for now", status.throttled.is_some())?;
+        out.gauge("epoch", "Goes up with each election", status.epoch.0)?;
+        out.gauge("members", "Members of the cluster", count(|_| true))?;
+        out.gauge("members_reachable", "Members heard from lately", count(|m| m.reachable))?;
+        out.gauge("members_in_sync", "Members that may confirm writes", count(|m| m.in_sync_set))?;
+        out.gauge(
+            "troubles",
+            "Troubles that `abreast status` lists",
+            status.troubles.len() as u64,
+        )?;
+        out.gauge("log_bytes", "The size of the log on disk", status.log_bytes)
+    }
+
+    fn node(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let status = &self.report.cluster;
+        let Some(own) = status.member(&status.name) else { return Ok(()) };
+        out.gauge("durable_position", "The end of the log on this disk", own.durable.0)?;
+        out.gauge("committed_position", "The end of what is saved", own.committed.0)?;
+        out.gauge("readable_position", "The end of what reads see", own.readable.0)?;
+        if let Some(lag) = own.lag_ms {
+            out.seconds("lag_seconds", "Since this node was last known to be up to date", lag)?;
+        }
+        let held = own.holdup.map_or(0, |holdup| holdup.waiting_ms);
+        out.seconds("replay_holdup_seconds", "The age of the oldest batch in replay", held)?;
+        out.flag("rebuilding", "Whether it is copying another node's data", own.rebuilding)?;
+        let diverged = own.store != StoreHealth::Sound;
+        out.flag("diverged", "Whether its data differs from the primary's", diverged)?;
+        if let DigestCheck::Agrees(at) = own.digests {
+            out.gauge("digest_position", "Where its digest last matched the primary's", at.0)?;
+        }
+        Ok(())
+    }
+
+    fn store(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let Some(store) = &self.report.store else { return Ok(()) };
+        out.gauge("memory_bytes", "What the store holds in memory", store.memory_bytes)?;
+        out.gauge("memory_budget_bytes", "What it may hold", store.memory_budget)?;
+        out.gauge("store_bytes", "The size of the store on disk", store.disk_bytes)?;
+        out.gauge("compaction_debt_bytes", "Yet to be rewritten", store.compaction_debt_bytes)?;
+        out.gauge("checkpoints_due", "Under way or waiting", store.checkpoints_due as u64)?;
+        out.add("cache_fills", "Reads that went to the disk", ConstCounter::new(store.fills))?;
+        out.add(
+            "cache_evictions",
+            "Headers and pages evicted",
+            ConstCounter::new(store.evictions),
+        )?;
+        let hottest = store.hot_keys.first().map_or(0.0, |(_, share)| *share);
+        out.add("hottest_key_ratio", "The hottest key's share of writes", ConstGauge::new(hottest))
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let out = &mut Metrics(encoder);
+        self.cluster(out)?;
+        self.node(out)?;
+        self.store(out)
+    }
+}
+
+struct Metrics<'a>(DescriptorEncoder<'a>);
+
+impl Metrics<'_> {
+    fn add(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.add(name, help, ConstGauge::new(value))
+    }
+
+    fn flag(&mut self, name: &str, help: &str, holds: bool) -> fmt::Result {
+        self.gauge(name, help, holds.into())
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, ms: u64) -> fmt::Result {
+        self.add(name, help, ConstGauge::new(ms as f64 / 1000.0))
+    }
+}

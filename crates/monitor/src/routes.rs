@@ -1,0 +1,125 @@
+//! What each path answers. `docs/operations.md` describes them for operators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_cluster::{Node, Unavailable};
+use abreast_server::Report;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{History, Sample};
+use crate::metrics;
+
+/// A node that has given no report for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// The page shows key names, which any client can choose. It may load and run only its own files.
+const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+#[derive(Clone)]
+struct Watched {
+    node: Arc<Node>,
+    history: Arc<Mutex<History>>,
+}
+
+pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>) -> Router {
+    Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
+        .route("/style.css", file("text/css", include_str!("../page/style.css")))
+        .route("/page.js", file("text/javascript", include_str!("../page/page.js")))
+        .route("/chart.js", file("text/javascript", include_str!("../page/chart.js")))
+        .route("/report", get(report))
+        .route("/metrics", get(metrics))
+        .route("/health", check(Watched::is_alive))
+        .route("/ready", check(Watched::serves_reads))
+        .route("/primary", check(Watched::is_primary))
+        .route("/backup", check(Watched::is_backup))
+        .with_state(Watched { node, history })
+}
+
+fn file(kind: &'static str, text: &'static str) -> MethodRouter<Watched> {
+    let headers =
+        [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+    get((headers, text))
+}
+
+/// Answers 200, or 503 and why not.
+fn check(test: fn(&Watched) -> Result<(), String>) -> MethodRouter<Watched> {
+    get(async move |State(watched): State<Watched>| match test(&watched) {
+        Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
+        Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
+    })
+}
+
+impl Watched {
+    fn is_alive(&self) -> Result<(), String> {
+        let silence = self.history.lock().reported_at.elapsed();
+        if silence < STUCK_AFTER { Ok(()) } else { Err(format!("stuck for {silence:.0?}")) }
+    }
+
+    fn service(&self) -> Result<Arc<abreast_cluster::Service>, &'static str> {
+        self.node.service().ok_or("this node is loading, is being rebuilt or has diverged")
+    }
+
+    fn serves_reads(&self) -> Result<(), String> {
+        self.service()?.may_read().map_err(|why| why.to_string())
+    }
+
+    fn is_primary(&self) -> Result<(), String> {
+        match self.service()?.may_write() {
+            // No other node could take its writes, so it must stay in the balancer's pool.
+            Ok(()) | Err(Unavailable::Overloaded) => Ok(()),
+            Err(why) => Err(why.to_string()),
+        }
+    }
+
+    fn is_backup(&self) -> Result<(), String> {
+        match self.service()?.sequencer {
+            Some(_) => Err("this node is the primary".to_owned()),
+            None => self.serves_reads(),
+        }
+    }
+}
+
+async fn metrics(State(watched): State<Watched>) -> impl IntoResponse {
+    let scrape = metrics::Scrape {
+        is_primary: watched.is_primary().is_ok(),
+        serves_reads: watched.serves_reads().is_ok(),
+        report: watched.history.lock().report.clone(),
+    };
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], scrape.into_text())
+}
+
+#[derive(Deserialize)]
+struct Since {
+    /// The time of the last sample that the page has.
+    #[serde(default)]
+    since: u64,
+}
+
+#[derive(Serialize)]
+struct News {
+    #[serde(flatten)]
+    report: Report,
+    /// How long ago the report was taken.
+    age_ms: u64,
+    samples: Vec<Sample>,
+}
+
+async fn report(
+    State(watched): State<Watched>,
+    Query(Since { since }): Query<Since>,
+) -> Json<News> {
+    let history = watched.history.lock();
+    Json(News {
+        report: history.report.clone(),
+        age_ms: history.reported_at.elapsed().as_millis() as u64,
+        samples: history.samples.iter().filter(|sample| sample.time_ms > since).cloned().collect(),
+    })
+}
