@@ -34,17 +34,21 @@ struct World {
     album: Album,
 }
 
+#[derive(Clone)]
 struct Search<'a> {
     /// The blocks that took effect, in order.
     trail: Vec<&'a Operation>,
     floating_bare: Vec<&'a Operation>,
     /// Never empty.
     worlds: Vec<World>,
+    /// Whether to rule out a world in which a key outlives its deadline.
+    punctual: bool,
 }
 
 /// Checks all the operations on one album, up to the first violation.
 pub(super) fn check(operations: &[&Operation]) -> Result<(), Violation> {
-    let mut answered: Vec<_> = operations.iter().filter(|op| op.position().is_some()).collect();
+    let mut answered: Vec<_> =
+        operations.iter().copied().filter(|op| op.position().is_some()).collect();
     answered.sort_by_key(|op| (op.position(), !op.is_record(), op.done));
     let Some(last) = answered.iter().rposition(|op| op.commands[0] == Command::READ_TRAIL) else {
         return Err(Violation::new(
@@ -57,20 +61,11 @@ pub(super) fn check(operations: &[&Operation]) -> Result<(), Violation> {
     let floating_bare: Vec<_> =
         operations.iter().copied().filter(|op| op.is_floating() && !op.block).collect();
     let start = World { bare_done: vec![false; floating_bare.len()], ..World::default() };
-    let mut search = Search { trail, floating_bare, worlds: vec![start] };
-
-    let mut previous: Option<&Operation> = None;
-    for &&operation in &answered {
-        match previous.filter(|previous| previous.position() == operation.position()) {
-            None => search.branch(operation, true)?,
-            // A record's own replies may predate the time that its position carries.
-            Some(previous) if previous.is_record() => search.branch(operation, false)?,
-            Some(_) => {}
-        }
-        search.observe(operation, previous)?;
-        previous = Some(operation);
-    }
-    Ok(())
+    let lenient = Search { trail, floating_bare, worlds: vec![start], punctual: false };
+    // Lateness is judged apart, so that it is not taken for a wrong answer and hides none.
+    let punctual = Search { punctual: true, ..lenient.clone() };
+    lenient.explain(&answered)?;
+    punctual.explain(&answered).map_err(|late| Violation { promise: Promise::Expiry, ..late })
 }
 
 /// Finds the blocks that a trail names, and checks the list against what their clients were told.
@@ -110,6 +105,22 @@ fn read_trail<'a>(
 }
 
 impl Search<'_> {
+    /// `answered` is sorted by position, with each record before the reads that share its position.
+    fn explain(mut self, answered: &[&Operation]) -> Result<(), Violation> {
+        let mut previous: Option<&Operation> = None;
+        for &operation in answered {
+            match previous.filter(|previous| previous.position() == operation.position()) {
+                None => self.branch(operation, true)?,
+                // A record's own replies may predate the time that its position carries.
+                Some(previous) if previous.is_record() => self.branch(operation, false)?,
+                Some(_) => {}
+            }
+            self.observe(operation, previous)?;
+            previous = Some(operation);
+        }
+        Ok(())
+    }
+
     /// Adds every world that can come about unseen before `next` is answered.
     fn branch(&mut self, next: &Operation, with_writes: bool) -> Result<(), Violation> {
         let mut index = 0;
@@ -167,7 +178,7 @@ impl Search<'_> {
     ) -> Result<(), Violation> {
         let mut objections = Vec::new();
         for mut world in std::mem::take(&mut self.worlds) {
-            match world.answer(operation) {
+            match world.answer(operation, self.punctual) {
                 Ok(()) if self.worlds.contains(&world) => {}
                 Ok(()) => self.worlds.push(world),
                 Err(objection) => objections.push(objection),
@@ -175,9 +186,9 @@ impl Search<'_> {
         }
         // The objection that came latest is from the world that was closest.
         match objections.into_iter().max() {
-            Some((_, promise, what)) if self.worlds.is_empty() => {
+            Some((_, what)) if self.worlds.is_empty() => {
                 let evidence: Vec<_> = previous.into_iter().chain([operation]).collect();
-                Err(Violation::new(promise, what, &evidence))
+                Err(Violation::new(Promise::OnePrefix, what, &evidence))
             }
             _ => Ok(()),
         }
@@ -196,9 +207,9 @@ fn after_an_expiry(world: &World, now: Micros) -> Vec<World> {
 
 impl World {
     /// Runs `operation`. An error has how many replies were right, and what was wrong.
-    fn answer(&mut self, operation: &Operation) -> Result<(), (usize, Promise, String)> {
+    fn answer(&mut self, operation: &Operation, punctual: bool) -> Result<(), (usize, String)> {
         let overdue = self.album.deadlines.iter().find(|(_, due)| due.latest < operation.sent);
-        let overdue = overdue.map(|(&key, _)| key);
+        let overdue = overdue.filter(|_| punctual).map(|(&key, _)| key);
         let when = Window { earliest: operation.sent, latest: operation.done };
         for (index, (&command, got)) in
             operation.commands.iter().zip(operation.replies()).enumerate()
@@ -207,14 +218,12 @@ impl World {
             if expected != *got {
                 let what =
                     format!("{command:?} gave {got:.200}, where the log has {expected:.200}");
-                return Err((index, Promise::OnePrefix, what));
+                return Err((index, what));
             }
             self.blocks_done += usize::from(matches!(command.1, Verb::Append(_)));
         }
         match overdue {
-            Some(key) => {
-                Err((usize::MAX, Promise::Expiry, format!("{key:?} outlived its deadline")))
-            }
+            Some(key) => Err((usize::MAX, format!("{key:?} outlived its deadline"))),
             None => Ok(()),
         }
     }

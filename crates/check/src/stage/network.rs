@@ -2,27 +2,28 @@
 //!
 //! A cut holds bytes back in one direction, and closings too. When it heals they arrive late, as
 //! they would over TCP. All peers dial a node at one address, so the proxy learns who is calling
-//! from `/proc`, by finding which node's process owns the socket.
+//! from the kernel, by finding which node's process owns the socket.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
 /// Ends are numbered: the nodes, then etcd.
 #[derive(Default)]
 struct Links {
     /// Nothing passes from the first to the second.
     cuts: Mutex<HashSet<(usize, usize)>>,
-    /// Each node's process ids, past and present.
-    processes: Mutex<Vec<(usize, u32)>>,
+    /// Each node's latest process id.
+    processes: Mutex<HashMap<usize, u32>>,
     closed: AtomicBool,
 }
 
@@ -35,10 +36,8 @@ pub(super) struct Network {
 struct Call {
     links: Arc<Links>,
     callee: usize,
-    /// The caller's socket, as `/proc/net/tcp` shows it.
-    ports: (u16, u16),
-    /// Looked up only once there is a cut, because that is slow.
-    caller: OnceLock<Option<usize>>,
+    /// `None` for the command line, and for a node that has hung up already.
+    caller: Option<usize>,
 }
 
 impl Network {
@@ -51,9 +50,11 @@ impl Network {
             while let Ok((near, from)) = listener.accept()
                 && !links.closed.load(Relaxed)
             {
-                let ports = (from.port(), address.port());
-                let call = Call { links: links.clone(), callee, ports, caller: OnceLock::new() };
-                thread::spawn(move || call.connect(&near, target));
+                let links = links.clone();
+                thread::spawn(move || {
+                    let caller = links.owner_of(from.port(), address.port());
+                    Call { links, callee, caller }.connect(&near, target)
+                });
             }
         });
         self.proxies.push(address);
@@ -61,7 +62,7 @@ impl Network {
     }
 
     pub(super) fn introduce(&self, node: usize, process: u32) {
-        self.links.processes.lock().push((node, process));
+        self.links.processes.lock().insert(node, process);
     }
 
     pub(super) fn cut(&self, from: usize, to: usize) {
@@ -111,29 +112,20 @@ impl Call {
     }
 
     fn wait_while_cut(&self, outward: bool) {
-        while !self.links.cuts.lock().is_empty() {
-            let Some(caller) = *self.caller.get_or_init(|| self.find_caller()) else { return };
-            let link = if outward { (caller, self.callee) } else { (self.callee, caller) };
-            if !self.links.cuts.lock().contains(&link) {
-                return;
-            }
-            thread::sleep(Duration::from_millis(5));
+        let Some(caller) = self.caller else { return };
+        let link = if outward { (caller, self.callee) } else { (self.callee, caller) };
+        while self.links.cuts.lock().contains(&link) {
+            thread::sleep(Duration::from_millis(10));
         }
     }
+}
 
-    /// `None` if the caller has closed its socket.
-    fn find_caller(&self) -> Option<usize> {
-        let (local, remote) = (format!(":{:04X}", self.ports.0), format!(":{:04X}", self.ports.1));
-        // The table is not a snapshot: a row can be missed while others come and go.
-        let inode = (0..3).find_map(|_| {
-            fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(|row| {
-                let mut fields = row.split_whitespace().skip(1);
-                let ours = fields.next()?.ends_with(&local) && fields.next()?.ends_with(&remote);
-                ours.then(|| fields.nth(6).map(str::to_owned))?
-            })
-        })?;
+impl Links {
+    /// The node that holds the loopback socket between these ports.
+    fn owner_of(&self, local: u16, remote: u16) -> Option<usize> {
+        let inode = socket_inode(local, remote).expect("the kernel answers sock_diag")?;
         let socket = PathBuf::from(format!("socket:[{inode}]"));
-        let processes = self.links.processes.lock().clone();
+        let processes = self.processes.lock().clone();
         processes.into_iter().find_map(|(node, process)| {
             let mut files = fs::read_dir(format!("/proc/{process}/fd")).ok()?.flatten();
             files
@@ -141,4 +133,34 @@ impl Call {
                 .then_some(node)
         })
     }
+}
+
+/// Looks one socket up, as sock_diag(7) describes. Reading `/proc/net/tcp` would be plainer, but
+/// on a busy machine that stalled links for many seconds.
+fn socket_inode(local: u16, remote: u16) -> io::Result<Option<u32>> {
+    const BY_FAMILY: u16 = 20;
+    const INODE_AT: usize = 16 + 68;
+    let mut loopback = [0; 16];
+    loopback[..4].copy_from_slice(&[127, 0, 0, 1]);
+    let request: [&[u8]; 12] = [
+        &72u32.to_ne_bytes(), // the length of all this
+        &BY_FAMILY.to_ne_bytes(),
+        &1u16.to_ne_bytes(), // a request
+        &[0; 8],             // sequence number and sender
+        &[2, 6, 0, 0],       // IPv4, TCP
+        &[0xff; 4],          // in any state
+        &local.to_be_bytes(),
+        &remote.to_be_bytes(),
+        &loopback,
+        &loopback,
+        &[0; 4],    // on any interface
+        &[0xff; 8], // no cookie
+    ];
+    let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
+    let kernel = net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol)?;
+    net::send(&kernel, &request.concat(), SendFlags::empty())?;
+    let mut reply = [0; 512];
+    net::recv(&kernel, &mut reply, RecvFlags::empty())?;
+    let found = reply[4..6] == BY_FAMILY.to_ne_bytes();
+    Ok(reply[INODE_AT..].first_chunk().filter(|_| found).map(|&inode| u32::from_ne_bytes(inode)))
 }
