@@ -1,0 +1,138 @@
+//! Interleavings of the window's locks and waits.
+//!
+//! The shipped source file is compiled here as it is. Only the crates that it names are swapped:
+//! the locks for shuttle's, and the store for one that checks how it is used.
+
+#![expect(missing_docs, reason = "the stand-ins are public only as their originals are")]
+
+extern crate self as abreast_store;
+extern crate self as parking_lot;
+
+#[expect(dead_code, reason = "what installs records takes no part in the protocol")]
+#[path = "../src/window.rs"]
+mod window;
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Record, Write};
+pub use window::Holdup;
+use window::Window;
+
+type Hook = Arc<dyn Fn(Position) + Send + Sync>;
+
+#[derive(Default)]
+pub struct Mutex<T>(shuttle::sync::Mutex<T>);
+/// Empty only while a wait has the lock.
+pub struct Guard<'a, T>(Option<shuttle::sync::MutexGuard<'a, T>>);
+#[derive(Default)]
+pub struct Condvar(shuttle::sync::Condvar);
+
+impl<T> Mutex<T> {
+    pub fn lock(&self) -> Guard<'_, T> {
+        Guard(Some(self.0.lock().unwrap()))
+    }
+}
+
+impl<T> std::ops::Deref for Guard<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().unwrap()
+    }
+}
+
+impl<T> std::ops::DerefMut for Guard<'_, T> {
+    fn deref_mut(&mut self) -> &mut T {
+        self.0.as_mut().unwrap()
+    }
+}
+
+impl Condvar {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn wait_while<T>(&self, guard: &mut Guard<'_, T>, wait: impl FnMut(&mut T) -> bool) {
+        guard.0 = Some(self.0.wait_while(guard.0.take().unwrap(), wait).unwrap());
+    }
+
+    pub fn notify_all(&self) {
+        self.0.notify_all();
+    }
+}
+
+pub struct Change<'a>(PhantomData<Write<'a>>);
+
+impl<'a> Change<'a> {
+    pub fn new(_: Position, _: Write<'a>) -> Self {
+        Self(PhantomData)
+    }
+}
+
+/// Shuttle runs one thread at a time, and is not told of this lock, so it adds no interleavings.
+#[derive(Default)]
+pub struct Store(std::sync::Mutex<(Mark, Vec<Position>)>);
+
+impl Store {
+    pub fn install(&self, batch: &BatchHeader, _: &[Change<'_>]) {
+        let (readable, installed) = &mut *self.0.lock().unwrap();
+        assert!(batch.end.position <= readable.position + RUN_AHEAD, "it ran too far ahead");
+        installed.push(batch.end.position);
+    }
+
+    pub fn publish(&self, batch: &BatchHeader) {
+        let (readable, installed) = &mut *self.0.lock().unwrap();
+        assert_eq!(batch.first(), readable.position.next(), "published out of order");
+        assert!(installed.contains(&batch.end.position), "published before it was installed");
+        *readable = batch.end;
+    }
+
+    pub fn readable(&self) -> Mark {
+        self.0.lock().unwrap().0
+    }
+
+    pub fn checkpoint_bytes(&self) -> u64 {
+        RUN_AHEAD * batch(1).bytes().len() as u64
+    }
+
+    pub fn is_congested(&self) -> bool {
+        false
+    }
+
+    pub fn sample(&self, _: &Batch) {}
+}
+
+/// In batches.
+const RUN_AHEAD: u64 = 2;
+
+fn batch(position: u64) -> Batch {
+    let end = Mark { position: Position(position), ..Mark::default() };
+    Batch::new([Record::default()], end, Point::Plain)
+}
+
+/// Each batch has a worker of its own. A lost wake-up shows as a deadlock.
+fn replay(batches: u64) {
+    let store = Arc::new(Store::default());
+    let window = Arc::new(Window::new(store.clone()));
+    for position in 1..=batches {
+        let ticket = window.admit(batch(position));
+        shuttle::thread::spawn(move || {
+            ticket.install(&[]);
+            ticket.finish();
+        });
+    }
+    window.wait_until_empty();
+    assert_eq!(store.readable().position, Position(batches));
+}
+
+#[test]
+fn two_batches_in_every_order() {
+    shuttle::check_dfs(|| replay(2), None);
+}
+
+#[test]
+fn eight_batches_in_many_orders() {
+    let scheduler = shuttle::scheduler::RandomScheduler::new_from_seed(1, 20_000);
+    shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| replay(8));
+}
