@@ -4,6 +4,7 @@
 //! engine would take a trip to a thread that may block; this takes one cache miss.
 
 use crate::key::Tag;
+use crate::prefetch::prefetch;
 
 /// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
 /// which costs time and nothing else.
@@ -38,6 +39,11 @@ impl Filter {
     pub(crate) fn finish_survey(&mut self, tags: &[Tag]) {
         tags.iter().for_each(|tag| self.add(*tag));
         self.surveyed = true;
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, tag: Tag) {
+        self.words.get(self.locate(tag).0).into_iter().for_each(prefetch);
     }
 
     #[inline]

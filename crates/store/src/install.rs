@@ -6,14 +6,21 @@
 //! everything up to it is installed.
 
 use abreast_log::{BatchHeader, Position, Write};
+use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::key::{Key, SHARDS};
+use crate::memory::{Memory, ShardGuard};
+use crate::prefetch::Link;
 use crate::rows::{Context, Row};
 use crate::shard::Shard;
 
 /// How many writes are installed in one shard before its readers get a turn.
 const WRITES_A_TURN: usize = 128;
+/// How many shards a worker holds at once, to [prefetch](crate::prefetch) for them together.
+const GROUP: usize = 16;
+/// This many writes to one shard in one batch are hardly chance: they are to a busy key.
+const BUSY_WRITES: usize = 6;
 
 /// One write of the log, ready to be installed.
 #[derive(Clone, Copy, Debug)]
@@ -31,53 +38,91 @@ impl<'a> Change<'a> {
     }
 
     /// The hash of its key. Changes that are sorted by this are grouped by shard.
+    #[inline]
     pub fn key_hash(&self) -> u64 {
         self.hash
     }
 
     /// The position of its record.
+    #[inline]
     pub fn position(&self) -> Position {
         self.position
     }
 
     /// The write.
+    #[inline]
     pub fn write(&self) -> Write<'a> {
         self.write
     }
 
+    #[inline]
     fn key(&self) -> Option<Key<'a>> {
         self.write.key().map(|bytes| Key { bytes, hash: self.hash })
     }
 }
 
+/// Neighbouring changes in one shard, and its index.
+type Turn<'a> = (usize, &'a [Change<'a>]);
+
 pub(crate) fn install(store: &Shared, batch: &BatchHeader, changes: &[Change<'_>]) {
     let prefix = store.prefixes.current();
     let context = Context { batch: (batch.first(), batch.end.position), prefix: &prefix };
-    let apply_all = |shard: &mut Shard, changes: &[Change<'_>]| {
-        for change in changes {
-            let key = change.key().expect("a wipe is in no shard's run");
-            apply(shard, key, change.position, change.write, context);
-        }
-    };
-    // A busy shard is put off until the rest is done. By then it is probably free.
-    let mut put_off = Vec::new();
+    let mut turns = SmallVec::<[Turn<'_>; GROUP]>::new();
     let shard_of = |change: &Change<'_>| change.key().map(Key::shard);
     for run in changes.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
-        let Some(index) = shard_of(&run[0]) else {
-            for (wipe, index) in run.iter().flat_map(|wipe| (0..SHARDS).map(move |i| (wipe, i))) {
-                store.memory.write(index).wipe(wipe.position, &prefix);
-            }
+        if let Some(index) = shard_of(&run[0]) {
+            turns.extend(run.chunks(WRITES_A_TURN).map(|turn| (index, turn)));
             continue;
-        };
-        for turn in run.chunks(WRITES_A_TURN) {
-            match store.memory.try_write(index) {
-                Some(mut shard) => apply_all(&mut shard, turn),
-                None => put_off.push((index, turn)),
+        }
+        for (wipe, index) in run.iter().flat_map(|wipe| (0..SHARDS).map(move |i| (wipe, i))) {
+            store.memory.write(index).wipe(wipe.position, &prefix);
+        }
+    }
+    let put_off = install_free(&store.memory, &turns, context);
+    // By now most of these are free.
+    for (index, turn) in install_free(&store.memory, &put_off, context) {
+        apply_group(&mut [(store.memory.write(index), turn)], context);
+    }
+}
+
+/// Installs the turns whose shards are free, and returns the others. It holds several shards at a
+/// time, but never waits for one, so it cannot deadlock.
+fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -> Vec<Turn<'a>> {
+    let mut put_off = Vec::new();
+    let mut group = SmallVec::<[_; GROUP]>::new();
+    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
+    for (at, &(index, turn)) in turns.iter().enumerate() {
+        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
+        match memory.try_write(index) {
+            // A busy key's shard is wanted by other workers, so it is held for no one else's sake.
+            Some(shard) if turn.len() >= BUSY_WRITES => apply_group(&mut [(shard, turn)], context),
+            Some(shard) => group.push((shard, turn)),
+            None => put_off.push((index, turn)),
+        }
+        if group.len() == GROUP {
+            apply_group(&mut group, context);
+            group.clear();
+        }
+    }
+    apply_group(&mut group, context);
+    put_off
+}
+
+fn apply_group(group: &mut [(ShardGuard<'_>, &[Change<'_>])], context: Context<'_>) {
+    for link in Link::ALL {
+        for (shard, turn) in &*group {
+            for &Change { hash, write, .. } in turn.iter().take(BUSY_WRITES) {
+                if let Write::Object { key, field, .. } = write {
+                    shard.prefetch_write(Key { bytes: key, hash }, field, link);
+                }
             }
         }
     }
-    for (index, turn) in put_off {
-        apply_all(&mut store.memory.write(index), turn);
+    for (shard, turn) in group {
+        for change in *turn {
+            let key = change.key().expect("a wipe is in no shard's turn");
+            apply(shard, key, change.position, change.write, context);
+        }
     }
 }
 

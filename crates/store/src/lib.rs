@@ -26,6 +26,7 @@ mod key;
 mod lock;
 mod memory;
 mod pages;
+mod prefetch;
 mod prefix;
 mod reader;
 mod rows;

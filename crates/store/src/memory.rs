@@ -11,6 +11,7 @@ use crate::Pace;
 use crate::filter::Filter;
 use crate::key::SHARDS;
 use crate::lock::{Lock, WriteGuard};
+use crate::prefetch::prefetch;
 use crate::shard::Shard;
 
 /// A shard tells the total of its growth in steps of this size, so that writers seldom meet there.
@@ -30,6 +31,11 @@ impl Memory {
 
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes.load(Ordering::Relaxed).max(0) as u64
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, shard: usize) {
+        prefetch(&*self.shards[shard]);
     }
 
     /// Only a quick caller is ever refused.

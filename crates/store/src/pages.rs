@@ -140,6 +140,7 @@ impl Pages {
     /// Changes the page that covers `field`, and divides it if it grows too large.
     fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page)) {
         let page = covering(&mut self.first, &mut self.rest, field);
+        page.rows.prefetch();
         self.bytes -= page.bytes();
         change(page);
         *page.used.get_mut() = true;

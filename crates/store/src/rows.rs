@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use abreast_log::{Position, varint};
 
+use crate::prefetch::prefetch;
 use crate::prefix::Prefix;
 
 /// One version of one object.
@@ -20,6 +21,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl Row<'_> {
+    #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         varint::put(out, self.field.len() as u64);
         varint::put(out, self.value.map_or(0, |value| value.len() as u64 + 1));
@@ -36,7 +38,7 @@ pub(crate) struct Iter<'a>(&'a [u8]);
 impl<'a> Iterator for Iter<'a> {
     type Item = Row<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Row<'a>> {
         let field_len = varint::take(&mut self.0)? as usize;
         let value_len = (varint::take(&mut self.0)? as usize).checked_sub(1);
@@ -95,6 +97,11 @@ impl Rows {
         let mut rest = &*self.0;
         let label = varint::take_bytes(&mut rest).expect("rows start with a label");
         (label, Iter(rest))
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        prefetch(&*self.0);
     }
 
     pub(crate) fn label(&self) -> &[u8] {

@@ -10,6 +10,7 @@ use crate::collection::Collection;
 use crate::filter::Filter;
 use crate::key::{Key, Tag};
 use crate::pages::{Pages, Window};
+use crate::prefetch::Link;
 use crate::prefix::Prefix;
 use crate::rows::{Context, Row, Rows};
 
@@ -268,6 +269,9 @@ impl Shard {
 
     /// Applies `change` to each header with one of `tags`.
     pub(crate) fn with_headers(&mut self, tags: &[Tag], mut change: impl FnMut(&mut Header)) {
+        for link in Link::ALL {
+            tags.iter().for_each(|tag| self.prefetch_header(*tag, link));
+        }
         for &tag in tags {
             for header in self.headers.iter_hash_mut(tag.spread()).filter(|h| h.tag == tag) {
                 let before = header.rows.bytes();

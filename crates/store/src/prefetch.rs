@@ -1,0 +1,89 @@
+//! Waiting for several cache misses at once.
+//!
+//! Finding an object is a chain of loads, each of which misses the cache and needs the one before:
+//! the hash table's control bytes, its slot, and the rows that the slot points to. That waiting
+//! was most of what replay and checkpoints cost. Both know many keys in advance, so they take a
+//! group of them down the chain together, one [`Link`] at a time, before working on any. Nothing
+//! here changes a result.
+
+use std::hint::black_box;
+
+use abreast_view::HEADER;
+
+use crate::key::{Key, Tag};
+use crate::shard::Shard;
+
+const CACHE_LINE: usize = 64;
+/// Beyond this much of one allocation, the processor sees the pattern by itself.
+const MOST_BYTES: usize = 1024;
+
+/// One of the loads on the way to an object.
+#[derive(Clone, Copy)]
+pub(crate) enum Link {
+    Control,
+    Slot,
+    /// A header's rows, or a collection.
+    Target,
+}
+
+impl Link {
+    pub(crate) const ALL: [Self; 3] = [Self::Control, Self::Slot, Self::Target];
+}
+
+/// Starts loading `value` into the cache, and does not wait.
+#[inline]
+pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let skew = start.addr() % CACHE_LINE;
+    for offset in (0..skew + size_of_val(value).min(MOST_BYTES)).step_by(CACHE_LINE) {
+        prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
+#[inline]
+fn prefetch_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is only a hint.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const u8) {}
+
+impl Shard {
+    /// Starts loading `link` for a write of an object. The links before it should have arrived.
+    #[inline]
+    pub(crate) fn prefetch_write(&self, key: Key<'_>, field: &[u8], link: Link) {
+        if field != HEADER {
+            return self.prefetch_collection(key.tag(), link);
+        }
+        self.prefetch_header(key.tag(), link);
+        if let Link::Control = link {
+            self.on_disk.prefetch(key.tag());
+            self.listed_headers.last().inspect(|end| prefetch(*end));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_header(&self, tag: Tag, link: Link) {
+        // Making the iterator loads the control bytes, and no branch waits for them.
+        let mut slots = self.headers.iter_hash(tag.spread());
+        match link {
+            Link::Control => drop(black_box(slots)),
+            Link::Slot => slots.next().into_iter().for_each(prefetch),
+            Link::Target => slots.next().into_iter().for_each(|header| header.rows.prefetch()),
+        }
+    }
+
+    #[inline]
+    fn prefetch_collection(&self, tag: Tag, link: Link) {
+        let mut slots = self.collections.iter_hash(tag.spread());
+        match link {
+            Link::Control => drop(black_box(slots)),
+            Link::Slot => slots.next().into_iter().for_each(prefetch),
+            Link::Target => slots.next().into_iter().for_each(|(_, found)| prefetch(&**found)),
+        }
+    }
+}
