@@ -1,0 +1,46 @@
+# What the simulator found
+
+**Problem.** The model in `failover.md` covered rules 1 to 6, and not the code. Leases, freshness, checkpoints, membership and
+liveness had no check at all. `crates/sim` runs the shipped state machine under faults drawn from a seed; `docs/failover.md` lists them.
+
+**A million seeds** (0 to 999,999, on 2027-01-04) broke no promise, and every cluster became whole again. That took 44 minutes of CPU, or 8 on eight
+threads of a busy machine: 5.1 billion events, 97 million writes acknowledged, 414 million reads served, 2.7 million primaries, 964,000 checkpoints
+installed, 103,000 tails cut, and 447,000 swaps that landed though their node was told that they had failed. The tests run the first 5,000.
+
+**It found** no lost write, and these. The seeds are those of the code at the time.
+
+| found by | what happened | fix |
+| --- | --- | --- |
+| seed 27 | A primary woke from a pause, found confirmations from before it was fenced, and acknowledged them after its successor had acknowledged later writes. They were safe, but promise 5 says that it cannot. | It commits only under its lease. |
+| seed 468, and again 3314 | A checkpoint went to an earlier process of the same name, and the node that wanted it waited for ever. | The sender reports a checkpoint that was not taken. That was not enough, so the receiver also gives up after 10 s without a piece. |
+| the trace of 468 | A primary whose only backup was waiting for a checkpoint went on taking writes that nothing could save. | Such a backup backs no lease. |
+| seed 5928 | A late promise showed a longer log, and the candidate waited for it while fetching from another node. | It keeps to the first quorum's best. |
+| seed 39464 | Two lagging nodes took turns at 200 elections, each needing a checkpoint from a node whose store was wrong, while two others could have led. | Every fit node gets its turn, and replay ranks first. |
+| a story | All disks stalled together, the backups' came back a moment sooner, and the primary gave way. | The backups must be better for a whole second. |
+
+One more failure, seed 8325, was the simulator's own: its operator never condemned a suspect store whose node was down at that moment.
+
+**Each weakening breaks a promise,** and the tests require that very promise, not just a failed assertion. The first seed that does:
+
+| weakening | breaks | seed |
+| --- | --- | --- |
+| counting a restarted node's promise | Saved | 17 |
+| electing the longest log | Saved | 6,858 |
+| electing with two missing | Saved | 50 |
+| taking the promise from disk | Saved | 3,217 |
+| trusting at the committed position | Saved | 468 |
+| counting an outsider | Saved | 231 |
+| shrinking the sync set early | Saved | 220 |
+| counting a leaving backup | Saved | 6,745 |
+| leading without the best log | Saved | 9 |
+| answering an election under a lease | One writer | 459 |
+| vouching without a lease | Fresh | 0 |
+
+So a bug as subtle as these takes some thousands of seeds, and the tests' 5,000 could miss one: run 100,000 after changing a rule. Counting a leaving
+backup survived 20,000 seeds, until the simulator learnt to hold up the log just as a swap is sent. For the promise from disk, the node must skip announcing
+its start altogether, since otherwise the old primary could only learn of it from the config that deposes it.
+
+The switches are behind a cargo feature. Cargo turns it on for everything in a build of the whole workspace, so being on does nothing: it adds a method that only the simulator calls.
+
+**Not checked.** Accepting a loss, and two disks lost at once, are in two stories but not in the random runs. Batches have one record. Clocks drift by at most 5%.
+The driver is the simulator's own, so the real one, and whether real syncs reach the disk, need the tests on real processes.
