@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use abreast_cluster::{MemberStatus, Status, StoreHealth, Verification};
 use abreast_server::Report;
-use anyhow::{Context, bail};
+use anyhow::bail;
 use bytesize::ByteSize;
 use clap::Subcommand;
-use serde::de::DeserializeOwned;
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+use crate::target::Target;
+
 /// Under load some batch is always being replayed. Only a slow one is worth a line.
 const NOTABLE_HOLDUP_MS: u64 = 100;
 
@@ -73,46 +73,18 @@ pub(crate) enum Member {
     },
 }
 
-#[derive(Debug, clap::Args)]
-pub(crate) struct Target {
-    /// Any node's client address.
-    #[arg(value_name = "HOST:PORT")]
-    pub(crate) address: String,
-}
-
 impl Target {
-    fn ask<T: DeserializeOwned>(
-        &self,
-        words: &[&str],
-        limit: Option<Duration>,
-    ) -> anyhow::Result<T> {
-        let address = &self.address;
-        let connect = || {
-            let client = redis::Client::open(format!("redis://{address}"))?;
-            let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
-            connection.set_read_timeout(limit).map(|()| connection)
-        };
-        let mut connection = connect().with_context(|| format!("cannot reach {address}"))?;
-        match redis::cmd("ABREAST").arg(words).query::<String>(&mut connection) {
-            Ok(json) => Ok(serde_json::from_str(&json)?),
-            Err(error) => bail!("{}", error.detail().map_or(error.to_string(), str::to_owned)),
-        }
-    }
-
-    pub(crate) fn report(&self) -> anyhow::Result<Report> {
-        self.ask(&["STATUS"], Some(ANSWER_WITHIN))
-    }
-
     /// A node hears from the others only with their heartbeats, so this asks each for its own
     /// positions, where it can. The primary is asked last, so that no backup seems ahead of it.
     fn current_report(&self) -> anyhow::Result<Report> {
-        let mut report = self.report()?;
+        let access = self.access()?;
+        let mut report = access.report(&self.address)?;
         let Status { members, primary, .. } = &mut report.cluster;
         let mut members: Vec<_> = members.iter_mut().filter(|member| member.reachable).collect();
         members.sort_by_key(|member| Some(&member.name) == primary.as_ref());
         for member in members {
             let Some(address) = member.client_address.clone() else { continue };
-            let Ok(Report { cluster, .. }) = (Self { address }).report() else { continue };
+            let Ok(Report { cluster, .. }) = access.report(&address) else { continue };
             if let Some(own) = cluster.member(&member.name).filter(|own| own.name == cluster.name) {
                 member.clone_from(own);
             }

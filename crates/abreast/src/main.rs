@@ -1,13 +1,16 @@
 //! The command line.
 
 mod admin;
+mod config;
+mod logging;
 mod machine;
 mod node;
+mod security;
+mod target;
 mod up;
 
 use std::process::ExitCode;
 
-use abreast_cluster::Url;
 use anyhow::Context;
 use clap::{Parser, Subcommand};
 
@@ -22,11 +25,11 @@ enum Command {
     Up(up::Args),
     /// Creates a cluster, once. The first member starts as primary.
     Init {
-        /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
-        #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
-        coordinator: Url,
+        #[command(flatten)]
+        coordinator: security::Coordinator,
         /// Each member's name and peer address.
         #[arg(long, value_name = "NAME=HOST:PORT,…", required = true, value_delimiter = ',', value_parser = parse_member)]
+        #[arg(env = "ABREAST_MEMBERS")]
         members: Vec<(String, String)>,
     },
     /// Runs one node.
@@ -57,7 +60,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Up(args) => up::run(&args),
         Command::Init { coordinator, members } => {
-            abreast_cluster::init(coordinator, members)?;
+            abreast_cluster::init(coordinator.url()?, members)?;
             println!("Created the cluster. Now start each member with `abreast node`.");
             Ok(ExitCode::SUCCESS)
         }
@@ -70,7 +73,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     machine::raise_file_limit();
-    run(Command::parse()).unwrap_or_else(|error| {
+    let words: Vec<_> = std::env::args_os().collect();
+    config::parse(&words).and_then(run).unwrap_or_else(|error| {
+        if let Some(usage) = error.downcast_ref::<clap::Error>() {
+            usage.exit();
+        }
         eprintln!("abreast: {error:#}");
         ExitCode::FAILURE
     })

@@ -1,19 +1,19 @@
 //! `abreast node`.
 
-use std::io::IsTerminal;
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use abreast_cluster::{Node, Tuning, Url};
+use abreast_cluster::{Node, Tuning};
 use abreast_replay::Strategy;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use rustix::net::sockopt;
-use tracing_subscriber::EnvFilter;
 
+use crate::logging::Logging;
 use crate::machine;
+use crate::security::{Coordinator, Ports, Security};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -29,20 +29,29 @@ pub(crate) struct Args {
     #[arg(long, env = "ABREAST_DIR")]
     dir: PathBuf,
     /// Where clients connect.
-    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_LISTEN")]
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:7000",
+        env = "ABREAST_LISTEN"
+    )]
     listen: String,
     /// Where the other nodes connect.
-    #[arg(long, value_name = "HOST:PORT", env = "ABREAST_PEER_LISTEN")]
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:7100",
+        env = "ABREAST_PEER_LISTEN"
+    )]
     peer_listen: String,
-    /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
-    #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
-    coordinator: Url,
+    #[command(flatten)]
+    coordinator: Coordinator,
     /// The address that clients are told [default: --listen]
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
     advertise: Option<String>,
     /// Threads that serve clients [default: half the cores]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
-    threads: Option<std::num::NonZeroUsize>,
+    pub(crate) threads: Option<std::num::NonZeroUsize>,
     /// Threads that replay the log [default: a quarter of the cores]
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
@@ -51,7 +60,7 @@ pub(crate) struct Args {
     replay: Strategy,
     /// The most memory to use, as 4GiB. Give every node the same [default: a fifth of the machine's]
     #[arg(long, value_name = "SIZE", env = "ABREAST_MEMORY")]
-    memory: Option<ByteSize>,
+    pub(crate) memory: Option<ByteSize>,
     /// Where to serve metrics, health checks and the dashboard.
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_HTTP_LISTEN")]
     http_listen: Option<String>,
@@ -61,24 +70,34 @@ pub(crate) struct Args {
     /// Connections beyond this many are refused.
     #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
     max_clients: usize,
-    /// Listen beyond loopback with no password or peer authentication.
-    #[arg(long, env = "ABREAST_INSECURE")]
-    insecure: bool,
+    #[command(flatten)]
+    logging: Logging,
+    #[command(flatten)]
+    pub(crate) security: Security,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     crate::up::stop_with_parent();
-    start_logging();
+    args.logging.start()?;
     abort_on_panic();
+    let structured = args.logging.is_structured();
+    match serve(args) {
+        Err(error) if structured => {
+            tracing::error!("{error:#}");
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => outcome,
+    }
+}
+
+fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     let others = args.sentinel_listen.iter().chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
-        ensure!(
-            args.insecure || is_loopback(address)?,
-            "refusing to listen on {address} with no authentication: use loopback, or --insecure"
-        );
+        args.security.permit_listening(address)?;
     }
+    let (users, tls) = (args.security.users()?, args.security.acceptor(Ports::Clients)?);
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
     let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
@@ -92,14 +111,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         peer_listen: args.peer_listen,
         sentinel_address: sentinel_port.map(|at| format!("{host}:{}", at.port())),
         client_address,
-        coordinator: args.coordinator,
+        coordinator: args.coordinator.url()?,
         memory: memory.as_u64(),
         replay: abreast_replay::Options {
             strategy: args.replay,
             threads: args.replay_threads.map_or((machine::cores() / 4).max(2), usize::from),
             ..Default::default()
         },
-        peer_secret: None,
+        peer_secret: args.security.peer_secret()?,
+        peer_tls: args.security.peer_tls()?,
         tuning: Tuning::default(),
     })?;
     let serving = abreast_server::Options {
@@ -109,6 +129,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         memory: memory.as_u64(),
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
+        users,
+        tls,
     };
     abreast_server::start(node.clone(), serving)?;
     if let Some(listener) = http_listener {
@@ -140,12 +162,6 @@ impl Args {
     }
 }
 
-fn is_loopback(address: &str) -> anyhow::Result<bool> {
-    let resolved = address.to_socket_addrs();
-    let mut resolved = resolved.with_context(|| format!("{address} is not a HOST:PORT"))?;
-    Ok(resolved.all(|address| address.ip().is_loopback()))
-}
-
 fn listen(address: &str) -> anyhow::Result<TcpListener> {
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -155,12 +171,6 @@ fn listen(address: &str) -> anyhow::Result<TcpListener> {
     sockopt::set_socket_keepalive(&listener, true)?;
     sockopt::set_tcp_keepidle(&listener, KEEPALIVE)?;
     Ok(listener)
-}
-
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("ABREAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    logs.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init();
 }
 
 /// A thread that panics may leave a write half installed. A stopped node is better than a wrong one.

@@ -1,5 +1,6 @@
 //! `abreast up`: a whole cluster on this machine, one process a node.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -9,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
-use crate::admin::Target;
-use crate::machine;
+use crate::security::Ports;
+use crate::target::Access;
+use crate::{config, machine, node};
 
 const HOST: &str = "127.0.0.1";
 /// How far above a node's client port its other ports are, if those are free.
@@ -33,6 +35,8 @@ pub(crate) struct Args {
     /// How many backups a new cluster has [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=15))]
     backups: Option<u16>,
+    #[arg(from_global)]
+    config: Option<PathBuf>,
     /// Passed on to each `abreast node`.
     #[arg(last = true, value_name = "NODE OPTIONS")]
     node_options: Vec<String>,
@@ -42,7 +46,9 @@ pub(crate) struct Args {
 struct Process {
     name: String,
     address: String,
-    http_address: String,
+    /// A URL.
+    dashboard: String,
+    access: Access,
     log: PathBuf,
     child: Child,
 }
@@ -116,23 +122,43 @@ impl Args {
         let (address, log) = (format!("{HOST}:{port}"), dir.join(format!("{name}.log")));
         let http_address = free_address(port + HTTP_OFFSET)?;
         let output = File::options().create(true).append(true).open(&log)?;
-        // The nodes share the machine. Options that are given later replace these.
-        let memory = machine::memory() / 5 * 3 / members.len() as u64;
-        let threads = (machine::cores() * 3 / 8).max(2);
-        let child = Command::new(std::env::current_exe()?)
+        let mut command = Command::new(std::env::current_exe()?);
+        command
             .args(["node", "--name", &name, "--listen", &address, "--peer-listen", &peer_address])
             .args(["--coordinator", coordinator, "--dir"])
             .arg(dir.join(&name))
             .args(["--sentinel-listen", &free_address(port + SENTINEL_OFFSET)?])
             .args(["--http-listen", &http_address])
-            .args(["--memory", &memory.to_string(), "--threads", &threads.to_string()])
-            .args(&self.node_options)
+            .args(self.config.iter().flat_map(|path| ["--config".as_ref(), path.as_os_str()]))
+            .args(&self.node_options);
+        let options = options_of(&command)?;
+        // The nodes share the machine.
+        if options.memory.is_none() {
+            command.arg(format!("--memory={}", machine::memory() / 5 * 3 / members.len() as u64));
+        }
+        if options.threads.is_none() {
+            command.arg(format!("--threads={}", (machine::cores() * 3 / 8).max(2)));
+        }
+        let scheme =
+            if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };
+        let dashboard = format!("{scheme}://{http_address}");
+        let access = options.security.access()?;
+        let child = command
             .env(PARENT_VARIABLE, std::process::id().to_string())
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)
             .stderr(output)
             .spawn()?;
-        Ok(Process { name, address, http_address, log, child })
+        Ok(Process { name, address, dashboard, access, log, child })
+    }
+}
+
+/// What the node that `command` starts will make of its options, file and environment together.
+fn options_of(command: &Command) -> anyhow::Result<Box<node::Args>> {
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    match config::parse(&words.map(OsString::from).collect::<Vec<_>>())? {
+        crate::Command::Node(options) => Ok(options),
+        _ => unreachable!("only nodes are started"),
     }
 }
 
@@ -172,13 +198,13 @@ fn look(nodes: &mut Vec<Process>, ready: &mut bool) -> anyhow::Result<()> {
 
 fn announce(nodes: &[Process], primary: &str) {
     println!("Abreast is up.\n");
-    for Process { name, address, http_address, child, .. } in nodes {
+    for Process { name, address, dashboard, child, .. } in nodes {
         let role = if address == primary { "primary" } else { "backup " };
-        println!("  {name}  {role}  {address}  pid {}  http://{http_address}", child.id());
+        println!("  {name}  {role}  {address}  pid {}  {dashboard}", child.id());
     }
     // A backup's, since the first thing that anybody tries is to kill the primary.
     if let Some(backup) = nodes.iter().rfind(|node| node.address != primary) {
-        println!("\nDashboard:  http://{}", backup.http_address);
+        println!("\nDashboard:  {}", backup.dashboard);
     }
     let port = primary.rsplit(':').next().unwrap_or_default();
     println!("Try:        redis-cli -p {port} set greeting hello\nCtrl-C stops every node.");
@@ -188,7 +214,7 @@ fn announce(nodes: &[Process], primary: &str) {
 fn primary_if_ready(nodes: &[Process]) -> Option<String> {
     let mut primary = None;
     for node in nodes {
-        let report = Target { address: node.address.clone() }.report().ok()?;
+        let report = node.access.report(&node.address).ok()?;
         report.store?;
         primary = report.cluster.member(report.cluster.primary.as_ref()?)?.client_address.clone();
     }

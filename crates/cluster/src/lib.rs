@@ -46,12 +46,12 @@ mod tail;
 mod transfer;
 mod worker;
 
-pub use abreast_coordinator::Url;
+pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use coordination::init;
 pub use digests::DigestCheck;
 pub use error::{Error, RequestError};
-pub use link::Secret;
+pub use link::{PeerTls, Secret};
 pub use node::Node;
 pub use options::{Options, Tuning};
 pub use requests::{MemberDigest, Verification};

@@ -66,7 +66,12 @@ impl Node {
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
         let shared = Arc::new(Shared {
             name,
-            identity: Identity { cluster: config.cluster, name, secret },
+            identity: Identity {
+                cluster: config.cluster,
+                name,
+                secret,
+                tls: options.peer_tls.clone(),
+            },
             folder,
             outlets,
             launcher: Launcher::start(),

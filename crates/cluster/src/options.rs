@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{Secret, Timing, Url};
+use crate::{PeerTls, Secret, Timing, Url};
 
 /// What [`Node::start`](crate::Node::start) needs to know.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct Options {
     pub replay: abreast_replay::Options,
     /// The same on every node. Without one, whoever reaches the peer port is believed.
     pub peer_secret: Option<Secret>,
+    /// Without it, peers talk in the clear.
+    pub peer_tls: Option<PeerTls>,
     /// Normally the default.
     pub tuning: Tuning,
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use etcd_client::{Client, Compare, CompareOp, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
 
@@ -11,9 +12,35 @@ use crate::{Failure, Swap, Version, Versioned};
 /// How long a read waits for one endpoint, if there are others to try.
 const PATIENCE: Duration = Duration::from_millis(600);
 
+/// What TLS to etcd takes, in PEM.
+#[derive(PartialEq, Eq)]
+pub struct EtcdTls {
+    /// Who signed etcd's certificates.
+    pub authority: Vec<u8>,
+    /// A certificate to show etcd, and its private key.
+    pub identity: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+impl EtcdTls {
+    fn options(&self) -> ConnectOptions {
+        let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&self.authority));
+        ConnectOptions::new().with_tls(match &self.identity {
+            Some((certificate, key)) => tls.identity(Identity::from_pem(certificate, key)),
+            None => tls,
+        })
+    }
+}
+
+impl std::fmt::Debug for EtcdTls {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("EtcdTls(..)")
+    }
+}
+
 pub(crate) struct Etcd {
     endpoints: Vec<String>,
     key: String,
+    options: Option<ConnectOptions>,
     /// Counts connections made, to take the endpoints in turn.
     turn: AtomicUsize,
     /// The connection that answered last. A call takes it, and puts it back only if it answers
@@ -28,9 +55,10 @@ impl std::fmt::Debug for Etcd {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: &[String], cluster: &str) -> Self {
+    pub(crate) fn new(endpoints: &[String], cluster: &str, tls: Option<&EtcdTls>) -> Self {
         let (turn, working) = Default::default();
-        Self { endpoints: endpoints.to_vec(), key: format!("/abreast/{cluster}"), turn, working }
+        let (key, options) = (format!("/abreast/{cluster}"), tls.map(EtcdTls::options));
+        Self { endpoints: endpoints.to_vec(), key, options, turn, working }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
@@ -78,7 +106,7 @@ impl Etcd {
             return Ok(client);
         }
         let turn = self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len();
-        Ok(Client::connect([&self.endpoints[turn]], None).await?.kv_client())
+        Ok(Client::connect([&self.endpoints[turn]], self.options.clone()).await?.kv_client())
     }
 }
 

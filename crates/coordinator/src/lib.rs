@@ -12,6 +12,7 @@ mod url;
 
 use std::time::Duration;
 
+pub use etcd::EtcdTls;
 pub use url::{Url, UrlError};
 
 /// The longest that a call takes.
@@ -72,8 +73,8 @@ impl Coordinator {
     pub fn new(url: Url) -> Self {
         let backend = match &url {
             Url::File(path) => Backend::File(file::LockedFile::new(path)),
-            Url::Etcd { endpoints, cluster } => {
-                Backend::Etcd(etcd::Etcd::new(endpoints, cluster).into())
+            Url::Etcd { endpoints, cluster, tls } => {
+                Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.as_deref()).into())
             }
         };
         Self { url, backend }

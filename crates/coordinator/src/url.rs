@@ -3,6 +3,9 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
+
+use crate::EtcdTls;
 
 /// `file:///PATH`, or `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +18,8 @@ pub enum Url {
         endpoints: Vec<String>,
         /// Tells this cluster from others that use the same etcd.
         cluster: String,
+        /// Not part of the text. None for plain connections.
+        tls: Option<Arc<EtcdTls>>,
     },
 }
 
@@ -41,15 +46,18 @@ fn parse(text: &str) -> Option<Url> {
         let parts = endpoint.rsplit_once(':');
         parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
     };
-    (endpoints.iter().all(sound) && !cluster.is_empty())
-        .then(|| Url::Etcd { endpoints, cluster: cluster.to_owned() })
+    (endpoints.iter().all(sound) && !cluster.is_empty()).then(|| Url::Etcd {
+        endpoints,
+        cluster: cluster.to_owned(),
+        tls: None,
+    })
 }
 
 impl fmt::Display for Url {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::File(path) => write!(f, "file://{}", path.display()),
-            Self::Etcd { endpoints, cluster } => {
+            Self::Etcd { endpoints, cluster, .. } => {
                 write!(f, "etcd://{}/{cluster}", endpoints.join(","))
             }
         }

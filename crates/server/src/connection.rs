@@ -17,7 +17,7 @@ use crate::local::Client;
 use crate::relay::Relay;
 use crate::session::{Pause, Session};
 use crate::worker::Worker;
-use crate::{REQUEST_LIMITS, admin, errors};
+use crate::{admin, errors};
 
 /// How long a closing connection waits for its client to take the last replies.
 const LINGER: Duration = Duration::from_secs(2);
@@ -37,13 +37,13 @@ struct State {
 pub(crate) async fn serve(
     worker: &Worker,
     client: Client,
+    input: Input,
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut share = Share::new(client.server.buffers.clone());
     let mut announcements = client.server.announcements.subscribe();
-    let mut state =
-        Box::new(State { input: Input::new(REQUEST_LIMITS), session: Session::new(client) });
+    let mut state = Box::new(State { input, session: Session::new(client) });
     let mut relay = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
@@ -185,7 +185,7 @@ async fn sleep_until(deadline: Option<Instant>) {
 }
 
 /// Closing with requests unread would reset the connection, and could destroy the last replies.
-async fn close(
+pub(crate) async fn close(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {

@@ -26,6 +26,11 @@ impl Input {
         Self { bytes: Vec::new(), start: 0, whole: None, parser: Parser::new(limits) }
     }
 
+    /// Applies from the next request on.
+    pub(crate) fn set_limits(&mut self, limits: Limits) {
+        self.parser.set_limits(limits);
+    }
+
     /// The current request, if all of it has arrived.
     #[inline]
     pub(crate) fn peek(&mut self) -> Result<Option<Args<'_>>, ProtocolError> {

@@ -6,10 +6,12 @@
 //! those of the keys' shards. What the node may do at present comes from its `Service`.
 
 mod admin;
+mod auth;
 mod buffers;
 mod connection;
 mod errors;
 mod execute;
+mod gate;
 mod info;
 mod input;
 mod jobs;
@@ -30,6 +32,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::Node;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
+use abreast_security::{TlsAcceptor, Users};
 use tokio::sync::{broadcast, mpsc};
 
 pub use admin::Report;
@@ -44,7 +47,6 @@ const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
 
 /// How to serve.
-#[derive(Debug)]
 pub struct Options {
     /// Where clients connect.
     pub listener: TcpListener,
@@ -56,6 +58,10 @@ pub struct Options {
     pub memory: u64,
     /// Connections beyond this many are refused.
     pub max_clients: usize,
+    /// Who may sign in. If nobody, nobody has to.
+    pub users: Users,
+    /// With this, both listeners speak only TLS.
+    pub tls: Option<TlsAcceptor>,
 }
 
 /// What all connections share.
@@ -68,8 +74,17 @@ struct Server {
     port: u16,
     memory: u64,
     max_clients: usize,
+    users: Users,
+    tls: Option<TlsAcceptor>,
     clients: AtomicUsize,
     clients_ever: AtomicU64,
+}
+
+impl Server {
+    /// Whether nine tenths of the connections are taken.
+    fn is_crowded(&self) -> bool {
+        self.clients.load(Ordering::Relaxed) >= self.max_clients - self.max_clients / 10
+    }
 }
 
 /// Serves clients of `node` on background threads, for as long as the process runs.
@@ -83,6 +98,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
         port: options.listener.local_addr()?.port(),
         memory: options.memory,
         max_clients: options.max_clients,
+        users: options.users,
+        tls: options.tls,
         clients: 0.into(),
         clients_ever: 0.into(),
     });

@@ -10,8 +10,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use abreast_commands::{Command, describe, unknown_subcommand, wrong_arity};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply, parse_integer};
+use abreast_security::Role;
 
-use crate::{Server, errors, info, sentinel};
+use crate::{Server, auth, errors, info, sentinel};
 
 /// Bounds what a connection can make the node remember.
 const MAX_NAME_BYTES: usize = 1024;
@@ -31,8 +32,12 @@ pub(crate) struct Client {
     pub(crate) protocol: Protocol,
     /// Where the last data command ran. None if that is a position that may never commit.
     pub(crate) position: Option<Position>,
+    /// None until the client has signed in.
+    pub(crate) role: Option<Role>,
+    /// How many wrong passwords it has given.
+    pub(crate) failures: u8,
+    pub(crate) address: SocketAddr,
     id: u64,
-    address: SocketAddr,
     name: Vec<u8>,
     channels: BTreeSet<Vec<u8>>,
 }
@@ -47,21 +52,14 @@ impl Client {
     pub(crate) fn new(server: Arc<Server>, address: SocketAddr, port: Port) -> Self {
         server.clients.fetch_add(1, Ordering::Relaxed);
         let id = server.clients_ever.fetch_add(1, Ordering::Relaxed) + 1;
-        let (protocol, name, channels) = Default::default();
-        Self { server, port, protocol, position: Some(Position::ZERO), id, address, name, channels }
+        let (protocol, failures, name, channels) = Default::default();
+        let (position, role) = (Some(Position::ZERO), server.users.anonymous());
+        Self { server, port, protocol, position, role, failures, address, id, name, channels }
     }
 
     pub(crate) fn reset(&mut self) {
         (self.protocol, self.name, self.channels) = Default::default();
-    }
-
-    /// Whether this client may use `command`.
-    #[inline]
-    pub(crate) fn permit(&self, command: &Command) -> Result<(), &'static str> {
-        if self.port == Port::Sentinel && command.access != abreast_commands::Access::Server {
-            return Err("ERR this port is for Sentinel's commands only");
-        }
-        Ok(())
+        self.role = self.server.users.anonymous();
     }
 
     /// Runs a command that needs no data. All but the two for subscriptions give one reply.
@@ -86,7 +84,7 @@ impl Client {
             },
             ("time", _) => time(reply),
             ("wait" | "waitaof", numbers) => self.wait(numbers, reply),
-            ("auth", _) => reply.error("ERR AUTH called without any password configured"),
+            ("auth", words) => self.auth(words, reply),
             ("hello", options) => self.hello(options, reply),
             ("client", _) => self.client(args, reply),
             ("command", _) => describe(args, reply),
@@ -129,13 +127,19 @@ impl Client {
         let mut options = args.get(1..).unwrap_or_default();
         while let [option, rest @ ..] = options {
             options = match (&option.to_ascii_lowercase()[..], rest) {
-                (b"auth", [_, _, rest @ ..]) => rest,
+                (b"auth", [name, password, rest @ ..]) => match self.sign_in(name, password) {
+                    Ok(()) => rest,
+                    Err(error) => return reply.error(error),
+                },
                 (b"setname", [name, rest @ ..]) => match self.set_name(name) {
                     Ok(()) => rest,
                     Err(error) => return reply.error(error),
                 },
                 _ => return reply.error(errors::SYNTAX),
             };
+        }
+        if self.role.is_none() {
+            return reply.error(auth::NO_AUTH_FOR_HELLO);
         }
         self.protocol = protocol;
         reply.set_protocol(protocol);

@@ -17,7 +17,7 @@ use crate::input::Input;
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::local::Client;
 use crate::output::Output;
-use crate::{REQUEST_LIMITS, errors};
+use crate::{REQUEST_LIMITS, auth, errors};
 
 /// A request with more arguments, or a block with more bytes, is too much work for a thread that
 /// has other clients.
@@ -176,7 +176,9 @@ impl Session {
     }
 
     fn handle(&mut self, args: &[&[u8]], manner: Manner) -> Handled {
-        let Some(command) = self.look_up(args) else { return Ok(()) };
+        let Some(command) = self.look_up(args) else {
+            return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
+        };
         if command.access != Access::Server {
             return match self.multi {
                 Multi::No => self.run_single(command, args, manner),
@@ -206,7 +208,7 @@ impl Session {
             ("exec", false) => self.error("ERR EXEC without MULTI"),
             ("discard", false) => self.error("ERR DISCARD without MULTI"),
             ("watch", true) => self.error("ERR WATCH inside MULTI is not allowed"),
-            ("abreast" | "subscribe" | "unsubscribe", true) => {
+            ("abreast" | "auth" | "hello" | "subscribe" | "unsubscribe", true) => {
                 self.multi = Multi::Spoiled;
                 self.error("ERR Command not allowed inside a transaction")
             }
@@ -230,7 +232,7 @@ impl Session {
         match found {
             None => unknown_command(args, &mut reply),
             Some(command) if !command.accepts(args.len()) => wrong_arity(command.name, &mut reply),
-            Some(command) => match self.client.permit(command) {
+            Some(command) => match self.client.permit(command, args) {
                 Ok(()) => return found,
                 Err(error) => reply.error(error),
             },

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::local::Client;
 use crate::relay::Relay;
-use crate::{Server, connection};
+use crate::{Server, gate};
 
 /// How many of one worker's connections may have a thread of their own at once.
 const PATIENT_THREADS: usize = 16;
@@ -53,10 +53,9 @@ impl Worker {
     }
 
     async fn serve(&self, (socket, client): Arrival) -> io::Result<()> {
-        let mut socket = tokio::net::TcpStream::from_std(socket)?;
+        let socket = tokio::net::TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let (reader, writer) = socket.split();
-        connection::serve(self, client, reader, writer).await
+        gate::enter(self, socket, client).await
     }
 
     /// This thread's relay for the node's current service, if it has one.

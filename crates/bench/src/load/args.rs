@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use abreast_security::{Credentials, SignIn};
 use clap::value_parser;
 
 use super::arrivals::BURST_LENGTH;
@@ -16,9 +17,11 @@ pub struct Args {
     /// Nodes to start from. One is enough: the rest are discovered
     #[arg(value_name = "HOST:PORT", default_value = "127.0.0.1:7000", value_delimiter = ',')]
     pub(super) nodes: Vec<String>,
-    /// The nodes' password
-    #[arg(long, env = "ABREAST_PASSWORD", hide_env_values = true)]
-    pub(super) password: Option<String>,
+    #[command(flatten)]
+    pub(super) sign_in: SignIn,
+    /// What `sign_in` comes to, once it has been read.
+    #[arg(skip)]
+    pub(super) credentials: Option<Credentials>,
     /// Do not start until this many backups are serving
     #[arg(long, default_value_t = 0)]
     pub(super) backups: usize,

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use abreast_security::Credentials;
 use anyhow::{Result, bail, ensure};
 
 use super::wire::{self, Scanner, Stop, Token};
@@ -55,15 +56,15 @@ pub(super) struct Control(TcpStream);
 impl Control {
     pub(super) fn open(
         node: SocketAddr,
-        password: Option<&str>,
+        credentials: Option<&Credentials>,
         timeout: Duration,
     ) -> Result<Self> {
         let socket = TcpStream::connect_timeout(&node, timeout)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
         let mut control = Self(socket);
-        if let Some(password) = password {
-            control.call(&[b"AUTH", password.as_bytes()])?;
+        if let Some(credentials) = credentials {
+            control.call(&credentials.command())?;
         }
         Ok(control)
     }

@@ -143,8 +143,8 @@ impl<'a> Links<'a> {
             Interest::READABLE | Interest::WRITABLE,
         )?;
         let wait = self.topology.wait(self.args).command().filter(|_| for_writes);
-        Ok(match &self.args.password {
-            Some(password) => Connection::new(socket, &[b"AUTH", password.as_bytes()], wait, now),
+        Ok(match &self.args.credentials {
+            Some(credentials) => Connection::new(socket, &credentials.command(), wait, now),
             None => Connection::new(socket, &[b"PING"], wait, now),
         })
     }

@@ -37,7 +37,10 @@ pub use args::Args;
 use phase::{Generator, Pace, Plan};
 
 /// Runs the load and prints the results. The exit code says whether every answer was right.
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
+    if args.credentials.is_none() {
+        args.credentials = args.sign_in.credentials()?;
+    }
     let most_files = getrlimit(Resource::Nofile).maximum;
     // If this is refused and the files do run short, connecting says so.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });

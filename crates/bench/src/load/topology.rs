@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+use abreast_security::Credentials;
 use anyhow::{Context, Result, anyhow, ensure};
 
 use super::args::{Args, Wait};
@@ -34,7 +35,7 @@ impl Topology {
 
 /// Asks every node that it has heard of who it is.
 pub(super) struct Scout {
-    password: Option<String>,
+    credentials: Option<Credentials>,
     nodes: BTreeMap<SocketAddr, Node>,
 }
 
@@ -61,7 +62,7 @@ impl Scout {
                 resolve(node.as_str()).with_context(|| format!("no such node: {node}"))?;
             nodes.insert(address, Node::default());
         }
-        Ok(Self { password: args.password.clone(), nodes })
+        Ok(Self { credentials: args.credentials.clone(), nodes })
     }
 
     /// Goes once round the nodes. Of two that claim to be primary, the later epoch's is.
@@ -69,7 +70,7 @@ impl Scout {
         let mut trouble = anyhow!("no node says that it is the primary");
         let mut claims = Vec::new();
         for (&address, node) in &mut self.nodes {
-            match node.ask(address, self.password.as_deref()) {
+            match node.ask(address, self.credentials.as_ref()) {
                 Ok(claim) => claims.extend(claim.map(|claim| (address, claim))),
                 Err(error) => trouble = error.context(address),
             }
@@ -108,7 +109,7 @@ impl Scout {
         let found = topology.backups.len();
         ensure!(found >= args.backups, "{found} of {} backups are up", args.backups);
         let key = format!("bench:ready:{:x}", rand::random::<u64>());
-        let open = |node| Control::open(node, self.password.as_deref(), PATIENCE / 6);
+        let open = |node| Control::open(node, self.credentials.as_ref(), PATIENCE / 6);
         let mut primary = open(topology.primary)?;
         primary.call(&[b"SET", key.as_bytes(), b"yes"])?;
         if let Some(wait) = topology.wait(args).command() {
@@ -134,13 +135,17 @@ fn is_lasting(error: &anyhow::Error) -> bool {
 
 impl Node {
     /// Returns nothing while it rests.
-    fn ask(&mut self, address: SocketAddr, password: Option<&str>) -> Result<Option<Claim>> {
+    fn ask(
+        &mut self,
+        address: SocketAddr,
+        credentials: Option<&Credentials>,
+    ) -> Result<Option<Claim>> {
         let start = Instant::now();
         if self.rests_until.is_some_and(|until| start < until) {
             return Ok(None);
         }
         let control = self.control.take();
-        let control = control.map_or_else(|| Control::open(address, password, ASK_TIMEOUT), Ok);
+        let control = control.map_or_else(|| Control::open(address, credentials, ASK_TIMEOUT), Ok);
         let claim = control.and_then(|mut control| {
             let claim = Claim::ask(&mut control)?;
             self.control = Some(control);

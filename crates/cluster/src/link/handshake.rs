@@ -2,7 +2,9 @@
 //!
 //! Each end picks a nonce, and proves the secret by a keyed hash over both nonces and all that the
 //! caller claimed. The caller goes first, so a stranger learns nothing by calling. This keeps out
-//! those who can reach the port, not those who can read or alter the traffic.
+//! those who can reach the port. Those who can read or alter the traffic are kept out by TLS. The
+//! proofs then cover the TLS session too, so they are of no use to a go-between, even one that has
+//! a good certificate.
 
 use std::time::Duration;
 use std::{fmt, io};
@@ -13,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Link;
+use super::transport::{Binding, PeerTls, Socket, Transport};
 
 const VERSION: u32 = 1;
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +28,11 @@ impl Secret {
     /// Any bytes will do, if they are hard to guess.
     pub fn new(bytes: impl AsRef<[u8]>) -> Self {
         Self(blake3::derive_key("abreast 2027 peer secret", bytes.as_ref()))
+    }
+
+    /// The secret for one session.
+    fn bound_to(&self, session: &Binding) -> Self {
+        Self(blake3::keyed_hash(&self.0, session).into())
     }
 
     /// Comparing the result takes constant time.
@@ -83,6 +91,7 @@ pub(crate) struct Identity {
     pub(crate) name: Name,
     /// The empty secret, if none was given.
     pub(crate) secret: Secret,
+    pub(crate) tls: Option<PeerTls>,
 }
 
 impl Identity {
@@ -91,14 +100,18 @@ impl Identity {
         let (cluster, from) = (self.cluster, self.name);
         let hello = Hello { cluster, from, to, purpose, nonce: rand::random() };
         let steps = async {
-            let mut link = Link::new(TcpStream::connect(address).await?)?;
-            link.give_up_after(purpose.patience())?;
+            let stream = TcpStream::connect(address).await?;
+            let socket = Socket::of(&stream)?;
+            socket.give_up_after(purpose.patience())?;
+            let transport = Transport::call(stream, address, self.tls.as_ref()).await?;
+            let secret = self.secret.bound_to(&transport.binding);
+            let mut link = Link::new(&socket, transport);
             link.sender.send(&VERSION).await?;
             link.sender.send(&hello).await?;
             let challenge = link.receiver.receive::<Answer<u128>>().await?.map_err(refused)?;
-            link.sender.send(self.secret.prove("caller", &hello, challenge).as_bytes()).await?;
+            link.sender.send(secret.prove("caller", &hello, challenge).as_bytes()).await?;
             let proof = link.receiver.receive::<Answer<[u8; 32]>>().await?.map_err(refused)?;
-            let genuine = self.secret.prove("called", &hello, challenge) == proof;
+            let genuine = secret.prove("called", &hello, challenge) == proof;
             genuine.then_some(link).ok_or_else(|| refused("it does not know the secret".into()))
         };
         timeout(TIMEOUT, steps).await?
@@ -107,7 +120,10 @@ impl Identity {
     /// Takes a call, and says who it is from.
     pub(crate) async fn answer(&self, stream: TcpStream) -> io::Result<(Name, Purpose, Link)> {
         let steps = async {
-            let mut link = Link::new(stream)?;
+            let socket = Socket::of(&stream)?;
+            let transport = Transport::answer(stream, self.tls.as_ref()).await?;
+            let secret = self.secret.bound_to(&transport.binding);
+            let mut link = Link::new(&socket, transport);
             if link.receiver.receive::<u32>().await? != VERSION {
                 return refuse(link, format!("only peer protocol {VERSION} is spoken here")).await;
             }
@@ -115,16 +131,16 @@ impl Identity {
             let challenge: u128 = rand::random();
             link.sender.send(&Answer::Ok(challenge)).await?;
             let proof: [u8; 32] = link.receiver.receive().await?;
-            if self.secret.prove("caller", &hello, challenge) != proof {
+            if secret.prove("caller", &hello, challenge) != proof {
                 return refuse(link, "the peer secrets differ".into()).await;
             }
             if (hello.cluster, hello.to) != (self.cluster, self.name) {
                 let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
                 return refuse(link, reason).await;
             }
-            let proof = self.secret.prove("called", &hello, challenge);
+            let proof = secret.prove("called", &hello, challenge);
             link.sender.send(&Answer::Ok(proof.as_bytes())).await?;
-            link.give_up_after(hello.purpose.patience())?;
+            socket.give_up_after(hello.purpose.patience())?;
             Ok((hello.from, hello.purpose, link))
         };
         timeout(TIMEOUT, steps).await?

@@ -1,23 +1,22 @@
 //! A connection between two nodes: checksummed frames of bounded size, after a handshake.
 //!
-//! This is the only module that knows what the bytes travel on. TLS would go in [`Link::new`].
+//! This is the only module that knows what the bytes travel on.
 
 mod handshake;
+mod transport;
 
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use rustix::net::sockopt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::handshake::Secret;
 pub(crate) use self::handshake::{Identity, Purpose};
+pub use self::transport::PeerTls;
+use self::transport::{Reading, Socket, Transport, Writing};
 
 /// The payload's length as sent, its length before compression or 0, and its checksum.
 const HEADER_SIZE: usize = 12;
@@ -30,38 +29,23 @@ const DATA_BUFFER_SIZE: usize = 2 << 20;
 /// Smaller data is not worth compressing.
 const MIN_COMPRESSED_SIZE: usize = 512;
 
-#[derive(Debug)]
 pub(crate) struct Link {
     pub(crate) receiver: Receiver,
     pub(crate) sender: Sender,
 }
 
 impl Link {
-    fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        let compress = !stream.peer_addr()?.ip().to_canonical().is_loopback();
-        let (reading, writing) = stream.into_split();
-        Ok(Self {
+    fn new(socket: &Socket, Transport { reading, writing, .. }: Transport) -> Self {
+        Self {
             receiver: Receiver { stream: reading, buffer: BytesMut::new() },
-            sender: Sender { stream: writing, buffer: Vec::new(), compress },
-        })
-    }
-
-    /// Breaks the link if the other end takes nothing for `patience`, busy or idle. Left alone, TCP
-    /// backs off for minutes, and a healed partition would stay cut.
-    fn give_up_after(&self, patience: Duration) -> io::Result<()> {
-        let socket: &TcpStream = self.sender.stream.as_ref();
-        sockopt::set_socket_keepalive(socket, true)?;
-        sockopt::set_tcp_keepidle(socket, Duration::from_secs(1))?;
-        sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?;
-        Ok(sockopt::set_tcp_user_timeout(socket, patience.as_millis() as u32)?)
+            sender: Sender { stream: writing, buffer: Vec::new(), compress: !socket.is_loopback },
+        }
     }
 }
 
 /// The sending half. A cancelled call leaves it unusable.
-#[derive(Debug)]
 pub(crate) struct Sender {
-    stream: OwnedWriteHalf,
+    stream: Writing,
     buffer: Vec<u8>,
     /// Between machines the primary's outgoing bytes run out before its cores do.
     compress: bool,
@@ -95,6 +79,7 @@ impl Sender {
         header.put_u32_le(unpacked_size as u32);
         header.put_u32_le(xxh3_64(payload) as u32);
         self.stream.write_all(&self.buffer).await?;
+        self.stream.flush().await?;
         self.buffer.clear();
         self.buffer.shrink_to(2 * DATA_BUFFER_SIZE);
         Ok(())
@@ -102,9 +87,8 @@ impl Sender {
 }
 
 /// The receiving half. A cancelled call loses nothing.
-#[derive(Debug)]
 pub(crate) struct Receiver {
-    stream: OwnedReadHalf,
+    stream: Reading,
     buffer: BytesMut,
 }
 

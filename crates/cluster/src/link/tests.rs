@@ -3,7 +3,7 @@ use tokio::net::TcpListener;
 use super::*;
 
 fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
-    Identity { cluster, name: name.parse().unwrap(), secret: Secret::new(secret) }
+    Identity { cluster, name: name.parse().unwrap(), secret: Secret::new(secret), tls: None }
 }
 
 /// `caller` calls the member `to`, and reaches `b` of cluster 1.
@@ -26,8 +26,8 @@ async fn pair() -> (Sender, Receiver) {
 async fn the_wrong_secret_cluster_or_name_is_refused_at_both_ends() {
     for (cluster, secret, to) in [(1, "guess", "b"), (2, "secret", "b"), (1, "secret", "c")] {
         let (caller, called) = connect(identity(cluster, "a", secret), to).await;
-        assert_eq!(caller.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
-        assert_eq!(called.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+        assert_eq!(caller.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
+        assert_eq!(called.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
     }
 }
 

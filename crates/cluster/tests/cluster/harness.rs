@@ -94,6 +94,7 @@ impl Cluster {
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 2, ..Default::default() },
             peer_secret: Some(Secret::new("secret")),
+            peer_tls: None,
             tuning: Tuning {
                 segment_bytes: 256 << 10,
                 max_log_bytes: 2 << 20,

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use abreast_security::Credentials;
 use clap::Parser;
 use tempfile::TempDir;
 
@@ -16,6 +17,10 @@ use crate::load::{Args, run};
 
 const PASSWORD: &str = "sesame";
 const PAUSE: Duration = Duration::from_millis(20);
+
+fn signed(password: &str) -> Option<Credentials> {
+    Some(Credentials { user: None, password: password.into() })
+}
 
 struct Redis {
     process: Child,
@@ -42,7 +47,8 @@ impl Redis {
 
     fn call(&self, command: &str) -> anyhow::Result<Value> {
         let command: Vec<_> = command.split(' ').map(str::as_bytes).collect();
-        Control::open(self.address, Some(PASSWORD), Duration::from_secs(30))?.call(&command)
+        Control::open(self.address, signed(PASSWORD).as_ref(), Duration::from_secs(30))?
+            .call(&command)
     }
 
     /// Waits until the load has begun.
@@ -60,8 +66,8 @@ impl Redis {
             #[command(flatten)]
             args: Args,
         }
-        let line = format!("load {} --password {PASSWORD} --warmup 0 {options}", self.address);
-        Line::parse_from(line.split(' ')).args
+        let line = format!("load {} --warmup 0 {options}", self.address);
+        Args { credentials: signed(PASSWORD), ..Line::parse_from(line.split(' ')).args }
     }
 }
 
@@ -138,6 +144,6 @@ fn the_load_follows_a_failover() {
 #[test]
 fn a_wrong_password_is_reported_at_once() {
     let redis = Redis::start(None);
-    let args = Args { password: Some("wrong".into()), ..redis.args("--wait none") };
+    let args = Args { credentials: signed("wrong"), ..redis.args("--wait none") };
     assert!(format!("{:#}", run(args).unwrap_err()).contains("WRONGPASS"));
 }

@@ -1,0 +1,39 @@
+//! A node's log, on standard error.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Logging {
+    /// What to log: error, warn, info or debug, or by crate, as in info,abreast_server=debug.
+    #[arg(long, value_name = "FILTER", default_value = "info", env = "ABREAST_LOG")]
+    log: String,
+    /// How to write it. JSON is one object a line.
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "ABREAST_LOG_FORMAT")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Logging {
+    pub(crate) fn start(&self) -> anyhow::Result<()> {
+        let filter = EnvFilter::try_new(&self.log).context("--log is not a filter")?;
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        match self.log_format {
+            Format::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
+            Format::Json => logs.json().flatten_event(true).with_span_list(false).init(),
+        }
+        Ok(())
+    }
+
+    /// Whether a fatal error must go in the log too, so that every line can be parsed.
+    pub(crate) fn is_structured(&self) -> bool {
+        matches!(self.log_format, Format::Json)
+    }
+}

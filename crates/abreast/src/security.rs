@@ -1,0 +1,171 @@
+//! The options for passwords, the peer secret and TLS, and the rule for listening beyond loopback.
+
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
+
+use abreast_cluster::{EtcdTls, PeerTls, Secret, Url};
+use abreast_security::{Credentials, Role, SecretText, TlsAcceptor, Users, parse_users, read_pem};
+use anyhow::{Context, bail, ensure};
+use clap::builder::BoolishValueParser;
+
+use crate::target::Access;
+
+/// Whoever sees one handshake can try guesses at leisure, so a short secret is none.
+const MIN_PEER_SECRET_BYTES: usize = 16;
+
+/// How a node guards its ports.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub(crate) struct Security {
+    /// A file that holds the password of the user `default`, an admin. Or use ABREAST_PASSWORD.
+    #[arg(long, value_name = "FILE", env = "ABREAST_PASSWORD_FILE")]
+    password_file: Option<PathBuf>,
+    /// A file of lines `NAME read-only|read-write|admin PASSWORD`. Or use ABREAST_USERS.
+    #[arg(long, value_name = "FILE", env = "ABREAST_USERS_FILE")]
+    users_file: Option<PathBuf>,
+    /// A file that holds the secret that all nodes share. Or use ABREAST_PEER_SECRET.
+    #[arg(long, value_name = "FILE", env = "ABREAST_PEER_SECRET_FILE")]
+    peer_secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    tls: Tls,
+    /// This node's certificate chain, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_TLS_CERT")]
+    tls_cert: Option<PathBuf>,
+    /// Its private key, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_TLS_KEY")]
+    tls_key: Option<PathBuf>,
+    /// Listen beyond loopback with no password or peer authentication.
+    #[arg(long, env = "ABREAST_INSECURE", value_parser = BoolishValueParser::new())]
+    insecure: bool,
+}
+
+/// The TLS options that a node shares with the commands that talk to it.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Tls {
+    /// Use TLS: on all ports, or as in --tls=peers,http on some.
+    #[arg(long, value_name = "PORTS", env = "ABREAST_TLS", help_heading = "Security")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "all")]
+    #[arg(value_delimiter = ',')]
+    tls: Vec<Ports>,
+    /// The authority that signed the nodes' certificates, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_TLS_CA", help_heading = "Security")]
+    tls_ca: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Ports {
+    #[value(alias = "true")]
+    All,
+    Clients,
+    Peers,
+    Http,
+}
+
+impl Tls {
+    fn covers(&self, ports: Ports) -> bool {
+        self.tls.contains(&Ports::All) || self.tls.contains(&ports)
+    }
+
+    /// How to reach a node's client port with `credentials`.
+    pub(crate) fn access(&self, credentials: Option<Credentials>) -> anyhow::Result<Access> {
+        ensure!(self.tls_ca.is_none() || !self.tls.is_empty(), "--tls-ca needs --tls");
+        let authority = self.tls_ca.as_deref().map(read_pem).transpose()?;
+        Ok(Access { credentials, encrypted: self.covers(Ports::Clients), authority })
+    }
+}
+
+impl Security {
+    pub(crate) fn users(&self) -> anyhow::Result<Users> {
+        Ok(Users::new(&self.accounts()?))
+    }
+
+    fn accounts(&self) -> anyhow::Result<Vec<(Credentials, Role)>> {
+        let listed = SecretText::find(self.users_file.as_deref(), "ABREAST_USERS")?;
+        let mut accounts = listed.as_ref().map(parse_users).transpose()?.unwrap_or_default();
+        let password = SecretText::find(self.password_file.as_deref(), "ABREAST_PASSWORD")?;
+        accounts
+            .extend(password.map(|password| (Credentials { user: None, password }, Role::Admin)));
+        Ok(accounts)
+    }
+
+    /// How to reach a node that has these options, as its user of least power.
+    pub(crate) fn access(&self) -> anyhow::Result<Access> {
+        let least = self.accounts()?.into_iter().min_by_key(|(_, role)| *role);
+        self.tls.access(least.map(|(credentials, _)| credentials))
+    }
+
+    pub(crate) fn peer_secret(&self) -> anyhow::Result<Option<Secret>> {
+        match SecretText::find(self.peer_secret_file.as_deref(), "ABREAST_PEER_SECRET")? {
+            Some(text) if text.expose().len() < MIN_PEER_SECRET_BYTES => {
+                bail!("the peer secret must have at least {MIN_PEER_SECRET_BYTES} characters")
+            }
+            found => Ok(found.map(|text| Secret::new(text.expose()))),
+        }
+    }
+
+    /// None if `ports` are plain.
+    pub(crate) fn acceptor(&self, ports: Ports) -> anyhow::Result<Option<TlsAcceptor>> {
+        match (&self.tls.tls[..], &self.tls_cert, &self.tls_key) {
+            ([], None, None) => Ok(None),
+            ([_, ..], Some(_), Some(_)) if !self.tls.covers(ports) => Ok(None),
+            ([_, ..], Some(cert), Some(key)) => Ok(Some(abreast_security::acceptor(cert, key)?)),
+            _ => bail!("--tls, --tls-cert and --tls-key go together"),
+        }
+    }
+
+    pub(crate) fn peer_tls(&self) -> anyhow::Result<Option<PeerTls>> {
+        let Some(acceptor) = self.acceptor(Ports::Peers)? else { return Ok(None) };
+        let authority = self.tls.tls_ca.as_deref().context("TLS between peers needs --tls-ca")?;
+        Ok(Some(PeerTls { acceptor, connector: abreast_security::connector(authority)? }))
+    }
+
+    /// Refuses an address beyond loopback, unless the node is guarded or is meant not to be.
+    pub(crate) fn permit_listening(&self, address: &str) -> anyhow::Result<()> {
+        let resolved = address.to_socket_addrs();
+        let mut resolved = resolved.with_context(|| format!("{address} is not a HOST:PORT"))?;
+        if self.insecure || resolved.all(|address| address.ip().to_canonical().is_loopback()) {
+            return Ok(());
+        }
+        let lacking = match (self.accounts()?.is_empty(), self.peer_secret()?.is_none()) {
+            (false, false) => return Ok(()),
+            (true, false) => "--password-file or --users-file",
+            (false, true) => "--peer-secret-file",
+            (true, true) => "--peer-secret-file, and --password-file or --users-file",
+        };
+        bail!(
+            "refusing to listen on {address} with no authentication: give {lacking}; or --insecure"
+        )
+    }
+}
+
+/// Where the coordinator is, and how to be let in.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Coordinator {
+    /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
+    #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
+    coordinator: Url,
+    /// Use TLS to etcd, trusting this authority, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CA", help_heading = "Security")]
+    etcd_ca: Option<PathBuf>,
+    /// A certificate to show etcd, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CERT", help_heading = "Security")]
+    etcd_cert: Option<PathBuf>,
+    /// Its private key, in PEM.
+    #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_KEY", help_heading = "Security")]
+    etcd_key: Option<PathBuf>,
+}
+
+impl Coordinator {
+    pub(crate) fn url(&self) -> anyhow::Result<Url> {
+        let mut url = self.coordinator.clone();
+        let (authority, identity) = match (&self.etcd_ca, &self.etcd_cert, &self.etcd_key) {
+            (None, None, None) => return Ok(url),
+            (Some(ca), None, None) => (ca, None),
+            (Some(ca), Some(cert), Some(key)) => (ca, Some((read_pem(cert)?, read_pem(key)?))),
+            _ => bail!("--etcd-cert and --etcd-key go together, and with --etcd-ca"),
+        };
+        let Url::Etcd { tls, .. } = &mut url else { bail!("--etcd-ca is only for etcd") };
+        *tls = Some(EtcdTls { authority: read_pem(authority)?, identity }.into());
+        Ok(url)
+    }
+}

@@ -1,0 +1,126 @@
+//! What a link's bytes travel on: TCP, or TLS over it.
+
+use std::os::fd::OwnedFd;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use std::{fmt, io};
+
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::ConnectionCommon;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// Left alone, TLS asks the socket for 4 KiB at a time.
+const CIPHERTEXT_BUFFER_SIZE: usize = 256 << 10;
+
+pub(super) type Reading = Box<dyn AsyncRead + Send + Unpin>;
+pub(super) type Writing = Box<dyn AsyncWrite + Send + Unpin>;
+/// A value that only the two ends of one TLS session know. Zeroes without TLS.
+pub(super) type Binding = [u8; 32];
+
+/// How links are encrypted. Every node has this, or none has.
+#[derive(Clone)]
+pub struct PeerTls {
+    /// Shows a certificate for the host in this member's peer address.
+    pub acceptor: TlsAcceptor,
+    /// Checks the other members' certificates.
+    pub connector: TlsConnector,
+}
+
+impl fmt::Debug for PeerTls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PeerTls(..)")
+    }
+}
+
+pub(super) struct Transport {
+    pub(super) reading: Reading,
+    pub(super) writing: Writing,
+    pub(super) binding: Binding,
+}
+
+impl Transport {
+    /// The caller's end of `stream`, which was made to `address`.
+    pub(super) async fn call(
+        stream: TcpStream,
+        address: &str,
+        tls: Option<&PeerTls>,
+    ) -> io::Result<Self> {
+        let Some(tls) = tls else { return Ok(Self::plain(stream)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
+        let stream = BufReader::with_capacity(CIPHERTEXT_BUFFER_SIZE, stream);
+        let stream = tls.connector.connect(name.to_owned(), stream).await?;
+        Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
+    }
+
+    /// The other end.
+    pub(super) async fn answer(stream: TcpStream, tls: Option<&PeerTls>) -> io::Result<Self> {
+        let Some(tls) = tls else { return Ok(Self::plain(stream)) };
+        let stream = BufReader::with_capacity(CIPHERTEXT_BUFFER_SIZE, stream);
+        let stream = tls.acceptor.accept(stream).await?;
+        Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
+    }
+
+    fn plain(stream: TcpStream) -> Self {
+        let (reading, writing) = stream.into_split();
+        Self { reading: Box::new(reading), writing: Box::new(writing), binding: [0; 32] }
+    }
+
+    fn encrypted(binding: Binding, stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        let (reading, writing) = tokio::io::split(stream);
+        Self { reading: Box::new(Greedy(reading)), writing: Box::new(writing), binding }
+    }
+}
+
+fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {
+    let label = b"EXPORTER-Channel-Binding";
+    session.export_keying_material([0; 32], label, None).map_err(io::Error::other)
+}
+
+/// Reads all that has arrived, as a socket does, where TLS would give one record. A backup syncs
+/// once for each read, so that is what lets it catch up.
+struct Greedy<R>(R);
+
+impl<R: AsyncRead + Unpin> AsyncRead for Greedy<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut room = buffer.remaining();
+        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
+        while (1..room).contains(&buffer.remaining()) {
+            room = buffer.remaining();
+            // A failed session goes on failing, so the next call will report it.
+            let _ = Pin::new(&mut self.0).poll_read(context, buffer);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// A second handle on a link's socket, since the first disappears into its [`Transport`].
+pub(super) struct Socket {
+    handle: OwnedFd,
+    pub(super) is_loopback: bool,
+}
+
+impl Socket {
+    pub(super) fn of(stream: &TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let is_loopback = stream.peer_addr()?.ip().to_canonical().is_loopback();
+        Ok(Self { handle: rustix::io::fcntl_dupfd_cloexec(stream, 0)?, is_loopback })
+    }
+
+    /// Breaks the link if the other end takes nothing for `patience`, busy or idle. Left alone, TCP
+    /// backs off for minutes, and a healed partition would stay cut.
+    pub(super) fn give_up_after(&self, patience: Duration) -> io::Result<()> {
+        sockopt::set_socket_keepalive(&self.handle, true)?;
+        sockopt::set_tcp_keepidle(&self.handle, Duration::from_secs(1))?;
+        sockopt::set_tcp_keepintvl(&self.handle, Duration::from_secs(1))?;
+        Ok(sockopt::set_tcp_user_timeout(&self.handle, patience.as_millis() as u32)?)
+    }
+}

@@ -1,0 +1,41 @@
+//! Who may come in, and how the way in is encrypted: secrets, users and TLS settings.
+//!
+//! This crate reads them and judges passwords. Each listener enforces them for itself.
+//! No type here shows a secret in its `Debug`, and no error quotes one.
+
+mod secret;
+mod tls;
+mod users;
+
+use std::path::PathBuf;
+
+pub use secret::{Credentials, SecretText, SignIn};
+pub use tls::{acceptor, connector, read_pem};
+pub use tokio_rustls::{TlsAcceptor, TlsConnector};
+pub use users::{DEFAULT_USER, Role, Users, parse_users};
+
+/// A secret, a certificate or a list of users cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file cannot be read, or does not hold what it should.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, String),
+    /// A variable is set, but not to a secret.
+    #[error("{0} is empty, or is not text")]
+    Variable(&'static str),
+    /// This line of the list of users is malformed.
+    #[error("line {0} of the users is not `NAME read-only|read-write|admin PASSWORD`")]
+    UserLine(usize),
+    /// The list of users names nobody.
+    #[error("the list of users is empty")]
+    NoUsers,
+    /// A user is named, with nothing to sign in with.
+    #[error("--user needs a password, from --password-file or ABREAST_PASSWORD")]
+    NoPassword,
+}
+
+impl Error {
+    fn file(path: &std::path::Path, why: impl ToString) -> Self {
+        Self::File(path.to_owned(), why.to_string())
+    }
+}

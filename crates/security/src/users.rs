@@ -1,0 +1,104 @@
+//! Users, their roles, and the check of a password.
+
+use std::fmt;
+
+use crate::{Credentials, Error, SecretText};
+
+/// Who signs in with a password and no name.
+pub const DEFAULT_USER: &str = "default";
+
+/// What a user may do. Each role may do all that the one before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reads any key, and the cluster's status.
+    ReadOnly,
+    /// Also writes.
+    ReadWrite,
+    /// Also empties the store and changes the cluster.
+    Admin,
+}
+
+/// Reads lines of `NAME ROLE PASSWORD`. Blank lines, and those that start with `#`, are skipped.
+pub fn parse_users(text: &SecretText) -> Result<Vec<(Credentials, Role)>, Error> {
+    let mut users = Vec::new();
+    for (line, number) in text.expose().lines().zip(1..) {
+        let (name, role, password) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [] => continue,
+            [first, ..] if first.starts_with('#') => continue,
+            [name, "read-only", password] => (name, Role::ReadOnly, password),
+            [name, "read-write", password] => (name, Role::ReadWrite, password),
+            [name, "admin", password] => (name, Role::Admin, password),
+            _ => return Err(Error::UserLine(number)),
+        };
+        let password = password.into();
+        users.push((Credentials { user: Some(name.to_owned()), password }, role));
+    }
+    if users.is_empty() { Err(Error::NoUsers) } else { Ok(users) }
+}
+
+/// Those who may sign in. A name may come twice, so that its password can be changed gradually.
+#[derive(Clone, Default)]
+pub struct Users(Vec<(blake3::Hash, Role)>);
+
+impl Users {
+    /// Keeps only a hash of each name and password.
+    pub fn new(users: &[(Credentials, Role)]) -> Self {
+        let entry = |(Credentials { user, password }, role): &(Credentials, Role)| {
+            let name = user.as_deref().unwrap_or(DEFAULT_USER);
+            (fingerprint(name.as_bytes(), password.expose().as_bytes()), *role)
+        };
+        Self(users.iter().map(entry).collect())
+    }
+
+    /// The role of one who has not signed in: everything if there are no users, or else nothing.
+    pub fn anonymous(&self) -> Option<Role> {
+        self.0.is_empty().then_some(Role::Admin)
+    }
+
+    /// The role that this name and password earn. Every entry is compared, each in constant time,
+    /// so the time taken shows neither which names exist nor how near a guess was.
+    pub fn check(&self, name: &[u8], password: &[u8]) -> Option<Role> {
+        let given = fingerprint(name, password);
+        self.0.iter().filter(|(known, _)| *known == given).map(|(_, role)| *role).max()
+    }
+}
+
+impl fmt::Debug for Users {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Users({})", self.0.len())
+    }
+}
+
+fn fingerprint(name: &[u8], password: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(blake3::hash(name).as_bytes(), password)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(text: &str) -> Result<Vec<(Credentials, Role)>, Error> {
+        parse_users(&text.into())
+    }
+
+    #[test]
+    fn a_password_works_only_with_its_own_name() {
+        let list = "# Ours.\n\nann admin old\nann admin new\n  an\tread-only nold\n";
+        let users = Users::new(&parse(list).unwrap());
+        assert_eq!(users.check(b"ann", b"old"), Some(Role::Admin));
+        assert_eq!(users.check(b"ann", b"new"), Some(Role::Admin));
+        assert_eq!(users.check(b"an", b"nold"), Some(Role::ReadOnly));
+        assert_eq!(users.check(b"an", b"old"), None);
+        assert_eq!(users.check(b"", b""), None);
+        assert_eq!(users.anonymous(), None);
+    }
+
+    #[test]
+    fn a_faulty_list_is_refused_without_being_quoted() {
+        for list in ["ann root sesame", "ann sesame", "ann admin open sesame", "# sesame"] {
+            let error = parse(list).unwrap_err();
+            assert!(!format!("{error} {error:?}").contains("sesame"));
+        }
+        assert!(!format!("{:?}", parse("ann admin sesame")).contains("sesame"));
+    }
+}
