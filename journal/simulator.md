@@ -5,7 +5,8 @@ liveness had no check at all. `crates/sim` runs the shipped state machine under 
 
 **A million seeds** (0 to 999,999, on 2027-01-04) broke no promise, and every cluster became whole again. That took 44 minutes of CPU, or 8 on eight
 threads of a busy machine: 5.1 billion events, 97 million writes acknowledged, 414 million reads served, 2.7 million primaries, 964,000 checkpoints
-installed, 103,000 tails cut, and 447,000 swaps that landed though their node was told that they had failed. The tests run the first 5,000.
+installed, 103,000 tails cut, and 447,000 swaps that landed though their node was told that they had failed.
+A switchover has since been made to wait longer for a slow disk, and the first 100,000 passed again. The tests run the first 5,000.
 
 **It found** no lost write, and these. The seeds are those of the code at the time.
 
