@@ -34,6 +34,7 @@ receiver syncs and confirms by itself, on the same connection.
 - That bound first applied to members that were following, too. In a test with a small bound, one 60 MiB record sent two healthy backups to a
   rebuild. Only the disk's room, or 64 GiB, now takes the log from under a member that is there.
 - Threads for new streams were started under the lock. On a swamped machine that took up to 0.4 s, and held up heartbeats. Another thread starts them now.
+- `verify` gave up on a member whose replay stood still for 10 s, which a 60 MiB record on a swamped machine brought about. It waits 60 s now.
 - A switchover waited 0.9 s for its last writes. With the disk swamped by other work, a test saw one end with a write left uncertain
   (not lost). It now waits as long as a sync may take, 3 s.
 

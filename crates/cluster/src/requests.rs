@@ -15,6 +15,8 @@ use crate::shared::Shared;
 use crate::{RequestError, chores, clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
+const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -187,11 +189,16 @@ async fn wait_for_digest(
         if report.rebuilding {
             return Err("it is being rebuilt");
         }
-        let approaching = report.readable < position && report.readable > moved.1;
-        if approaching || bulletin.verifying == position && report.readable >= position {
-            moved = (clock::now(), report.readable);
-        } else if clock::now() > moved.0 + shared.options.tuning.timing.patience {
-            return Err("it did not reach that position, or did not digest it");
+        let reached = report.readable.min(position);
+        if reached > moved.1 || reached == position && bulletin.verifying == position {
+            moved = (clock::now(), reached);
+        }
+        let idle = clock::now() - moved.0;
+        if reached < position && idle > MAX_STANDSTILL {
+            return Err("its replay stands still before that position");
+        }
+        if reached == position && idle > shared.options.tuning.timing.patience {
+            return Err("it passed that position without a digest, by a restart or a rebuild");
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -112,7 +112,9 @@ impl Receiver {
             if let Some(frame) = self.take_frame(max_size)? {
                 return Ok(frame);
             }
-            if self.buffer.capacity() - self.buffer.len() < buffer_size / 8 {
+            // With a whole header in the buffer, there is room for its frame already.
+            let room = self.buffer.capacity() - self.buffer.len();
+            if self.buffer.len() < HEADER_SIZE && room < buffer_size / 8 {
                 self.buffer.reserve(buffer_size);
             }
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
@@ -129,6 +131,8 @@ impl Receiver {
             return Err(io::Error::other("a frame is too large"));
         }
         if self.buffer.len() < HEADER_SIZE + size {
+            // A large frame gets its room at once, and is not copied again each time that doubles.
+            self.buffer.reserve(HEADER_SIZE + size - self.buffer.len());
             return Ok(None);
         }
         self.buffer.advance(HEADER_SIZE);

@@ -5,6 +5,7 @@ mod harness;
 use std::fs;
 
 use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Unavailable, Url};
+use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
 use abreast_store::Change;
 use harness::{Cluster, eventually, get, name, put};
@@ -86,6 +87,38 @@ fn a_primary_with_no_backup_saves_nothing_and_its_tail_is_cut() {
     cluster.launch(primary);
     cluster.check();
     assert_eq!(get(&cluster.node(primary).service().unwrap(), b"unsaved"), None);
+}
+
+#[test]
+fn a_deposed_primary_acknowledges_nothing_more_and_goes_back_to_replaying() {
+    let mut cluster = Cluster::start();
+    cluster.write(100);
+    let (primary, service) = cluster.primary();
+    let backups: Vec<_> = cluster.running().filter(|index| *index != primary).collect();
+    backups.iter().for_each(|index| cluster.kill(*index));
+    let position = put(&service, b"uncertain", b"").unwrap();
+
+    // Somebody has raised the epoch, and got no further.
+    let coordinator = Coordinator::new(cluster.options(0).coordinator);
+    eventually(|| {
+        let found = cluster.runtime.block_on(coordinator.read()).ok()??;
+        let mut value: serde_json::Value = serde_json::from_slice(&found.value).unwrap();
+        for counter in ["epoch", "version"] {
+            value["config"][counter] = (value["config"][counter].as_u64().unwrap() + 1).into();
+        }
+        value["config"]["leader"].take();
+        let swap = coordinator.swap(found.version, value.to_string().into_bytes());
+        matches!(cluster.runtime.block_on(swap), Ok(Swap::Done(_))).then_some(())
+    });
+    assert!(!cluster.is_saved(&service, position));
+    assert_eq!(get(&service, b"uncertain"), None);
+
+    // Its log is the best, so the write does commit in the end, by way of replay.
+    backups.iter().for_each(|index| cluster.launch(*index));
+    cluster.write(100);
+    cluster.check();
+    assert!(get(&cluster.node(primary).service().unwrap(), b"uncertain").is_some());
+    assert!(service.progress().borrow().readable < position);
 }
 
 #[test]
