@@ -25,6 +25,8 @@ use crate::{Error, Event, Shared};
 
 /// The files in a checkpoint, and so the most threads that can work on it.
 pub(crate) const PARTS: usize = 8;
+/// How many work on it, until the next one is due.
+const CALM_THREADS: usize = 2;
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// How many headers are copied before others get a turn at the shard.
@@ -88,8 +90,6 @@ fn write_files(
     engine: &Engine,
     end: Mark,
 ) -> Result<(Vec<PathBuf>, Digest), Error> {
-    // A burst of threads would take cores from clients, so it is kept for catching up.
-    let threads = if store.checkpoints_due.load(Ordering::Relaxed) > 1 { PARTS } else { 2 };
     let next = AtomicUsize::new(0);
     let work = || -> Result<Vec<_>, Error> {
         let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -97,7 +97,15 @@ fn write_files(
         parts.map(|part| write_part(store, engine.file(part)?, part, end)).collect()
     };
     std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        let mut workers: Vec<_> = (0..CALM_THREADS).map(|_| scope.spawn(work)).collect();
+        // A burst of threads would take cores from clients, so it is kept for catching up.
+        while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
+            if store.checkpoints_due.load(Ordering::Relaxed) > 1 {
+                workers.extend((CALM_THREADS..PARTS).map(|_| scope.spawn(work)));
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
         let (mut files, mut total) = (Vec::new(), Digest::default());
         for worker in workers {
             for (file, digest) in worker.join().expect("a checkpoint thread panicked")? {

@@ -71,6 +71,8 @@ fn sweep(mut shard: ShardGuard<'_>) -> Vec<Rows> {
 
 fn sweep_headers(shard: &mut Shard, garbage: &mut Vec<Rows>) {
     let Shard { headers, on_disk, evicted_newest, growth, checkpointed, .. } = shard;
+    let idle = headers.iter().filter(|h| !h.listed && !h.used.load(Ordering::Relaxed));
+    idle.for_each(|header| header.rows.prefetch());
     let evicted = headers.extract_if(|header| {
         !std::mem::take(header.used.get_mut()) && !header.listed && header.newest() <= *checkpointed
     });
