@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Reruns the measurements of docs/replay.md, and redraws its plots. All of them take about a quarter
+# of an hour, and want 32 idle cores, 32 GB of memory and 40 GB of disk under TMPDIR.
+#
+#   scripts/bench-replay.sh            everything
+#   scripts/bench-replay.sh GROUP…     only these groups; they are listed in replay/measure.py
+#   scripts/bench-replay.sh --redraw   only the plots, from the figures in docs/img/replay/
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh python3-matplotlib
+if [[ ${1:-} != --redraw ]]; then
+  make build
+  for group in ${*:-$(scripts/replay/measure.py --list)}; do
+    scripts/replay/measure.py "$group" | tee "target/replay-$group.csv"
+    mv "target/replay-$group.csv" "docs/img/replay/$group.csv"
+  done
+fi
+scripts/replay/plot.py
