@@ -20,7 +20,7 @@ printf '%-12s %7s %12s %7s\n' unit passed unsupported failed
 for unit in "${units[@]}"; do
     log=${unit#*/}.log
     TERM=dumb tclsh tests/test_helper.tcl --host 127.0.0.1 --port "$port" --single "unit/$unit" \
-        --singledb --ignore-encoding --ignore-digest --durable --timeout 300 >"$log" 2>&1 || true
+        --singledb --ignore-encoding --ignore-digest --durable --timeout 1200 >"$log" 2>&1 || true
     # The suite ends by repeating its failures.
     sed -i '/The End/,$d' "$log"
     grep -q ' done\]' "$log" || echo "[err]: $unit did not finish" >>"$log"

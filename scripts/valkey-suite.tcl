@@ -13,7 +13,7 @@ proc socket {args} {
 # if that failed. Those requests are answered here. A command that Abreast lacks ends its test at
 # once, rather than after waiting for a client to block.
 set ::tuning [join {
-    "function flush" "debug quicklist-packed-threshold" "memory usage"
+    "function flush" "debug quicklist-packed-threshold" "memory usage" "object refcount"
     "config .et (save|hash-|set-|zset-|list-)"
 } |]
 set ::lacking [join {
@@ -30,7 +30,7 @@ proc ::valkey::__dispatch__raw__ {id method argv} {
     if {[regexp "^($::tuning)" $request]} {
         switch -glob $request {
             "config get*" { return [list [lindex $argv 1] 128] }
-            "memory*" { return 1 }
+            "memory*" - "object*" { return 1 }
             default { return OK }
         }
     }

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command as Process, Stdio};
 use std::time::{Duration, Instant};
@@ -152,12 +153,12 @@ fn normalize(name: &str, value: Value) -> Value {
     }
 }
 
-fn compare(redis: &mut impl Target, local: &mut Local, args: &[&str]) -> Result<(), String> {
+fn compare(redis: &mut impl Target, us: &mut impl Target, args: &[&str]) -> Result<(), String> {
     let name = args[0].to_lowercase();
     if name == "spop" {
         redis.call(&["copy", args.get(1).unwrap_or(&""), "backup"]);
     }
-    let (ours, theirs) = (local.call(args), redis.call(args));
+    let (ours, theirs) = (us.call(args), redis.call(args));
     if name == "spop" && redis.line("exists backup") == "1" {
         // Have Redis lose the members that we lost, all of which it must have.
         redis.call(&["rename", "backup", args[1]]);
@@ -173,22 +174,26 @@ fn compare(redis: &mut impl Target, local: &mut Local, args: &[&str]) -> Result<
     }
 }
 
-fn run(protocol: Protocol, first_seed: u64) {
+/// Compares `ours` with Redis, and calls `audit` on it now and then.
+fn run<T: Target>(ours: &mut T, audit: fn(&mut T), protocol: Protocol) {
     let mut redis = Redis::start();
-    redis.client.line(if protocol == Protocol::Resp3 { "hello 3" } else { "hello 2" });
+    let mut seeds = 0..SEEDS;
+    if protocol == Protocol::Resp3 {
+        redis.client.line("hello 3");
+        seeds = SEEDS..2 * SEEDS;
+    }
     let mut failures = Vec::new();
-    for seed in first_seed..first_seed + SEEDS {
+    for seed in seeds {
         let members = [6, 20, 40, 300][seed as usize % 4];
         let mut requests = Requests { rng: StdRng::seed_from_u64(seed), shapes: shapes(), members };
-        let mut local = Local { protocol, ..Local::at_present() };
-        redis.client.line("flushall");
+        assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
         let outcome = (0..REQUESTS).try_for_each(|step| {
             if step % 20 == 0 {
-                local.audit();
+                audit(ours);
             }
             let args = requests.next();
             let args: Vec<_> = args.iter().map(String::as_str).collect();
-            compare(&mut redis.client, &mut local, &args)
+            compare(&mut redis.client, ours, &args)
         });
         failures.extend(outcome.map_err(|failure| format!("seed {seed}: {failure}")).err());
     }
@@ -197,12 +202,20 @@ fn run(protocol: Protocol, first_seed: u64) {
 
 #[test]
 fn replies_match_in_resp2() {
-    run(Protocol::Resp2, 0);
+    run(&mut Local::at_present(), Local::audit, Protocol::Resp2);
 }
 
 #[test]
 fn replies_match_in_resp3() {
-    run(Protocol::Resp3, SEEDS);
+    let protocol = Protocol::Resp3;
+    run(&mut Local { protocol, ..Local::at_present() }, Local::audit, protocol);
+}
+
+#[test]
+#[ignore = "needs SERVER, the HOST:PORT of a primary that it may empty"]
+fn replies_match_from_a_running_cluster() {
+    let address = std::env::var("SERVER").expect("SERVER is the primary's address");
+    run(&mut Remote::new(TcpStream::connect(address).unwrap()), |_| (), Protocol::Resp2);
 }
 
 #[test]
