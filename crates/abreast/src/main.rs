@@ -1,6 +1,7 @@
 //! The command line.
 
 mod admin;
+mod backup;
 mod config;
 mod logging;
 mod machine;
@@ -36,6 +37,8 @@ enum Command {
     Node(Box<node::Args>),
     #[command(flatten)]
     Admin(admin::Command),
+    #[command(flatten)]
+    Backup(backup::Command),
     /// Measures this store, or another.
     #[command(subcommand)]
     Bench(Bench),
@@ -66,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Node(args) => node::run(*args),
         Command::Admin(command) => admin::run(command),
+        Command::Backup(command) => backup::run(command).map(|()| ExitCode::SUCCESS),
         Command::Bench(Bench::Load(args)) => abreast_bench::load::run(*args),
         Command::Bench(Bench::Replay(args)) => abreast_bench::replay::run(*args),
     }

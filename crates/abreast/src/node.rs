@@ -17,6 +17,7 @@ use crate::security::{Coordinator, Ports, Security};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+const HOUR: Duration = Duration::from_secs(3600);
 /// How long a client may be silent before its machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 
@@ -70,6 +71,9 @@ pub(crate) struct Args {
     /// Connections beyond this many are refused.
     #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
     max_clients: usize,
+    /// How often, as primary, to have every node digest all its data, as `verify` does.
+    #[arg(long, value_name = "N", default_value = "6", env = "ABREAST_SCRUB_HOURS")]
+    scrub_hours: std::num::NonZeroU16,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -120,7 +124,10 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
         },
         peer_secret: args.security.peer_secret()?,
         peer_tls: args.security.peer_tls()?,
-        tuning: Tuning::default(),
+        tuning: Tuning {
+            scrub_interval: HOUR * args.scrub_hours.get().into(),
+            ..Tuning::default()
+        },
     })?;
     let serving = abreast_server::Options {
         listener,

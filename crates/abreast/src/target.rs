@@ -92,7 +92,7 @@ impl Access {
     }
 }
 
-fn explain(error: RedisError) -> anyhow::Error {
+pub(crate) fn explain(error: RedisError) -> anyhow::Error {
     match (error.code(), error.detail()) {
         (Some("NOAUTH"), _) => {
             anyhow!("the node wants a password: give --password-file, or set ABREAST_PASSWORD")

@@ -31,12 +31,24 @@ pub(crate) enum Call {
 /// Creates a cluster of `members`, each a name and a peer address. The first starts as primary.
 /// Blocks, and must not be called from a runtime's thread.
 pub fn init(url: Url, members: Vec<(String, String)>) -> Result<(), Error> {
+    create(url, first_config(members)?)
+}
+
+pub(crate) fn first_config(members: Vec<(String, String)>) -> Result<Config, Error> {
     let (names, addresses): (BTreeSet<_>, BTreeSet<_>) = members.iter().cloned().unzip();
     if members.len() < 2 || names.len().min(addresses.len()) < members.len() {
         return Err(Error::Members);
     }
     let members = members.into_iter().map(|(name, at)| Ok(Member::new(name.parse()?, at)));
-    let config = Config::new(rand::random(), members.collect::<Result<_, Error>>()?);
+    Ok(Config::new(rand::random(), members.collect::<Result<_, Error>>()?))
+}
+
+/// Finds out before any long work that [`create`] would fail.
+pub(crate) fn ensure_vacant(url: &Url) -> Result<(), Error> {
+    block_on(Coordinator::new(url.clone()).read())?.map_or(Ok(()), |_| Err(Error::AlreadyExists))
+}
+
+pub(crate) fn create(url: Url, config: Config) -> Result<(), Error> {
     match block_on(Coordinator::new(url).create(encode(config)))? {
         Swap::Done(_) => Ok(()),
         Swap::Conflict(_) => Err(Error::AlreadyExists),

@@ -23,6 +23,7 @@
 //! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
+mod backup;
 mod chores;
 mod clock;
 mod coordination;
@@ -48,6 +49,7 @@ mod worker;
 
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
+pub use backup::{Backup, BackupError, Manifest, restore};
 pub use coordination::init;
 pub use digests::DigestCheck;
 pub use error::{Error, RequestError};

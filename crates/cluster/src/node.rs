@@ -10,6 +10,7 @@ use abreast_replication::{Command, Halt, History, LogId, Name, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
+use crate::backup::{self, Backup, BackupError};
 use crate::disk::{self, Disk};
 use crate::driver::{self, Driver};
 use crate::folder::Folder;
@@ -112,7 +113,13 @@ impl Node {
 
     /// Has every member digest its whole state at one position.
     pub async fn verify(&self) -> Result<Verification, RequestError> {
-        requests::verify(&self.shared).await
+        let position = requests::mark_verify_point(&self.shared).await?;
+        Ok(requests::gather_digests(&self.shared, position).await)
+    }
+
+    /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.
+    pub async fn backup(&self) -> Result<Backup, BackupError> {
+        backup::take(&self.shared).await
     }
 
     /// Has the primary hand over, losing nothing: by default to the backup that has replayed most.

@@ -60,8 +60,19 @@ pub(crate) async fn ask_primary(
     shared: &Arc<Shared>,
     request: Request,
 ) -> Result<Option<Position>, RequestError> {
-    let primary = shared.driver.lock().machine.primary();
-    ask(shared, primary.ok_or(RequestError::NoPrimary)?, request).await
+    ask(shared, primary(shared).await?, request).await
+}
+
+/// Waits out an election. A backup also hears of a new primary a little after its clients do.
+pub(crate) async fn primary(shared: &Shared) -> Result<Name, RequestError> {
+    let deadline = clock::now() + 2 * shared.options.tuning.timing.silence;
+    loop {
+        let primary = shared.driver.lock().machine.primary();
+        if primary.is_some() || clock::now() > deadline {
+            return primary.ok_or(RequestError::NoPrimary);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Has the member `name` do `request`.
@@ -156,16 +167,19 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
     Ok(())
 }
 
+pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<Position, RequestError> {
+    Ok(ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?)
+}
+
 /// Waits for each member's digest for as long as it is at work on it, or moving towards it.
-pub(crate) async fn verify(shared: &Arc<Shared>) -> Result<Verification, RequestError> {
-    let position = ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?;
+pub(crate) async fn gather_digests(shared: &Shared, position: Position) -> Verification {
     let names: Vec<Name> = members(shared).iter().map(|member| member.name).collect();
     let mut members = Vec::new();
     for name in names {
         let digest = wait_for_digest(shared, name, position).await.map_err(str::to_owned);
         members.push(MemberDigest { name: name.to_string(), digest });
     }
-    Ok(Verification { position, members })
+    Verification { position, members }
 }
 
 fn members(shared: &Shared) -> Vec<MemberStatus> {

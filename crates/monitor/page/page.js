@@ -123,8 +123,7 @@ function state({ reachable, store, rebuilding, holdup, congested, lag_ms, in_syn
   if (store !== "sound") return ["bad", "Its data differs"];
   if (congested) return ["warn", "Waiting for its checkpoints"];
   if (holdup?.waiting_ms >= HOLDUP_MS) {
-    const batch = `${count(holdup.records)} records (${size(holdup.bytes)}) at ${count(holdup.first)}`;
-    return ["warn", `Held ${count(holdup.waiting_ms)} ms by ${batch}`];
+    return ["warn", `Held ${count(holdup.waiting_ms)} ms by ${size(holdup.bytes)} at ${count(holdup.first)}`];
   }
   if (lag_ms === null) return ["warn", "Catching up"];
   if (lag_ms >= MAX_LAG_MS) return ["bad", "Behind, and refusing reads"];

@@ -1,8 +1,11 @@
-//! `ABREAST subcommand …`: what the command line asks of a running cluster. Each reply is JSON.
+//! `ABREAST subcommand …`: what the command line asks of a running cluster. Each reply is JSON,
+//! except for the bytes of a backup.
 
+use std::fmt::Display;
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 
-use abreast_cluster::{Node, RequestError, Status};
+use abreast_cluster::{Backup, Node, Status};
 use abreast_resp::Reply;
 use abreast_store::Stats;
 use serde::{Deserialize, Serialize};
@@ -10,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Server;
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name or ACCEPT-LOSS";
+    MEMBER-REMOVE name, REBUILD name, ACCEPT-LOSS, BACKUP or BACKUP-READ file offset";
 
 /// What `ABREAST STATUS` answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,34 +32,53 @@ impl Report {
     }
 }
 
-/// A request that may take a while, and its JSON or its error.
-pub(crate) type Errand = Pin<Box<dyn Future<Output = Result<String, String>> + Send>>;
+/// A request that may take a while, and its answer or its error.
+pub(crate) type Errand = Pin<Box<dyn Future<Output = Answer> + Send>>;
+type Answer = Result<Vec<u8>, String>;
 
-pub(crate) fn errand(server: &Server, args: &[&[u8]]) -> Errand {
-    let node = server.node.clone();
+/// The backup that a connection has asked for. The node keeps its files until the connection ends.
+pub(crate) type HeldBackup = Arc<OnceLock<Backup>>;
+
+pub(crate) fn errand(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> Errand {
+    let (node, held) = (server.node.clone(), held.clone());
     let words: Vec<String> = args.iter().map(|arg| String::from_utf8_lossy(arg).into()).collect();
     Box::pin(async move {
         match (words[0].to_ascii_lowercase().as_str(), &words[1..]) {
-            ("status", []) => json(Ok(Report::of(&node))),
+            ("status", []) => json(Ok::<_, String>(Report::of(&node))),
             ("verify", []) => json(node.verify().await),
             ("switchover", to @ ([] | [_])) => json(node.switchover(to.first().cloned()).await),
             ("member-add", [name, at]) => json(node.add_member(name.clone(), at.clone()).await),
             ("member-remove", [name]) => json(node.remove_member(name.clone()).await),
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
             ("accept-loss", []) => json(node.accept_loss().await),
+            ("backup", []) if held.get().is_some() => Err("ERR one backup a connection".into()),
+            ("backup", []) => {
+                json(node.backup().await.map(|new| &held.get_or_init(|| new).manifest))
+            }
+            ("backup-read", [file, offset]) => {
+                read_backup(held, file.clone(), offset.parse().map_err(|_| USAGE)?).await
+            }
             _ => Err(USAGE.to_owned()),
         }
     })
 }
 
-fn json(result: Result<impl Serialize, RequestError>) -> Result<String, String> {
-    let value = result.map_err(|error| format!("ERR {error}"))?;
-    Ok(serde_json::to_string(&value).expect("a report is plain data"))
+async fn read_backup(held: HeldBackup, file: String, offset: u64) -> Answer {
+    let read = move || {
+        let backup = held.get().ok_or("ERR send ABREAST BACKUP first")?;
+        backup.read(&file, offset).map_err(|error| format!("ERR cannot read that file: {error}"))
+    };
+    tokio::task::spawn_blocking(read).await.expect("a read does not panic")
 }
 
-pub(crate) fn reply(result: Result<String, String>, reply: &mut Reply<'_>) {
+fn json(result: Result<impl Serialize, impl Display>) -> Answer {
+    let value = result.map_err(|error| format!("ERR {error}"))?;
+    Ok(serde_json::to_vec(&value).expect("a report is plain data"))
+}
+
+pub(crate) fn reply(result: Answer, reply: &mut Reply<'_>) {
     match result {
-        Ok(json) => reply.bulk(json),
+        Ok(bytes) => reply.bulk(bytes),
         Err(error) => reply.error(error),
     }
 }

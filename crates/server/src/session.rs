@@ -10,7 +10,7 @@ use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
 use abreast_store::Pace;
 
-use crate::admin::{self, Errand};
+use crate::admin::{self, Errand, HeldBackup};
 use crate::buffers::Share;
 use crate::execute::{Job, Outcome, execute};
 use crate::input::Input;
@@ -74,6 +74,7 @@ pub(crate) struct Session {
     multi: Multi,
     queue: Queue,
     watched: Watched,
+    backup: HeldBackup,
     /// When the current request, an `AT`, gives up.
     deadline: Option<Instant>,
     max_wait: Duration,
@@ -104,6 +105,7 @@ impl Session {
             multi,
             queue,
             watched,
+            backup: HeldBackup::default(),
             deadline: None,
             max_wait: MAX_WAIT,
             overloaded_since: None,
@@ -219,7 +221,7 @@ impl Session {
                 self.ok()
             }
             ("abreast", false) => {
-                Err(Pause::Errand(admin::errand(&self.client.server, &args[1..])))
+                Err(Pause::Errand(admin::errand(&self.client.server, &self.backup, &args[1..])))
             }
             (_, false) => self.answer_locally(command, args),
         }

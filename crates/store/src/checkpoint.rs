@@ -6,7 +6,7 @@
 //! the digest that nodes compare is of what memory held and what the disk now holds.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -292,16 +292,26 @@ fn take_listed_collections(shard: &mut ShardGuard<'_>) -> Vec<Field> {
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.
 fn verify(store: &Shared, parts: Vec<engine::Part<'_>>, mark: Mark) {
-    let total = std::thread::scope(|scope| {
-        let digest = |part: engine::Part<'_>| part.digest(|| store.check_open());
-        let workers: Vec<_> = parts.into_iter().map(|p| scope.spawn(move || digest(p))).collect();
-        workers.into_iter().try_fold(Digest::default(), |mut total, worker| {
-            total += worker.join().expect("a digest thread panicked")?;
-            Ok(total)
-        })
-    });
-    match total {
+    match digest_all(parts, &|| store.check_open()) {
         Ok(digest) => (store.on_event)(Event::Verified { mark, digest }),
         Err(error) => store.report(error),
     }
+}
+
+/// Reads all of the [exported](crate::Store::export) checkpoint in `dir`, and changes nothing.
+/// Returns its end, and the digest that [`Event::Verified`] would give there.
+pub fn inspect(dir: &Path) -> Result<(Mark, Digest), Error> {
+    let engine = Engine::open_read_only(dir)?;
+    Ok((engine.mark()?, digest_all(engine.everything(VERIFY_THREADS), &|| Ok(()))?))
+}
+
+fn digest_all(
+    parts: Vec<engine::Part<'_>>,
+    go_on: &(impl Fn() -> Result<(), Error> + Sync),
+) -> Result<Digest, Error> {
+    std::thread::scope(|scope| {
+        let spawn = |part| scope.spawn(move || engine::Part::digest(part, go_on));
+        let workers: Vec<_> = parts.into_iter().map(spawn).collect();
+        workers.into_iter().map(|worker| worker.join().expect("a digest thread panicked")).sum()
+    })
 }

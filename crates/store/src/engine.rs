@@ -82,6 +82,12 @@ impl Engine {
         Ok(Self { db: DB::open(&options, dir)?, options, dir: dir.to_owned() })
     }
 
+    /// Opens an engine without writing anything to its folder.
+    pub(crate) fn open_read_only(dir: &Path) -> Result<Self, Error> {
+        let options = options(32 << 20);
+        Ok(Self { db: DB::open_for_read_only(&options, dir, false)?, options, dir: dir.to_owned() })
+    }
+
     /// The end of the prefix that the engine holds.
     pub(crate) fn mark(&self) -> Result<Mark, Error> {
         match self.db.get(MARK)? {

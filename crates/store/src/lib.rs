@@ -49,6 +49,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use checkpoint::inspect;
 pub use digest::Digest;
 pub use install::Change;
 pub use reader::Pace;

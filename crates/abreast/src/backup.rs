@@ -1,0 +1,112 @@
+//! `abreast backup`, `abreast check-backup` and `abreast restore`.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use abreast_cluster::Manifest;
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use redis::Connection;
+
+use crate::security::Coordinator;
+use crate::target::{Target, explain};
+
+const CHUNK_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    /// Copies a node's data to a new folder on this machine, without pausing the node.
+    Backup {
+        #[command(flatten)]
+        node: Target,
+        /// The folder to create.
+        folder: PathBuf,
+        /// The most to fetch in a second, so that the node's disk and network have room to spare.
+        #[arg(long, value_name = "SIZE", default_value = "100MiB")]
+        rate: ByteSize,
+    },
+    /// Reads all of a backup, and compares it with its digest.
+    CheckBackup {
+        /// The backup.
+        folder: PathBuf,
+    },
+    /// Creates a new cluster from a backup. Run it on the first member's machine, in place of `init`.
+    Restore {
+        /// The backup.
+        folder: PathBuf,
+        /// The first member's data folder, which must be empty.
+        #[arg(long, env = "ABREAST_DIR")]
+        dir: PathBuf,
+        /// Each member's name and peer address.
+        #[arg(long, value_name = "NAME=HOST:PORT,…", env = "ABREAST_MEMBERS", required = true)]
+        #[arg(value_delimiter = ',', value_parser = crate::parse_member)]
+        members: Vec<(String, String)>,
+        #[command(flatten)]
+        coordinator: Coordinator,
+    },
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Backup { node, folder, rate } => {
+            ensure!(rate.as_u64() > 0, "--rate must be more than 0");
+            let connection = node.access()?.connect(&node.address, None)?;
+            fs::create_dir(&folder)
+                .with_context(|| format!("cannot create {}", folder.display()))?;
+            let manifest = back_up(connection, &folder, rate).inspect_err(|_| {
+                // If it cannot be deleted, its lack of a manifest still shows that it is unfinished.
+                let _ = fs::remove_dir_all(&folder);
+            })?;
+            describe(&manifest);
+            println!("Saved in {}, and checked.", folder.display());
+        }
+        Command::CheckBackup { folder } => {
+            let manifest = Manifest::read(&folder)?;
+            manifest.check(&folder)?;
+            describe(&manifest);
+            println!("The backup is whole.");
+        }
+        Command::Restore { folder, dir, members, coordinator } => {
+            let first = members[0].0.clone();
+            describe(&abreast_cluster::restore(&folder, &dir, coordinator.url()?, members)?);
+            println!(
+                "Restored and checked. Start {first} on that folder, and the rest on empty ones."
+            );
+        }
+    }
+    Ok(())
+}
+
+fn back_up(mut node: Connection, folder: &Path, rate: ByteSize) -> anyhow::Result<Manifest> {
+    // Like `verify`, this takes as long as a read of all the data.
+    let json: String = redis::cmd("ABREAST").arg("BACKUP").query(&mut node).map_err(explain)?;
+    let manifest: Manifest = serde_json::from_str(&json)?;
+    node.set_read_timeout(Some(CHUNK_WITHIN))?;
+    for (name, size) in manifest.files() {
+        let mut file = File::create_new(folder.join(name))?;
+        let mut offset = 0;
+        while offset < size {
+            let began = Instant::now();
+            let read = redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
+            let chunk: Vec<u8> = read.map_err(explain)?;
+            ensure!(!chunk.is_empty(), "the node's copy of {name} ends early");
+            file.write_all(&chunk)?;
+            offset += chunk.len() as u64;
+            let due = Duration::from_secs_f64(chunk.len() as f64 / rate.as_u64() as f64);
+            std::thread::sleep(due.saturating_sub(began.elapsed()));
+        }
+        file.sync_all()?;
+    }
+    drop(node);
+    manifest.finish(folder)?;
+    Ok(manifest)
+}
+
+fn describe(manifest: &Manifest) {
+    let Manifest { mark, digest, confirmed_by, .. } = manifest;
+    let size = ByteSize(manifest.files().map(|(_, size)| size).sum());
+    println!("position {}: {} keys in {size}", mark.position, mark.totals.keys);
+    println!("digest {digest}, as found by {}", confirmed_by.join(", "));
+}

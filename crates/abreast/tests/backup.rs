@@ -1,0 +1,132 @@
+//! `backup`, `check-backup` and `restore`, on real processes.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::{Cluster, Finished, cli, wait_until};
+use tempfile::TempDir;
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+/// Makes `cluster`, which has never run, go on from `backup`.
+fn restore(cluster: &Cluster, backup: &Path) -> Finished {
+    let members = [0, 1, 2].map(|node| cluster.member(node)).join(",");
+    let (dir, url) = (cluster.node_dir(0), cluster.coordinator());
+    cli(&[
+        "restore",
+        text(backup),
+        "--dir",
+        text(&dir),
+        "--coordinator",
+        &url,
+        "--members",
+        &members,
+    ])
+}
+
+/// Three nodes for which there is no cluster yet.
+fn vacant() -> Cluster {
+    let cluster = Cluster::create(3);
+    fs::remove_file(cluster.dir().join("coordinator")).unwrap();
+    cluster
+}
+
+/// Takes a backup while a client adds to `a` and `b` together. Returns the least `a` it must hold.
+fn back_up_under_load(cluster: &Cluster, backup: &Path) -> i64 {
+    let (node, mut writer) = (cluster.backups()[0], cluster.connect_primary());
+    let before = writer.pipeline(&["INCR a", "INCR b"]).list()[0].int();
+    let done = AtomicBool::new(false);
+    let finished = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                writer.pipeline(&["MULTI", "INCR a", "INCR b", "EXEC"]).list()[3].list();
+            }
+        });
+        let finished = cli(&["backup", &cluster.address(node), text(backup)]);
+        done.store(true, Ordering::Relaxed);
+        finished
+    });
+    finished.success();
+    let scratch = cluster.node_dir(node).join("scratch");
+    wait_until("the node lets go of its files", || fs::read_dir(&scratch).unwrap().count() == 0);
+    before
+}
+
+#[test]
+fn a_backup_taken_under_load_becomes_a_cluster_that_survives_a_failover() {
+    let shelf = TempDir::new().unwrap();
+    let backup = shelf.path().join("backup");
+    let mut old = Cluster::start(3);
+    // Enough for a file of several chunks, of values that do not compress.
+    let value =
+        |n: u64| (1..200).map(|i| format!("{:x}", (n + i).wrapping_pow(77 + i as u32))).collect();
+    let values: Vec<String> = (0..1500).map(|n| value(n * 1000)).collect();
+    let fill = values.iter().enumerate().map(|(n, value)| format!("HSET album {n} {value}"));
+    old.connect_primary().pipeline(&fill.collect::<Vec<_>>());
+    // So the backup is of a later epoch than a new cluster's first, and one member is away.
+    old.kill(old.primary());
+    let least = back_up_under_load(&old, &backup);
+    drop(old);
+    cli(&["check-backup", text(&backup)]).success();
+
+    let mut new = vacant();
+    restore(&new, &backup).success();
+    assert!(restore(&new, &backup).failure().contains("already exists"));
+    new.start_all();
+    new.admin("verify", &[]).success();
+    assert_eq!(new.connect_primary().ask("SET after restore"), "OK");
+    let is_in_sync = || !new.admin("status", &[]).success().contains("outside the sync set");
+    wait_until("all are in the sync set", is_in_sync);
+    new.kill(new.primary());
+    let mut client = new.connect_primary();
+    assert!(client.ask("GET a").int() >= least);
+    assert_eq!(client.ask("GET a").int(), client.ask("GET b").int());
+    assert_eq!(client.ask("GET after"), "restore");
+    for (n, value) in values.iter().enumerate() {
+        assert_eq!(client.ask(&format!("HGET album {n}")), value);
+    }
+}
+
+#[test]
+fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
+    let shelf = TempDir::new().unwrap();
+    let backup = shelf.path().join("backup");
+    let old = Cluster::start(2);
+    back_up_under_load(&old, &backup);
+    assert!(old.admin("backup", &[text(&backup)]).failure().contains("cannot create"));
+    drop(old);
+
+    let new = vacant();
+    let is_refused = |path: &Path, bytes: Option<Vec<u8>>, why: &str| {
+        let original = fs::read(path).unwrap();
+        bytes.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+        for complaint in [cli(&["check-backup", text(&backup)]), restore(&new, &backup)] {
+            let complaint = complaint.failure();
+            assert!(complaint.contains(why), "{complaint}");
+        }
+        fs::write(path, original).unwrap();
+    };
+    let manifest = backup.join("backup.json");
+    is_refused(&manifest, None, "never finished");
+    let mut json: serde_json::Value =
+        serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
+    json["digest"] = "1234".into();
+    is_refused(&manifest, Some(json.to_string().into()), "should have");
+    let paths = fs::read_dir(&backup).unwrap().map(|entry| entry.unwrap().path());
+    for table in paths.filter(|path| text(path).ends_with(".sst")) {
+        is_refused(&table, None, "damaged");
+        let mut bytes = fs::read(&table).unwrap();
+        bytes[10] ^= 1;
+        is_refused(&table, Some(bytes), "damaged");
+    }
+
+    fs::write(new.node_dir(0).join("precious"), "").unwrap();
+    assert!(restore(&new, &backup).failure().contains("not empty"));
+    fs::remove_file(new.node_dir(0).join("precious")).unwrap();
+    restore(&new, &backup).success();
+}

@@ -1,0 +1,266 @@
+//! Backups: a checkpoint that leaves the cluster, and becomes the start of another.
+//!
+//! The primary marks a point in the log at which every node takes a checkpoint and digests its
+//! whole state, as for `abreast verify`. The node that was asked holds on to that checkpoint's files
+//! by hard links, so nothing pauses and nothing is copied until the operator fetches them. The digest
+//! goes with the files. It is one that the primary also found, and it is worked out again from the
+//! files after they are fetched and after they are restored.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::{Mark, Position, Writer, sync_dir};
+use abreast_replication::Name;
+use abreast_store::Digest;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use crate::folder::{Folder, read_json, write_json};
+use crate::shared::Shared;
+use crate::{Error, RequestError, Tuning, Url, Verification, clock, coordination, requests};
+
+const FORMAT: u32 = 1;
+/// Written last, so a folder that has one is whole.
+const MANIFEST: &str = "backup.json";
+const CHUNK_SIZE: u64 = 1 << 20;
+/// A busy store may have moved on to its next checkpoint before this one could be linked.
+const ATTEMPTS: usize = 5;
+const CHECKPOINT_LIMIT: Duration = Duration::from_secs(120);
+
+/// Why there is no backup, or why one cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The primary did not mark a point.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// The node did not get to that point in time, or kept going past it.
+    #[error("this node could not hold a checkpoint for the backup: see the status, or try another")]
+    NoCheckpoint,
+    /// Its digest is missing or differs.
+    #[error("this node's data could not be shown to match the primary's: run `abreast verify`")]
+    Unconfirmed,
+    /// The folder has no manifest.
+    #[error("this is not a backup, or it was never finished: it has no {MANIFEST}")]
+    Unfinished,
+    /// The files do not hold what the manifest says.
+    #[error("the backup is damaged: {0}")]
+    Damaged(String),
+    /// A restore never replaces anything.
+    #[error("the data folder is not empty")]
+    NotEmpty,
+    /// A disk or the coordinator failed.
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+impl From<io::Error> for BackupError {
+    fn from(error: io::Error) -> Self {
+        Self::Other(error.into())
+    }
+}
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    /// The end of the prefix.
+    pub mark: Mark,
+    /// Of the whole state there.
+    pub digest: Digest,
+    /// The members that found that digest.
+    pub confirmed_by: Vec<String>,
+    files: Vec<(String, u64)>,
+}
+
+impl Manifest {
+    /// Reads the manifest of the backup in `dir`.
+    pub fn read(dir: &Path) -> Result<Self, BackupError> {
+        let path = dir.join(MANIFEST);
+        match read_json::<Self>(&path)?.ok_or(BackupError::Unfinished)? {
+            manifest if manifest.format == FORMAT => Ok(manifest),
+            _ => Err(Error::Format(path.display().to_string()).into()),
+        }
+    }
+
+    /// Each file's name and size. No name leads out of the folder, wherever the manifest came from.
+    pub fn files(&self) -> impl Iterator<Item = (&str, u64)> {
+        let files = self.files.iter().map(|(name, size)| (name.as_str(), *size));
+        files.filter(|(name, _)| Path::new(name).file_name() == Some(name.as_ref()))
+    }
+
+    /// Digests the files in `dir`, and changes none.
+    pub fn check(&self, dir: &Path) -> Result<(), BackupError> {
+        let found = abreast_store::inspect(dir).map_err(|e| BackupError::Damaged(e.to_string()))?;
+        if found == (self.mark, self.digest) {
+            return Ok(());
+        }
+        Err(BackupError::Damaged(format!(
+            "it has the digest {} at position {}, and should have {} at {}",
+            found.1, found.0.position, self.digest, self.mark.position
+        )))
+    }
+
+    /// Makes the synced files in `dir` a backup, if they pass the check.
+    pub fn finish(&self, dir: &Path) -> Result<(), BackupError> {
+        self.check(dir)?;
+        write_json(&dir.join(MANIFEST), self)?;
+        Ok(dir.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)?)
+    }
+}
+
+/// A checkpoint that a node keeps for as long as this lives.
+#[derive(Debug)]
+pub struct Backup {
+    /// What it holds.
+    pub manifest: Manifest,
+    links: Links,
+}
+
+impl Backup {
+    /// The next bytes of one of the manifest's files. It waits for the disk.
+    pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
+        self.manifest.files().find(|file| file.0 == name).ok_or(io::ErrorKind::NotFound)?;
+        let mut file = File::open(self.links.dir().join(name))?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut chunk = Vec::with_capacity(CHUNK_SIZE as usize);
+        file.take(CHUNK_SIZE).read_to_end(&mut chunk).map(|_| chunk)
+    }
+}
+
+/// A scratch folder of hard links. It is None only while it is dropped.
+#[derive(Debug)]
+struct Links(Option<TempDir>);
+
+impl Links {
+    fn dir(&self) -> std::path::PathBuf {
+        self.0.as_ref().expect("it has not been dropped").path().join("checkpoint")
+    }
+}
+
+impl Drop for Links {
+    /// They may be the last links to large files, and this thread may have clients waiting.
+    fn drop(&mut self) {
+        let scratch = self.0.take();
+        drop(std::thread::Builder::new().name("unlink".into()).spawn(move || drop(scratch)));
+    }
+}
+
+/// Holds a checkpoint that has every write acknowledged before the call.
+pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
+    for _ in 0..ATTEMPTS {
+        let position = requests::mark_verify_point(shared).await?;
+        let linker = Arc::clone(shared);
+        let linked = tokio::task::spawn_blocking(move || link(&linker, position)).await;
+        let (links, mark, files) = linked.map_err(io::Error::other)??;
+        if mark.position == position {
+            let verification = requests::gather_digests(shared, position).await;
+            let primary = requests::primary(shared).await?;
+            let (digest, confirmed_by) =
+                confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
+            let manifest = Manifest { format: FORMAT, mark, digest, confirmed_by, files };
+            return Ok(Backup { manifest, links });
+        }
+    }
+    Err(BackupError::NoCheckpoint)
+}
+
+type Linked = (Links, Mark, Vec<(String, u64)>);
+
+/// Links the first checkpoint that it sees at `position` or beyond.
+fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
+    let links = Links(Some(shared.folder.scratch()?));
+    let store = Arc::clone(&shared.driver.lock().store);
+    let deadline = clock::now() + CHECKPOINT_LIMIT;
+    while store.checkpointed().position < position {
+        if clock::now() > deadline || !shared.is_running() {
+            return Err(BackupError::NoCheckpoint);
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let mark = store.export(&links.dir()).map_err(Error::from)?;
+    let describe = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+    };
+    let files = fs::read_dir(links.dir())?.map(describe).collect::<io::Result<_>>()?;
+    Ok((links, mark, files))
+}
+
+/// This node's digest and who shares it: the primary and at least one backup. A member that is down
+/// or has diverged is no reason to go without a backup.
+fn confirm(found: Verification, own: Name, primary: Name) -> Option<(Digest, Vec<String>)> {
+    let own = found.members.iter().find(|member| member.name == own.to_string())?;
+    let digest = own.digest.clone().ok()?;
+    let agreeing = found.members.into_iter().filter(|member| member.digest == Ok(digest));
+    let names: Vec<_> = agreeing.map(|member| member.name).collect();
+    (names.len() >= 2 && names.contains(&primary.to_string())).then_some((digest, names))
+}
+
+/// Creates a cluster, as [`init`](crate::init) does, that goes on from `backup`. `dir` becomes the
+/// first member's data folder, and the others copy from that member when they start.
+/// Blocks, and must not be called from a runtime's thread.
+pub fn restore(
+    backup: &Path,
+    dir: &Path,
+    url: Url,
+    members: Vec<(String, String)>,
+) -> Result<Manifest, BackupError> {
+    let manifest = Manifest::read(backup)?;
+    let mut config = coordination::first_config(members)?;
+    // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
+    (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
+    coordination::ensure_vacant(&url)?;
+    if fs::read_dir(dir).is_ok_and(|mut entries| entries.any(|entry| !is_debris(entry))) {
+        return Err(BackupError::NotEmpty);
+    }
+    let folder = Folder::lock(dir)?;
+    let copy = TempDir::new_in(dir)?;
+    for (name, _) in manifest.files() {
+        let mut original = File::open(backup.join(name))
+            .map_err(|error| BackupError::Damaged(format!("{name}: {error}")))?;
+        let mut file = File::create_new(copy.path().join(name))?;
+        io::copy(&mut original, &mut file).and_then(|_| file.sync_all())?;
+    }
+    sync_dir(copy.path())?;
+    manifest.check(copy.path())?;
+
+    folder.claim(config.cluster, config.members[0].name)?;
+    folder.swap_store(copy.path())?;
+    let log = Writer::open(&folder.log(), Tuning::default().segment_bytes);
+    log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
+    // The cluster comes last, so that it never exists without its data.
+    coordination::create(url, config)?;
+    Ok(manifest)
+}
+
+/// What a new filesystem has in it, or a restore that was refused has left.
+fn is_debris(entry: io::Result<fs::DirEntry>) -> bool {
+    entry.is_ok_and(|entry| entry.file_name() == "lost+found" || entry.file_name() == "lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemberDigest;
+
+    /// Whether `own` may be backed up, when `a` is the primary. A digest of 0 stands for none.
+    fn is_confirmed(own: &str, digests: [u128; 3]) -> bool {
+        let members = ["a", "b", "c"].into_iter().zip(digests).map(|(name, digest)| MemberDigest {
+            name: name.to_owned(),
+            digest: if digest == 0 { Err("away".to_owned()) } else { Ok(Digest(digest)) },
+        });
+        let found = Verification { position: Position(1), members: members.collect() };
+        confirm(found, own.parse().unwrap(), "a".parse().unwrap()).is_some()
+    }
+
+    #[test]
+    fn a_backup_needs_the_digest_of_the_primary_and_of_a_backup() {
+        assert!(is_confirmed("b", [1, 1, 0]) && is_confirmed("b", [1, 1, 2]));
+        assert!(!is_confirmed("b", [1, 2, 2]) && !is_confirmed("b", [0, 1, 1]));
+        assert!(!is_confirmed("b", [1, 0, 1]));
+        assert!(is_confirmed("a", [1, 0, 1]) && !is_confirmed("a", [1, 0, 2]));
+    }
+}
