@@ -194,6 +194,14 @@ impl Cluster {
         Pid::from_child(self.nodes[node].as_ref().expect("the node is running"))
     }
 
+    /// The most memory that a node has had resident, in bytes.
+    pub fn peak_memory(&self, node: usize) -> u64 {
+        let path = format!("/proc/{}/status", self.pid(node).as_raw_nonzero());
+        let status = fs::read_to_string(path).unwrap();
+        let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        kib.unwrap().parse::<u64>().unwrap() << 10
+    }
+
     /// SIGKILL.
     pub fn kill(&mut self, node: usize) {
         self.end(node, Signal::KILL);

@@ -30,6 +30,12 @@ impl Value {
         items
     }
 
+    #[track_caller]
+    pub fn bytes(&self) -> &[u8] {
+        let Value::Text(bytes) = self else { panic!("not a string: {self:?}") };
+        bytes
+    }
+
     /// An error's first word, such as `READONLY`. Empty if it is no error.
     pub fn code(&self) -> &str {
         let Value::Error(message) = self else { return "" };

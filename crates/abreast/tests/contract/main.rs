@@ -1,18 +1,39 @@
-//! What users can rely on, checked from outside on real processes.
+//! What docs/contract.md says, checked from outside on real processes.
 
 #[path = "../common/mod.rs"]
 mod common;
 
-use common::Cluster;
+mod connections;
+mod operating;
+mod positions;
+mod refusals;
+mod sizes;
+mod transactions;
+mod up;
 
-#[test]
-fn a_write_survives_the_primary() {
-    let mut cluster = Cluster::start(3);
-    assert_eq!(cluster.connect_primary().ask("SET a 1"), "OK");
-    cluster.pause(2);
-    cluster.resume(2);
-    cluster.kill(cluster.primary());
-    assert_eq!(cluster.connect_primary().ask("GET a"), "1");
-    cluster.start_all();
-    cluster.admin("verify", &[]).success();
+use common::{Connection, Value, eventually};
+use rand::{RngCore, SeedableRng};
+
+/// Bytes that do not compress, and that `seed` gives again.
+fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::rngs::SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Writes as an application should, trying again while the primary says that it is overloaded.
+#[track_caller]
+fn write(primary: &mut Connection, words: &[impl AsRef<[u8]>]) -> Value {
+    eventually("the primary takes a write", || {
+        Some(primary.queue_words(words).receive()).filter(|reply| reply.code() != "TRYAGAIN")
+    })
+}
+
+/// Runs `request` on `node` once it has all that `writer` has written.
+#[track_caller]
+fn after(writer: &mut Connection, node: &mut Connection, request: &str) -> Value {
+    let at = format!("AT {} 1000 {request}", writer.ask("POSITION"));
+    let is_behind = |reply: &Value| matches!(reply.code(), "TRYAGAIN" | "MASTERDOWN");
+    let reply = eventually("it catches up", || Some(node.ask(&at)).filter(|r| !is_behind(r)));
+    reply.list()[1].clone()
 }
