@@ -64,10 +64,7 @@ pub(crate) fn execute(
             Some(sequencer) if job.writes() || after_own_writes => {
                 transact(job, service, sequencer, pace, reply)
             }
-            _ => {
-                let mut snapshot = service.store.snapshot(pace);
-                job.run(&mut snapshot, reply).map(|()| Outcome::Read(snapshot.end().position))
-            }
+            _ => read(job, service, pace, reply),
         };
         if !matches!(attempt, Ok(Outcome::Read(_) | Outcome::Tentative(_))) {
             reply.rewind(start);
@@ -77,6 +74,28 @@ pub(crate) fn execute(
         }
     }
     if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
+}
+
+/// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
+/// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
+/// One that walks all the keys is not worth stopping every writer for.
+fn read(
+    job: &mut impl Job,
+    service: &Service,
+    pace: Pace,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome, Interrupted> {
+    let (start, mut snapshot) = (reply.mark(), service.store.snapshot(pace));
+    job.run(&mut snapshot, reply)?;
+    if let Some(sequencer) = &service.sequencer
+        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
+        && !job.scope().is_everything()
+    {
+        drop(snapshot);
+        reply.rewind(start);
+        return transact(job, service, sequencer, pace, reply);
+    }
+    Ok(Outcome::Read(snapshot.end().position))
 }
 
 fn transact(

@@ -48,23 +48,43 @@ impl Job for Single<'_> {
 pub(crate) struct Seen {
     pub(crate) position: Position,
     /// Expiry and `FLUSHALL` end a key without writing to it, so this is compared as well.
-    pub(crate) alive: bool,
+    pub(crate) life: Life,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Life {
+    Absent,
+    Alive,
+    /// Past its deadline, and not yet deleted.
+    Expired,
+}
+
+impl Seen {
+    fn has_changed(self, view: &mut dyn Versioned, key: &[u8]) -> Result<bool, Interrupted> {
+        let now = life(view, key)?;
+        Ok(match self.life {
+            // Sweeping it away is a write, but no change.
+            Life::Expired => now == Life::Alive,
+            then => now != then || view.changed_since(key, self.position)?,
+        })
+    }
 }
 
 /// The keys that a connection watches.
 pub(crate) type Watched = HashMap<Vec<u8>, Seen>;
 
-fn is_alive(view: &mut dyn Versioned, key: &[u8]) -> Result<bool, Interrupted> {
-    match abreast_commands::deadline(view, key)? {
-        Some(deadline) => Ok(!view.has_passed(deadline)),
-        None => view.get(key, HEADER, &mut Vec::new()),
-    }
+fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
+    Ok(match abreast_commands::deadline(view, key)? {
+        Some(deadline) if view.has_passed(deadline) => Life::Expired,
+        None if !view.get(key, HEADER, &mut Vec::new())? => Life::Absent,
+        _ => Life::Alive,
+    })
 }
 
 /// `WATCH`: looks at some keys, at the position that the client's next read will at least see.
 pub(crate) struct Watch<'a> {
     pub(crate) keys: &'a [&'a [u8]],
-    pub(crate) alive: Vec<bool>,
+    pub(crate) lives: Vec<Life>,
 }
 
 impl Job for Watch<'_> {
@@ -79,7 +99,7 @@ impl Job for Watch<'_> {
     }
 
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        self.alive = self.keys.iter().map(|key| is_alive(view, key)).collect::<Result<_, _>>()?;
+        self.lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
         reply.ok();
         Ok(())
     }
@@ -153,7 +173,7 @@ impl Job for Block<'_> {
 
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
         for (key, seen) in self.watched {
-            if is_alive(view, key)? != seen.alive || view.changed_since(key, seen.position)? {
+            if seen.has_changed(view, key)? {
                 reply.null_array();
                 return Ok(());
             }

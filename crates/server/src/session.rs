@@ -354,10 +354,10 @@ impl Session {
         if self.watched.len() + keys.len() > MAX_WATCHED {
             return self.error("ERR too many watched keys");
         }
-        let mut job = Watch { keys, alive: Vec::new() };
+        let mut job = Watch { keys, lives: Vec::new() };
         if let Some(position) = self.runner().run(&mut job, keys.len() > QUICK_ARGS, manner)? {
-            for (key, alive) in keys.iter().zip(job.alive) {
-                self.watched.entry(key.to_vec()).or_insert(Seen { position, alive });
+            for (key, life) in keys.iter().zip(job.lives) {
+                self.watched.entry(key.to_vec()).or_insert(Seen { position, life });
             }
             self.note_data_command(None);
         }

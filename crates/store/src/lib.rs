@@ -249,7 +249,7 @@ impl Store {
 
     /// A view of the readable prefix.
     pub fn snapshot(&self, pace: Pace) -> Snapshot<'_> {
-        Snapshot(Reader::new(&self.shared, None, pace))
+        Snapshot::new(Reader::new(&self.shared, None, pace))
     }
 
     /// Starts a transaction on the keys in `scope`, at the time `now_ms` or the log's, whichever

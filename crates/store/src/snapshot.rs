@@ -9,18 +9,30 @@ use crate::pages::Window;
 use crate::reader::Reader;
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
-pub struct Snapshot<'a>(pub(crate) Reader<'a>);
+pub struct Snapshot<'a> {
+    reader: Reader<'a>,
+    valid_before_ms: u64,
+}
 
-impl Snapshot<'_> {
+impl<'a> Snapshot<'a> {
+    pub(crate) fn new(reader: Reader<'a>) -> Self {
+        Self { reader, valid_before_ms: u64::MAX }
+    }
+
+    /// The earliest deadline that it was asked about and took to lie in the future.
+    pub fn valid_before_ms(&self) -> Option<u64> {
+        Some(self.valid_before_ms).filter(|&deadline| deadline != u64::MAX)
+    }
+
     /// The end of the prefix that it shows.
     pub fn end(&self) -> Mark {
-        self.0.prefix.end
+        self.reader.prefix.end
     }
 }
 
 impl Versioned for Snapshot<'_> {
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
-        self.0.changed_since(Key::new(key), position)
+        self.reader.changed_since(Key::new(key), position)
     }
 }
 
@@ -32,11 +44,14 @@ impl View for Snapshot<'_> {
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
+        if deadline_ms > self.now_ms() {
+            self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
+        }
         deadline_ms <= self.now_ms()
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        self.0.get(Key::new(key), field, value)
+        self.reader.get(Key::new(key), field, value)
     }
 
     fn scan(
@@ -46,7 +61,7 @@ impl View for Snapshot<'_> {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        self.0.scan(Key::new(key), Window::of_members(range), direction, visit)
+        self.reader.scan(Key::new(key), Window::of_members(range), direction, visit)
     }
 
     fn keys(
@@ -55,7 +70,7 @@ impl View for Snapshot<'_> {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        self.0.keys(cursor, count, keys)
+        self.reader.keys(cursor, count, keys)
     }
 
     fn totals(&self) -> Totals {

@@ -41,6 +41,11 @@ impl Scope {
         self.everything = true;
     }
 
+    /// Whether it has every key.
+    pub fn is_everything(&self) -> bool {
+        self.everything
+    }
+
     fn lock(mut self, store: &Shared, pace: Pace) -> Result<Locks<'_>, Interrupted> {
         if self.everything && pace == Pace::Quick {
             return Err(Interrupted);

@@ -95,7 +95,7 @@ fn watch_notices_expiry() {
 
     // A key that had already expired does not change by being swept away.
     client.ask("SET k 1 PX 1");
-    wait_until("it expires", || client.ask("EXISTS k") == "0");
+    sleep(Duration::from_millis(50));
     client.ask("WATCH k");
     wait_until("it is swept", || client.ask("DBSIZE") == "0");
     assert!(runs(&mut client));
@@ -176,6 +176,7 @@ fn no_block_on_a_backup_sees_half_a_transaction_under_the_viral_load() {
     let address = cluster.address(0);
     let args = ["bench", "load", &address].into_iter().chain(options.split(' '));
     let output = cli(&args.collect::<Vec<_>>()).success();
-    println!("{output}");
+    let report: serde_json::Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert!(report["reads_per_second"].as_u64().unwrap() > 0, "{output}");
     cluster.admin("verify", &[]).success();
 }
