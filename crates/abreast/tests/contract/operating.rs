@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::scope;
 
-use crate::common::{Cluster, Connection, cli, run, wait_until};
+use crate::common::{Cluster, Connection, RaiseOnDrop, cli, run, wait_until};
 
 #[track_caller]
 fn assert_says(output: &str, phrase: &str) {
@@ -116,20 +116,18 @@ fn a_switchover_loses_nothing_and_leaves_nothing_uncertain() {
     let stop = AtomicBool::new(false);
     let count = scope(|threads| {
         let counter = threads.spawn(|| count_until(&cluster, &stop));
-        let operator = threads.spawn(|| {
-            for to in [2, 1, 0] {
-                // The request goes to the new primary, which is still a backup.
-                cli(&["switchover", &cluster.address(to), "--to", &format!("n{to}")]).success();
-                assert_eq!(cluster.primary(), to);
-                cluster.wait_ready();
-            }
-            cluster.admin("switchover", &["--to", "stranger"]).failure();
-            cluster.admin("switchover", &[]).success();
-            assert_ne!(cluster.primary(), 0);
-        });
-        let outcome = operator.join();
-        stop.store(true, Ordering::Relaxed);
-        outcome.and(counter.join()).unwrap()
+        let stop = RaiseOnDrop(&stop);
+        for to in [2, 1, 0] {
+            // The request goes to the new primary, which is still a backup.
+            cli(&["switchover", &cluster.address(to), "--to", &format!("n{to}")]).success();
+            assert_eq!(cluster.primary(), to);
+            cluster.wait_ready();
+        }
+        cluster.admin("switchover", &["--to", "stranger"]).failure();
+        cluster.admin("switchover", &[]).success();
+        assert_ne!(cluster.primary(), 0);
+        drop(stop);
+        counter.join().unwrap()
     });
     assert_eq!(cluster.connect_primary().ask("GET n").int(), count);
 }

@@ -80,9 +80,9 @@ fn data_may_be_many_times_the_memory() {
         }
     }
     cluster.admin("verify", &[]).success();
-    for node in 0..2 {
-        let grown = cluster.peak_memory(node) - at_rest[node];
-        println!("n{node}: {} MiB at rest, and {} MiB more", at_rest[node] >> 20, grown >> 20);
+    for (node, at_rest) in at_rest.into_iter().enumerate() {
+        let grown = cluster.peak_memory(node) - at_rest;
+        println!("n{node}: {} MiB at rest, and {} MiB more", at_rest >> 20, grown >> 20);
         // The allocator and the threads' stacks keep some that the bound does not count.
         assert!(grown < 3 * MEMORY);
     }
