@@ -1,11 +1,11 @@
 //! A cluster of real processes on this machine, run only through the command line.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::network::Network;
@@ -29,17 +29,19 @@ pub(super) struct Cluster {
     pub(super) network: Network,
     /// The nodes, then etcd if it is used.
     processes: Vec<Process>,
+    /// Processes that ended without being told to.
+    exits: Vec<String>,
 }
 
 pub(super) fn name(node: usize) -> String {
     if node == ETCD { "etcd".into() } else { format!("n{node}") }
 }
 
-/// Below the ports that the kernel gives to outgoing connections, one of which could otherwise
-/// take a node's port while the node is down.
+/// On a loopback address of its own. A port alone could be taken while its node is down, and then
+/// our clients would be talking to somebody else's cluster.
 fn free_address() -> Result<SocketAddr> {
-    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
-    Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
+    let octet = || rand::random_range(1..255);
+    Ok(TcpListener::bind((Ipv4Addr::new(127, octet(), octet(), octet()), 0))?.local_addr()?)
 }
 
 impl Cluster {
@@ -50,6 +52,7 @@ impl Cluster {
             addresses: Vec::new(),
             network: Network::default(),
             processes: Vec::new(),
+            exits: Vec::new(),
         };
         let etcd = free_address()?;
         let url = match setup.coordinator {
@@ -109,7 +112,7 @@ impl Cluster {
 
     /// Kills these nodes at the same moment, as nearly as can be.
     pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        self.ensure_none_exited()?;
+        self.note_exits();
         nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
         for &node in nodes {
             self.processes[node].running.take().map(|mut child| child.wait()).transpose()?;
@@ -119,6 +122,7 @@ impl Cluster {
 
     /// Heals the network, wakes what is frozen and starts what is down.
     pub(super) fn restore(&mut self) -> Result<()> {
+        self.note_exits();
         self.network.heal();
         for node in (0..self.processes.len()).rev() {
             self.signal(node, Signal::CONT)?;
@@ -127,27 +131,28 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn ensure_none_exited(&mut self) -> Result<()> {
+    fn note_exits(&mut self) {
         for (node, process) in self.processes.iter_mut().enumerate() {
             if let Some(status) =
                 process.running.as_mut().and_then(|child| child.try_wait().ok()?)
             {
                 process.running = None;
-                bail!("{} ended by itself ({status})", name(node));
+                self.exits.push(format!("{} ended by itself ({status})", name(node)));
             }
         }
-        Ok(())
     }
 
-    /// A thread can panic and leave its process running.
-    pub(super) fn ensure_none_panicked(&self) -> Result<()> {
+    /// Every process that ended by itself, and each node's first panic, which need not end it.
+    pub(super) fn crashes(mut self) -> Result<Vec<String>> {
+        self.note_exits();
+        let mut crashes = std::mem::take(&mut self.exits);
         for process in &self.processes[..NODES] {
             let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
             if let Some(start) = log.find("panicked at") {
-                bail!("{}: {:.400}", process.log.display(), &log[start..]);
+                crashes.push(format!("{}: {:.400}", process.log.display(), &log[start..]));
             }
         }
-        Ok(())
+        Ok(crashes)
     }
 
     pub(super) fn command(&self, arguments: &[&str]) -> Command {

@@ -294,15 +294,16 @@ impl<'a> Scene<'a> {
         let node = self.take_down()?;
         let damage = disk::damage(&self.cluster.disk(node), &mut self.rng)?;
         self.say(&format!("{damage} of"), &[node]);
-        self.cluster.restore()?;
         // Damage that nobody has met yet would make the next lost disk a second one. A full digest
         // meets all of it, and may fail until the node has been repaired.
-        self.recorder.await_health()?;
         let address = self.cluster.addresses[node].to_string();
         wait_for("a damaged node to be repaired", || {
-            self.cluster.abreast(&["verify", &address]).ok()
-        })?;
-        Ok(())
+            self.cluster
+                .restore()
+                .and_then(|()| self.cluster.abreast(&["verify", &address]))
+                .map(drop)
+                .ok()
+        })
     }
 
     fn coordinator_outage(&mut self) -> Result<()> {

@@ -69,13 +69,12 @@ pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
             println!("{}", status.unwrap_or_else(|error| error.to_string()));
         }
         // The history is worth judging even so, and that takes reading it back.
-        results.extend([cluster.ensure_none_exited(), cluster.restore()]);
+        results.push(cluster.restore());
     }
     let mut history = History { episodes, ..recorder.finish() };
     results.push(cluster.abreast(&["verify", &cluster.addresses[0].to_string()]).map(drop));
-    results.extend([cluster.ensure_none_exited(), cluster.ensure_none_panicked()]);
     let failures = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
-    history.failures.splice(..0, failures);
+    history.failures.splice(..0, failures.chain(cluster.crashes()?));
     Ok(history)
 }
 
@@ -110,8 +109,7 @@ fn inject(
             let recovered = played.context("with the fault in force").and_then(|()| {
                 println!("{:9.3}   restore", recorder.now() as f64 / 1e6);
                 cluster.restore()?;
-                let health = recorder.await_health();
-                cluster.ensure_none_exited().and(health)
+                recorder.await_health()
             });
             episodes.push(Episode { fault: format!("{fault:?}"), start, end: recorder.now() });
             primary =
