@@ -8,6 +8,9 @@ use crate::history::{History, MILLISECOND, Micros, Operation, Outcome};
 /// How far on either side of a failover a backup's reads are looked at.
 const MARGIN: Micros = 500 * MILLISECOND;
 
+/// A shorter gap in writes is listed only if it is a failover.
+const STALL: Micros = 500 * MILLISECOND;
+
 /// Writes moved from one node to another.
 struct Failover {
     from: usize,
@@ -21,6 +24,8 @@ struct Failover {
 
 pub(super) struct Pauses {
     failovers: Vec<Failover>,
+    /// When, and for how long, writes stopped and then resumed on the same node.
+    stalls: Vec<(Micros, Micros)>,
     /// For each kind of fault, each episode's longest gap between acknowledged writes and the
     /// reads refused in its first failover.
     by_fault: BTreeMap<String, Vec<(Micros, usize)>>,
@@ -41,6 +46,9 @@ impl Pauses {
         });
         let changes = records.windows(2).filter(|pair| pair[0].node != pair[1].node);
         let failovers: Vec<_> = changes.map(|pair| failover(pair[0], pair[1], &by_time)).collect();
+        let stays = records.windows(2).filter(|pair| pair[0].node == pair[1].node);
+        let gaps = stays.map(|pair| (pair[0].done, pair[1].done - pair[0].done));
+        let stalls = gaps.filter(|&(_, gap)| gap > STALL).collect();
 
         let mut by_fault = BTreeMap::<_, Vec<_>>::new();
         for episode in &history.episodes {
@@ -53,7 +61,7 @@ impl Pauses {
                 first.map_or(0, |failover| failover.reads_refused),
             ));
         }
-        Self { failovers, by_fault }
+        Self { failovers, stalls, by_fault }
     }
 
     pub(super) fn failovers(&self) -> usize {
@@ -88,6 +96,9 @@ impl fmt::Display for Pauses {
             let (start, gap) = (*start as f64 / 1e6, gap / MILLISECOND);
             write!(f, "failover at {start:.3} s, node {from} to {to}: ")?;
             writeln!(f, "gap {gap} ms, {reads_refused} reads refused by the others")?;
+        }
+        for (start, gap) in &self.stalls {
+            writeln!(f, "stall at {:.3} s: gap {} ms", *start as f64 / 1e6, gap / MILLISECOND)?;
         }
         let all = self.failovers.iter().map(|failover| (failover.gap, failover.reads_refused));
         let all = ("all failovers".to_owned(), all.collect::<Vec<_>>());

@@ -1,0 +1,49 @@
+//! Short runs of the whole check. They need `cargo build --release` first, and `etcd` on the PATH.
+
+use std::path::Path;
+
+use abreast_check::Fault::*;
+use abreast_check::{Coordinator, Fault, Load, Setup, judge, run};
+use parking_lot::Mutex;
+
+/// One cluster is enough for a small machine.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+fn survives(seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
+    let _turn = ONE_AT_A_TIME.lock();
+    let setup = Setup {
+        binary: Path::new(env!("CARGO_BIN_EXE_abreast-check")).with_file_name("abreast"),
+        coordinator,
+        replay: replay.into(),
+        memory: "32MiB".into(),
+        faults: faults.to_vec(),
+        node_options: Vec::new(),
+    };
+    let load = Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0 };
+    let folder = tempfile::tempdir().unwrap();
+    let history = run(&setup, &load, folder.path()).unwrap();
+    let report = judge(&history);
+    if !report.passed() {
+        history.save(&folder.path().join("history.jsonl")).unwrap();
+        panic!("{report}\nthe history, logs and data are in {}", folder.keep().display());
+    }
+    assert!(report.failovers() > 0, "the faults did not bite:\n{report}");
+}
+
+#[test]
+fn crashes_and_freezes() {
+    let faults = [KillPrimary, KillAll, FreezePrimary, FreezeBackup, DuringElection, Cascade];
+    survives(1, Coordinator::File, "graph", &faults);
+}
+
+#[test]
+fn partitions_and_a_coordinator_outage() {
+    let faults = [IsolatePrimary, IsolateBackup, OneWay, Split, CoordinatorOutage, Switchover];
+    survives(2, Coordinator::Etcd, "serial", &faults);
+}
+
+#[test]
+fn lost_disks() {
+    let faults = [KillPrimary, OldDisk, EmptyDisk, DamagedDisk, LoseACopy, DuringRebuild];
+    survives(3, Coordinator::Etcd, "sharded", &faults);
+}
