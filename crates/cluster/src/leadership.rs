@@ -12,10 +12,10 @@ use crate::{Service, Tuning, clock};
 /// How often an idle primary moves the log's time on, while any key has a deadline.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
 /// Under load, sealing waits up to this long after the last, so that per-batch costs stay small.
-const MAX_PACE: Duration = Duration::from_micros(750);
+const MAX_PACE: Duration = Duration::from_micros(2000);
 /// The rate, in records a second, that earns the whole [`MAX_PACE`]. Lower rates wait in proportion,
 /// so a light load waits less than a sync takes anyway.
-const FULL_PACE_RATE: f64 = 200_000.0;
+const FULL_PACE_RATE: f64 = 250_000.0;
 /// More than the largest batch, so that one large record is no overload.
 const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
 /// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.

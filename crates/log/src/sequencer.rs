@@ -9,6 +9,8 @@ use crossbeam_utils::CachePadded;
 use crate::batch::OpenBatch;
 use crate::{Batch, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
 
+/// Some tens of microseconds' worth.
+const SPINS: usize = 500;
 const POISONED: &str = "a thread panicked while appending to the log";
 
 /// A finished transaction that asks for a position.
@@ -95,6 +97,13 @@ impl Sequencer {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
+        // Appenders hold their keys' locks, so one that slept here would stop a hot key.
+        for _ in 0..SPINS {
+            if let Ok(state) = self.state.try_lock() {
+                return state;
+            }
+            (0..4).for_each(|_| std::hint::spin_loop());
+        }
         self.state.lock().expect(POISONED)
     }
 

@@ -4,19 +4,25 @@
 //! have to read the disk, wait for a lock or work for long is interrupted instead, and is run again
 //! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
 
+use std::ops::ControlFlow;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use abreast_cluster::{Service, Unavailable};
+use abreast_commands::Command;
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Pace, Scope, Versioned};
+use abreast_store::{Pace, Scope, Upcoming, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
+use crate::input::Input;
 
 /// A patient job is interrupted only by a checkpoint that it outlasts or a key that expires under
 /// it. If that happens this often, it will go on happening.
 const PATIENT_ATTEMPTS: usize = 4;
+
+/// A read is refused rather than show a key that expired longer ago than this, by this node's clock.
+const MAX_OVERDUE_MS: u64 = 2000;
 
 /// Something atomic to do with the data. It may be run more than once.
 pub(crate) trait Job {
@@ -40,6 +46,23 @@ pub(crate) enum Outcome {
     Overloaded,
     /// It needs a thread of its own.
     TooSlow,
+}
+
+/// Has the store fetch the keys of the next few requests together. One at a time, waiting for
+/// memory would be most of what they cost, and much of it with a hot key locked.
+#[inline]
+pub(crate) fn warm_up(service: &Service, input: &mut Input) {
+    let mut keys = None;
+    input.look_ahead(|args| {
+        let keys = keys.get_or_insert_with(Upcoming::default);
+        if let [name, _, ..] = args
+            && let Some(command) = Command::find(name).filter(|c| c.accepts(args.len()))
+        {
+            command.keys(args, |key| keys.add(key));
+        }
+        if keys.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    keys.into_iter().for_each(|keys| service.store.warm(keys));
 }
 
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
@@ -86,6 +109,8 @@ fn read(
     reply: &mut Reply<'_>,
 ) -> Result<Outcome, Interrupted> {
     let (start, mut snapshot) = (reply.mark(), service.store.snapshot(pace));
+    // A slow read is judged by when it began.
+    let began_ms = (pace == Pace::Patient).then(now_ms);
     job.run(&mut snapshot, reply)?;
     if let Some(sequencer) = &service.sequencer
         && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
@@ -94,6 +119,11 @@ fn read(
         drop(snapshot);
         reply.rewind(start);
         return transact(job, service, sequencer, pace, reply);
+    }
+    // The log's time stands still while nothing commits, and a backup may be fresh all the same.
+    let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
+    if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
+        return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
     Ok(Outcome::Read(snapshot.end().position))
 }

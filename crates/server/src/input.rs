@@ -1,5 +1,7 @@
 //! A connection's requests, on their way in.
 
+use std::ops::ControlFlow;
+
 use abreast_resp::{Limits, Parser, ProtocolError};
 use smallvec::SmallVec;
 
@@ -7,6 +9,9 @@ use crate::output::KEEP_BYTES;
 
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
+
+/// Larger requests are not looked at ahead of time.
+const SCOUT_LIMITS: Limits = Limits { max_request_bytes: KEEP_BYTES, max_args: 256 };
 
 /// One request's name and arguments.
 pub(crate) type Args<'a> = SmallVec<[&'a [u8]; 16]>;
@@ -19,11 +24,15 @@ pub(crate) struct Input {
     /// Its length, once it is whole. It stays current until it has been answered.
     whole: Option<usize>,
     parser: Parser,
+    /// How far [`look_ahead`](Self::look_ahead) has come, and its own parser.
+    looked_to: usize,
+    scout: Parser,
 }
 
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { bytes: Vec::new(), start: 0, whole: None, parser: Parser::new(limits) }
+        let (parser, scout) = (Parser::new(limits), Parser::new(SCOUT_LIMITS));
+        Self { bytes: Vec::new(), start: 0, whole: None, parser, looked_to: 0, scout }
     }
 
     /// Applies from the next request on.
@@ -41,6 +50,29 @@ impl Input {
         Ok(self.whole.map(|_| self.parser.args().iter().map(|at| &request[at.clone()]).collect()))
     }
 
+    /// Shows `look` the requests from the current one on, until it has had enough, unless it has
+    /// seen the current one already.
+    #[inline]
+    pub(crate) fn look_ahead(&mut self, mut look: impl FnMut(&[&[u8]]) -> ControlFlow<()>) {
+        if self.looked_to > self.start {
+            return;
+        }
+        self.looked_to = self.start;
+        // An inline request is changed by parsing it, so that is left to `peek`.
+        while let request @ [b'*', ..] = &mut self.bytes[self.looked_to..] {
+            let Ok(Some(len)) = self.scout.parse(request) else {
+                self.scout = Parser::new(SCOUT_LIMITS);
+                self.looked_to += 1;
+                return;
+            };
+            self.looked_to += len;
+            let args: Args<'_> = self.scout.args().iter().map(|at| &request[at.clone()]).collect();
+            if look(&args).is_break() {
+                return;
+            }
+        }
+    }
+
     /// Goes on to the next request.
     pub(crate) fn pop(&mut self) {
         self.start += self.whole.take().expect("only a whole request is answered");
@@ -48,6 +80,7 @@ impl Input {
 
     /// The buffer to read more into.
     pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
+        self.looked_to = self.looked_to.saturating_sub(self.start);
         self.bytes.drain(..std::mem::take(&mut self.start));
         if self.bytes.is_empty() {
             self.bytes.shrink_to(KEEP_BYTES);

@@ -12,7 +12,7 @@ use abreast_store::Pace;
 
 use crate::admin::{self, Errand, HeldBackup};
 use crate::buffers::Share;
-use crate::execute::{Job, Outcome, execute};
+use crate::execute::{Job, Outcome, execute, warm_up};
 use crate::input::Input;
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::local::Client;
@@ -119,6 +119,9 @@ impl Session {
         loop {
             if self.output.backlog() > self.client.server.buffers.allowance() {
                 return Pause::Output;
+            }
+            if let Some(service) = &self.service {
+                warm_up(service, input);
             }
             let handled = match input.peek() {
                 Ok(Some(args)) => self.handle(&args, Manner { patience, wrapped: false }),

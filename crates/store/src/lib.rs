@@ -52,6 +52,7 @@ use serde::{Deserialize, Serialize};
 pub use checkpoint::inspect;
 pub use digest::Digest;
 pub use install::Change;
+pub use prefetch::Upcoming;
 pub use reader::Pace;
 pub use snapshot::Snapshot;
 pub use transaction::{Scope, Transaction};
@@ -245,6 +246,12 @@ impl Store {
     /// The end of the prefix that is in the engine.
     pub fn checkpointed(&self) -> Mark {
         *self.shared.checkpointed.lock()
+    }
+
+    /// Starts bringing keys into the processor's cache, all at once. It changes no result, and
+    /// makes the commands that follow quicker and their locks shorter.
+    pub fn warm(&self, keys: Upcoming) {
+        keys.warm(&self.shared.memory);
     }
 
     /// A view of the readable prefix.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use crate::Pace;
 
 /// Longer than a sleep and a wake-up would cost.
-const SPIN: Duration = Duration::from_micros(20);
+const SPIN: Duration = Duration::from_micros(100);
 /// How long a quick view waits for a holder that may be slow, since most turn out not to be.
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
 const POISONED: &str = "a thread panicked while changing a shard";
@@ -35,8 +35,8 @@ impl<T> Lock<T> {
     /// Only a quick caller is ever refused: it does not wait long for a slow holder.
     #[inline]
     pub(crate) fn read(&self, pace: Pace) -> Option<RwLockReadGuard<'_, T>> {
-        let attempt = || self.value.try_read().ok();
-        attempt().or_else(|| self.wait(pace, attempt, || self.value.read().expect(POISONED)))
+        let block = || self.value.read().expect(POISONED);
+        self.try_read().or_else(|| self.wait(pace, || self.try_read(), block))
     }
 
     /// As [`read`](Self::read).
@@ -44,6 +44,11 @@ impl<T> Lock<T> {
     pub(crate) fn write(&self, pace: Pace) -> Option<WriteGuard<'_, T>> {
         let block = || self.guard(self.value.write().expect(POISONED));
         self.try_write().or_else(|| self.wait(pace, || self.try_write(), block))
+    }
+
+    #[inline]
+    pub(crate) fn try_read(&self) -> Option<RwLockReadGuard<'_, T>> {
+        self.value.try_read().ok()
     }
 
     #[inline]
@@ -71,7 +76,7 @@ impl<T> Lock<T> {
             match (started.elapsed(), pace == Pace::Quick && self.held_slowly.load(Relaxed)) {
                 (waited, true) if waited > WAIT_FOR_SLOW => break None,
                 (waited, false) if waited > SPIN => break Some(block()),
-                _ => (0..8).for_each(|_| std::hint::spin_loop()),
+                _ => (0..4).for_each(|_| std::hint::spin_loop()),
             }
         };
         self.waiting.fetch_sub(1, Relaxed);
@@ -97,7 +102,7 @@ impl<T> WriteGuard<'_, T> {
     pub(crate) fn give_way(&mut self) {
         if self.lock.waiting.load(Relaxed) > 0 {
             self.value = None;
-            std::thread::sleep(SPIN);
+            std::thread::sleep(Duration::from_micros(1));
             self.value = self.lock.write(Pace::Patient).and_then(|mut guard| guard.value.take());
         }
     }

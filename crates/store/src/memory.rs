@@ -54,6 +54,10 @@ impl Memory {
         self.write_at(shard, Pace::Patient).expect("a patient caller waits")
     }
 
+    pub(crate) fn try_read(&self, shard: usize) -> Option<RwLockReadGuard<'_, Shard>> {
+        self.shards[shard].try_read()
+    }
+
     pub(crate) fn try_write(&self, shard: usize) -> Option<ShardGuard<'_>> {
         self.shards[shard].try_write().map(|shard| self.guard(shard))
     }

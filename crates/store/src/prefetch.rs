@@ -2,15 +2,19 @@
 //!
 //! Finding an object is a chain of loads, each of which misses the cache and needs the one before:
 //! the hash table's control bytes, its slot, and the rows that the slot points to. That waiting
-//! was most of what replay and checkpoints cost. Both know many keys in advance, so they take a
+//! was most of what replay and checkpoints cost. Both know many keys in advance, as does a connection that has read a pipeline, so they take a
 //! group of them down the chain together, one [`Link`] at a time, before working on any. Nothing
 //! here changes a result.
 
+use std::cell::RefCell;
 use std::hint::black_box;
 
 use abreast_view::HEADER;
 
-use crate::key::{Key, Tag};
+use smallvec::SmallVec;
+
+use crate::key::{Key, Tag, shard_of};
+use crate::memory::Memory;
 use crate::shard::Shard;
 
 const CACHE_LINE: usize = 64;
@@ -51,6 +55,48 @@ fn prefetch_line(address: *const u8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn prefetch_line(_: *const u8) {}
+
+/// Keys that are about to be read or written, for [`Store::warm`](crate::Store::warm).
+#[derive(Debug, Default)]
+pub struct Upcoming(SmallVec<[u64; Self::MOST]>);
+
+impl Upcoming {
+    /// About as many misses as a core can have under way.
+    const MOST: usize = 32;
+
+    /// Adds a key, if there is room.
+    pub fn add(&mut self, key: &[u8]) {
+        if !self.is_full() {
+            self.0.push(Key::new(key).hash);
+        }
+    }
+
+    /// Whether more keys would be ignored.
+    pub fn is_full(&self) -> bool {
+        self.0.len() == Self::MOST
+    }
+
+    pub(crate) fn warm(mut self, memory: &Memory) {
+        thread_local!(static RECENT: RefCell<[u32; 256]> = const { RefCell::new([0; 256]) });
+        // A key that comes up often is in the cache already, and its shard is wanted by others.
+        RECENT.with_borrow_mut(|recent| {
+            self.0.retain(|hash| {
+                let (slot, mark) = (usize::from(*hash as u8), (*hash >> 8) as u32);
+                std::mem::replace(&mut recent[slot], mark) != mark
+            });
+        });
+        if self.0.len() < 2 {
+            return;
+        }
+        self.0.iter().for_each(|hash| memory.prefetch(shard_of(*hash)));
+        let lock = |hash: &u64| Some((memory.try_read(shard_of(*hash))?, Tag::of(*hash)));
+        let shards: SmallVec<[_; Self::MOST]> = self.0.iter().filter_map(lock).collect();
+        shards.iter().for_each(|(shard, tag)| shard.on_disk.prefetch(*tag));
+        for link in Link::ALL {
+            shards.iter().for_each(|(shard, tag)| shard.prefetch_header(*tag, link));
+        }
+    }
+}
 
 impl Shard {
     /// Starts loading `link` for a write of an object. The links before it should have arrived.

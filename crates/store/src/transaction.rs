@@ -23,6 +23,9 @@ use crate::rows::Context;
 use crate::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
 
+/// After this many attempts a transaction waits for each of its shards in turn, which cannot starve.
+const POLITE_ATTEMPTS: usize = 4;
+
 /// The keys that a transaction may touch.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
@@ -54,13 +57,30 @@ impl Scope {
         }
         self.shards.sort_unstable();
         self.shards.dedup();
+        let shards = || self.shards.iter().copied().map(usize::from);
+        let wait_for = |index| store.memory.write_at(index, pace).ok_or(Interrupted);
         let mut locks = Locks::new();
-        for index in self.shards.into_iter().map(usize::from) {
-            let mut shard = store.memory.write_at(index, pace).ok_or(Interrupted)?;
-            if pace == Pace::Patient {
-                shard.warn_of_slowness();
+        // Whoever waits with a shard in hand makes others wait too. So the first attempts wait for
+        // one shard with nothing held, and take the rest only if they are free.
+        let mut awaited = None;
+        for _ in 0..POLITE_ATTEMPTS {
+            let mut held = awaited.map(wait_for).transpose()?;
+            let mut take = |index| {
+                let held = held.take_if(|_| awaited == Some(index));
+                locks.push((index, held.or_else(|| store.memory.try_write(index))?));
+                Some(())
+            };
+            awaited = shards().find(|index| take(*index).is_none());
+            if awaited.is_none() {
+                break;
             }
-            locks.push((index, shard));
+            locks.clear();
+        }
+        for index in shards().filter(|_| awaited.is_some()) {
+            locks.push((index, wait_for(index)?));
+        }
+        if pace == Pace::Patient {
+            locks.iter_mut().for_each(|(_, shard)| shard.warn_of_slowness());
         }
         Ok(locks)
     }
