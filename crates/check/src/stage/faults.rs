@@ -3,19 +3,17 @@
 //! the fault lasts until writes have resumed.
 
 use std::fs;
-use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::Rng;
-use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use rustix::process::Signal;
 
-use super::cluster::{Cluster, ETCD, NODES, name};
+use super::cluster::{ETCD, NODES, name};
 use super::disk;
-use crate::record::{Recorder, wait_for};
+use super::scene::Scene;
+use crate::record::wait_for;
 
 /// Something to do to a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -64,30 +62,11 @@ pub enum Fault {
     DuringRebuild,
     /// Kill one primary after another, down to two nodes
     Cascade,
+    /// Hit nodes and restore them in quick succession, with no time to recover between
+    Storm,
 }
 
-/// One fault in progress.
-pub(super) struct Scene<'a> {
-    cluster: &'a mut Cluster,
-    recorder: &'a Recorder,
-    rng: StdRng,
-    /// As they were when the fault began.
-    primary: usize,
-    backups: Vec<usize>,
-}
-
-impl<'a> Scene<'a> {
-    pub(super) fn new(
-        cluster: &'a mut Cluster,
-        recorder: &'a Recorder,
-        primary: usize,
-        mut rng: StdRng,
-    ) -> Self {
-        let mut backups: Vec<_> = (0..NODES).filter(|&node| node != primary).collect();
-        backups.shuffle(&mut rng);
-        Self { cluster, recorder, rng, primary, backups }
-    }
-
+impl Scene<'_> {
     /// Injects the fault, and returns when it is time to undo whatever is left of it.
     pub(super) fn play(mut self, fault: Fault) -> Result<()> {
         let (primary, backup) = (self.primary, self.backups[0]);
@@ -114,84 +93,7 @@ impl<'a> Scene<'a> {
             Fault::DuringCheckpoint => self.during_checkpoint(),
             Fault::DuringRebuild => self.during_rebuild(),
             Fault::Cascade => self.cascade(),
-        }
-    }
-
-    fn say(&self, what: &str, nodes: &[usize]) {
-        let names: Vec<_> = nodes.iter().copied().map(name).collect();
-        println!("{:9.3}   {what} {}", self.recorder.now() as f64 / 1e6, names.join(" "));
-    }
-
-    fn rest(&mut self, milliseconds: Range<u64>) {
-        sleep(Duration::from_millis(self.rng.random_range(milliseconds)));
-    }
-
-    /// Requires that writes resume with the fault in force, and keeps it so a while longer.
-    fn go_on(&mut self, milliseconds: Range<u64>) -> Result<()> {
-        // A signal or a cut takes a moment to bite.
-        sleep(Duration::from_millis(100));
-        self.recorder.await_writes()?;
-        self.rest(milliseconds);
-        Ok(())
-    }
-
-    /// The primary as often as a backup.
-    fn anyone(&mut self) -> usize {
-        if self.rng.random() {
-            self.primary
-        } else {
-            self.backups[self.rng.random_range(0..NODES - 1)]
-        }
-    }
-
-    fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        self.say("kill", nodes);
-        self.cluster.kill(nodes)
-    }
-
-    fn start(&mut self, node: usize) -> Result<()> {
-        self.say("start", &[node]);
-        self.cluster.start(node)
-    }
-
-    fn freeze(&mut self, node: usize) -> Result<()> {
-        self.say("freeze", &[node]);
-        self.cluster.signal(node, Signal::STOP)
-    }
-
-    fn wipe(&mut self, node: usize) -> Result<()> {
-        self.say("wipe", &[node]);
-        Ok(fs::remove_dir_all(self.cluster.disk(node))?)
-    }
-
-    fn cut(&mut self, from: usize, to: usize) {
-        self.say("cut from and to", &[from, to]);
-        self.cluster.network.cut(from, to);
-    }
-
-    /// Cuts `side` off from the other nodes, and half the time from etcd too.
-    fn isolate(&mut self, side: &[usize]) -> &mut Self {
-        let ends = NODES + usize::from(self.rng.random::<bool>());
-        self.say(if ends > NODES { "isolate, from etcd too," } else { "isolate" }, side);
-        for other in (0..ends).filter(|other| !side.contains(other)) {
-            for &node in side {
-                self.cluster.network.cut(node, other);
-                self.cluster.network.cut(other, node);
-            }
-        }
-        self
-    }
-
-    /// Kills, restarts, freezes or isolates a node.
-    fn hit(&mut self, node: usize) -> Result<()> {
-        match self.rng.random_range(0..4) {
-            0 => self.kill(&[node]),
-            1 => self.kill(&[node]).and_then(|()| self.start(node)),
-            2 => self.freeze(node),
-            _ => {
-                self.isolate(&[node]);
-                Ok(())
-            }
+            Fault::Storm => self.storm(),
         }
     }
 
@@ -322,15 +224,6 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
-    /// A refusal is no violation: the node may not be fit to lead just now.
-    fn hand_over_to(&mut self, node: usize) {
-        self.say("switch over to", &[node]);
-        let address = self.cluster.addresses[node].to_string();
-        if let Err(error) = self.cluster.abreast(&["switchover", &address, "--to", &name(node)]) {
-            self.say(error.to_string().trim(), &[]);
-        }
-    }
-
     fn switchover(&mut self) -> Result<()> {
         self.hand_over_to(self.backups[0]);
         self.go_on(0..500)
@@ -396,6 +289,20 @@ impl<'a> Scene<'a> {
                 wait_for("a primary", || (0..NODES).find(|&n| self.recorder.is_primary(n)))?;
             self.kill(&[primary])?;
             self.go_on(0..1000)?;
+        }
+        Ok(())
+    }
+
+    fn storm(&mut self) -> Result<()> {
+        for _ in 0..16 {
+            let node = self.rng.random_range(0..NODES);
+            if self.rng.random_bool(0.55) {
+                self.hit(node)?;
+            } else {
+                self.say("restore", &[]);
+                self.cluster.restore()?;
+            }
+            self.rest(0..900);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod cluster;
 mod disk;
 mod faults;
 mod network;
+mod scene;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -18,7 +19,7 @@ use crate::history::{Episode, History, MILLISECOND};
 use crate::record::{Load, Recorder};
 use cluster::Cluster;
 pub use faults::Fault;
-use faults::Scene;
+use scene::Scene;
 
 /// Where the cluster keeps its one agreed value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

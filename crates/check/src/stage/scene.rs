@@ -1,0 +1,125 @@
+//! The steps that faults are made of. Each is printed as it is taken.
+
+use std::fs;
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+
+use super::cluster::{Cluster, NODES, name};
+use crate::record::Recorder;
+
+/// One fault in progress.
+pub(super) struct Scene<'a> {
+    pub(super) cluster: &'a mut Cluster,
+    pub(super) recorder: &'a Recorder,
+    pub(super) rng: StdRng,
+    /// As they were when the fault began.
+    pub(super) primary: usize,
+    pub(super) backups: Vec<usize>,
+}
+
+impl<'a> Scene<'a> {
+    pub(super) fn new(
+        cluster: &'a mut Cluster,
+        recorder: &'a Recorder,
+        primary: usize,
+        mut rng: StdRng,
+    ) -> Self {
+        let mut backups: Vec<_> = (0..NODES).filter(|&node| node != primary).collect();
+        backups.shuffle(&mut rng);
+        Self { cluster, recorder, rng, primary, backups }
+    }
+
+    pub(super) fn say(&self, what: &str, nodes: &[usize]) {
+        let names: Vec<_> = nodes.iter().copied().map(name).collect();
+        println!("{:9.3}   {what} {}", self.recorder.now() as f64 / 1e6, names.join(" "));
+    }
+
+    pub(super) fn rest(&mut self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(milliseconds)));
+    }
+
+    /// Requires that writes resume with the fault in force, and keeps it so a while longer.
+    pub(super) fn go_on(&mut self, milliseconds: Range<u64>) -> Result<()> {
+        // A signal or a cut takes a moment to bite.
+        sleep(Duration::from_millis(100));
+        self.recorder.await_writes()?;
+        self.rest(milliseconds);
+        Ok(())
+    }
+
+    /// The primary as often as a backup.
+    pub(super) fn anyone(&mut self) -> usize {
+        if self.rng.random() {
+            self.primary
+        } else {
+            self.backups[self.rng.random_range(0..NODES - 1)]
+        }
+    }
+
+    pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        self.say("kill", nodes);
+        self.cluster.kill(nodes)
+    }
+
+    pub(super) fn start(&mut self, node: usize) -> Result<()> {
+        self.say("start", &[node]);
+        self.cluster.start(node)
+    }
+
+    pub(super) fn freeze(&mut self, node: usize) -> Result<()> {
+        self.say("freeze", &[node]);
+        self.cluster.signal(node, Signal::STOP)
+    }
+
+    pub(super) fn wipe(&mut self, node: usize) -> Result<()> {
+        self.say("wipe", &[node]);
+        Ok(fs::remove_dir_all(self.cluster.disk(node))?)
+    }
+
+    pub(super) fn cut(&mut self, from: usize, to: usize) {
+        self.say("cut from and to", &[from, to]);
+        self.cluster.network.cut(from, to);
+    }
+
+    /// Cuts `side` off from the other nodes, and half the time from etcd too.
+    pub(super) fn isolate(&mut self, side: &[usize]) -> &mut Self {
+        let ends = NODES + usize::from(self.rng.random::<bool>());
+        self.say(if ends > NODES { "isolate, from etcd too," } else { "isolate" }, side);
+        for other in (0..ends).filter(|other| !side.contains(other)) {
+            for &node in side {
+                self.cluster.network.cut(node, other);
+                self.cluster.network.cut(other, node);
+            }
+        }
+        self
+    }
+
+    /// Kills, restarts, freezes or isolates a node.
+    pub(super) fn hit(&mut self, node: usize) -> Result<()> {
+        match self.rng.random_range(0..4) {
+            0 => self.kill(&[node]),
+            1 => self.kill(&[node]).and_then(|()| self.start(node)),
+            2 => self.freeze(node),
+            _ => {
+                self.isolate(&[node]);
+                Ok(())
+            }
+        }
+    }
+
+    /// A refusal is no violation: the node may not be fit to lead just now.
+    pub(super) fn hand_over_to(&mut self, node: usize) {
+        self.say("switch over to", &[node]);
+        let address = self.cluster.addresses[node].to_string();
+        if let Err(error) = self.cluster.abreast(&["switchover", &address, "--to", &name(node)]) {
+            self.say(error.to_string().trim(), &[]);
+        }
+    }
+}
