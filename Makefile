@@ -22,3 +22,4 @@ tools:
 # The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
 test-tools:
 	@scripts/install-packages.sh etcd-server redis-server chromium
+	@scripts/install-test-clients.sh

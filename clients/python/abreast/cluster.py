@@ -1,0 +1,141 @@
+"""Which node to ask, and whom to ask next when it declines."""
+
+import itertools
+import threading
+import time
+from collections.abc import Callable, Iterable
+
+from redis.utils import str_if_bytes as text
+
+from .errors import Declined, Unavailable, UncertainWrite
+from .node import Node
+from .session import Session
+
+# In seconds: how long the nodes' roles are believed while all goes well; how long a node that
+# declined is asked last; and the pause once every node has declined.
+REFRESH = 5.0
+AVOID = 1.0
+PAUSE = 0.05
+
+
+class Cluster:
+    """The connections to a cluster. Make one for each process: threads may share it.
+
+    `addresses` are some of its nodes, as "host:port"; the rest are discovered. A request is tried
+    on one node after another for up to `timeout` seconds, and each gets `catch_up` seconds to
+    reach the session's position. Other options, such as `password`, `ssl`, `protocol` or
+    `decode_responses`, go to `redis.Redis`.
+    """
+
+    def __init__(
+        self, addresses: Iterable[str], *, timeout: float = 10.0, catch_up: float = 0.1, **options
+    ):
+        self.timeout = timeout
+        self.catch_up = catch_up
+        self._options = {"socket_connect_timeout": 1.0, "socket_timeout": 5.0, **options}
+        self._nodes: dict[tuple[str, int], Node] = {}
+        for address in addresses:
+            host, _, port = address.rpartition(":")
+            self._node(host.strip("[]"), port)
+        # The primary and the backups. Replaced whole, so that no thread sees half a change.
+        self._roles: tuple[list[Node], list[Node]] = ([], [])
+        self._refresh_at = 0.0
+        self._refreshing = threading.Lock()
+        self._avoid_until: dict[Node, float] = {}
+        self._turns = itertools.count()
+        self._read_commands: frozenset[str] = frozenset()
+
+    def session(self, position: int = 0) -> Session:
+        """A new session that sees nothing older than `position`. It costs nothing to make."""
+        return Session(self, position)
+
+    def close(self) -> None:
+        for node in list(self._nodes.values()):
+            node.redis.close()
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.close()
+
+    def only_reads(self, command: str) -> bool:
+        """Whether a backup can run `command`. The cluster is asked once, and knows best."""
+        if not self._read_commands:
+            table = self.run(lambda node: node.ask([("COMMAND",)]), on_primary=False)
+            self._read_commands = frozenset(
+                text(name) for name, _, flags, *_ in table if "readonly" in map(text, flags)
+            )
+        return text(command).lower() in self._read_commands
+
+    def run(self, attempt: Callable[[Node], object], on_primary: bool):
+        """Calls `attempt` with one node after another, until one does not decline."""
+        deadline = time.monotonic() + self.timeout
+        why: Exception = Declined("no node knows of a primary")
+        while True:
+            for node in self._candidates(on_primary):
+                try:
+                    return attempt(node)
+                except Declined as declined:
+                    why = declined
+                    self._doubt(node)
+                except UncertainWrite:
+                    self._doubt(node)
+                    raise
+            if time.monotonic() >= deadline:
+                raise Unavailable(str(why)) from why.__cause__
+            time.sleep(PAUSE)
+            self._refresh_at = 0.0
+
+    def _candidates(self, on_primary: bool) -> list[Node]:
+        # One thread finds out, and meanwhile the others go by what was known.
+        if time.monotonic() >= self._refresh_at and self._refreshing.acquire(blocking=False):
+            try:
+                self._refresh()
+            finally:
+                self._refreshing.release()
+        primary, backups = self._roles
+        if on_primary:
+            return primary
+        turn = next(self._turns) % max(len(backups), 1)
+        return self._doubted_last(backups[turn:] + backups[:turn] + primary)
+
+    def _doubt(self, node: Node) -> None:
+        self._avoid_until[node] = time.monotonic() + AVOID
+        self._refresh_at = 0.0
+
+    def _doubted_last(self, nodes: Iterable[Node]) -> list[Node]:
+        now = time.monotonic()
+        return sorted(nodes, key=lambda node: self._avoid_until.get(node, 0.0) > now)
+
+    def _refresh(self) -> None:
+        """Believes the first node that knows of a primary. Failing that, any node may serve."""
+        self._refresh_at = time.monotonic() + REFRESH
+        answering = []
+        for node in sorted(self._nodes.values(), key=lambda node: self._avoid_until.get(node, 0.0)):
+            try:
+                primary = node.ask([("SENTINEL", "get-master-addr-by-name", "abreast")])
+                replicas = node.ask([("SENTINEL", "replicas", "abreast")])
+            except Declined:
+                self._avoid_until[node] = time.monotonic() + AVOID
+                continue
+            answering.append(node)
+            if primary:
+                serving = (r for r in map(_fields, replicas) if "s_down" not in r["flags"])
+                backups = [self._node(fields["ip"], fields["port"]) for fields in serving]
+                self._roles = ([self._node(*primary)], backups)
+                return
+        self._roles = ([], answering)
+        self._refresh_at = time.monotonic() + PAUSE
+
+    def _node(self, host, port) -> Node:
+        key = (text(host), int(port))
+        if key not in self._nodes:
+            self._nodes[key] = Node(*key, self._options)
+        return self._nodes[key]
+
+
+def _fields(reply) -> dict[str, str]:
+    """A map from the wire, where RESP2 sends it as a flat list."""
+    pairs = reply.items() if isinstance(reply, dict) else zip(reply[::2], reply[1::2])
+    return {text(name): text(value) for name, value in pairs}

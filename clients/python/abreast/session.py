@@ -1,0 +1,84 @@
+"""Commands, and the position that ties them together."""
+
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from redis.commands import CoreCommands
+
+from .node import Node
+
+if TYPE_CHECKING:
+    from .cluster import Cluster
+
+
+class Result(NamedTuple):
+    """What redis-py would have returned, and the position that it was read from or written at."""
+
+    value: Any
+    position: int
+
+    def __bool__(self):
+        raise TypeError("a Result is neither true nor false: use its value")
+
+
+class Session:
+    """One user's view of the store, which never goes back in time. Not for sharing among threads.
+
+    It has redis-py's methods for the data commands, each of which returns a `Result`. `position`
+    is the newest that it has seen. Carry that, say in a cookie, to `Cluster.session`.
+    """
+
+    def __init__(self, cluster: "Cluster", position: int):
+        self.cluster = cluster
+        self.position = int(position)
+
+    def block(self) -> "Block":
+        """Starts gathering commands that will be one record, or will read one prefix."""
+        return Block(self)
+
+    def __getattr__(self, name: str):
+        method = getattr(CoreCommands, name)
+        if name.endswith("_iter"):
+            raise AttributeError(f"{name} has no one position: loop over {name[:-5]} instead")
+
+        def command(*args, **kwargs) -> Result:
+            values, position = method(self.block(), *args, **kwargs).execute()
+            return Result(values[0], position)
+
+        return command
+
+
+class Block(CoreCommands):
+    """A `MULTI`…`EXEC` block. Call redis-py's methods on it, and then `execute`."""
+
+    def __init__(self, session: Session):
+        self._session = session
+        self._commands: list[tuple[tuple, dict]] = []
+
+    def execute_command(self, *args, **options) -> "Block":
+        self._commands.append((args, options))
+        return self
+
+    def execute(self, *, on_primary: bool = False) -> Result:
+        """Runs the commands, and returns the list of their values.
+
+        A block that only reads goes to a backup, unless it is `on_primary`, where it sees every
+        write that anyone has had acknowledged. As in Redis, a command that fails, say for a wrong
+        type, does not stop the others. The first such error is raised afterwards.
+        """
+        commands, self._commands = self._commands, []
+        session, cluster = self._session, self._session.cluster
+        writes = not all(cluster.only_reads(args[0]) for args, _ in commands)
+        at = ("AT", session.position, int(cluster.catch_up * 1000))
+        requests = [("MULTI",), *(args for args, _ in commands), (*at, "EXEC")]
+
+        def attempt(node: Node) -> Result:
+            position, replies = node.ask(requests, writes)
+            session.position = max(session.position, position)
+            for reply in replies:
+                if isinstance(reply, Exception):
+                    raise reply
+            pairs = zip(commands, replies, strict=True)
+            values = [node.parse(args[0], reply, options) for (args, options), reply in pairs]
+            return Result(values, position)
+
+        return cluster.run(attempt, on_primary or writes)

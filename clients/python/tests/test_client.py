@@ -1,0 +1,115 @@
+"""Runs against a cluster of three, whose addresses are in ABREAST_NODES, the primary's first."""
+
+import os
+import socket
+import threading
+import unittest
+from collections import Counter
+from unittest.mock import patch
+
+import redis
+
+import abreast
+from abreast.node import Node
+
+PRIMARY, *BACKUPS = os.environ["ABREAST_NODES"].split(",")
+
+
+class Impostor:
+    """A node that gives every EXEC the same reply or, given none, hangs up on it."""
+
+    def __init__(self, test: unittest.TestCase, reply: bytes | None):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.node = Node(*self.listener.getsockname(), {"protocol": 2})
+        self.blocks = 0
+        test.addCleanup(self.listener.close)
+        test.addCleanup(self.node.redis.close)
+        threading.Thread(target=self._serve, args=(reply,), daemon=True).start()
+
+    def _serve(self, reply: bytes | None) -> None:
+        while self.listener.fileno() >= 0:
+            with self.listener.accept()[0] as client, client.makefile("rb") as stream:
+                while header := stream.readline():
+                    last = [stream.readline() for _ in range(2 * int(header[1:]))][-1]
+                    self.blocks += last == b"EXEC\r\n"
+                    answer = reply if last == b"EXEC\r\n" else b"+OK"
+                    if answer is None:
+                        break
+                    client.sendall(answer + b"\r\n")
+
+
+class Resp2(unittest.TestCase):
+    protocol = 2
+
+    def setUp(self):
+        # One address is enough, and one that is dead does no harm.
+        addresses = ["127.0.0.1:1", BACKUPS[0]]
+        options = {"protocol": self.protocol, "decode_responses": True}
+        self.cluster = abreast.Cluster(addresses, catch_up=30, socket_timeout=60, **options)
+        self.addCleanup(self.cluster.close)
+        self.session = self.cluster.session()
+        self.session.flushall()
+
+    def offer_first(self, impostor: Impostor):
+        real = self.cluster._candidates
+        return patch.object(self.cluster, "_candidates", lambda how: [impostor.node, *real(how)])
+
+    def test_values_are_those_of_redis_py(self):
+        self.assertIs(self.session.set("a", 1).value, True)
+        self.session.block().hset("h", "f", "v").zadd("z", {"m": 1.5}).execute()
+        block = self.session.block().hgetall("h").zscore("z", "m").mget("a", "none").scan(0, "a")
+        self.assertEqual(block.execute().value, [{"f": "v"}, 1.5, ["1", None], (0, ["a"])])
+        with self.assertRaises(TypeError):
+            bool(self.session.exists("none"))
+
+    def test_a_carried_position_reads_its_own_writes_on_the_backups(self):
+        asked, ask = Counter(), Node.ask
+
+        def counting(node, requests, writes=False):
+            asked[node.address, writes] += requests[0] == ("MULTI",)
+            return ask(node, requests, writes)
+
+        with patch.object(Node, "ask", counting):
+            for count in range(1, 101):
+                written = self.session.incr("n")
+                read = self.cluster.session(written.position).get("n")
+                self.assertEqual(read.value, str(count))
+                self.assertGreaterEqual(read.position, written.position)
+        self.assertEqual(asked[PRIMARY, True], 100)
+        self.assertTrue(all(asked[backup, False] > 0 for backup in BACKUPS), asked)
+
+    def test_errors_of_commands_are_raised(self):
+        before = self.session.set("a", "text").position
+        with self.assertRaisesRegex(redis.ResponseError, "WRONGTYPE"):
+            self.session.block().set("b", 1).sadd("a", 1).execute()
+        self.assertGreater(self.session.position, before)
+        with self.assertRaisesRegex(redis.ResponseError, "unknown command"):
+            self.session.block().set("b", 2).execute_command("NOPE").execute()
+        self.assertEqual(self.session.get("b").value, "1")
+
+    def test_a_position_that_no_node_has_is_unavailable(self):
+        self.cluster.timeout = self.cluster.catch_up = 0.05
+        with self.assertRaises(abreast.Unavailable):
+            self.cluster.session(1 << 40).get("a")
+
+    def test_a_refused_request_moves_on(self):
+        codes = [b"READONLY", b"MASTERDOWN", b"LOADING", b"TRYAGAIN", b"NOREPLICAS"]
+        for count, code in enumerate(codes, 1):
+            impostor = Impostor(self, b"-" + code + b" no")
+            with self.offer_first(impostor):
+                self.assertEqual(self.session.incr("n").value, count)
+                self.assertEqual(self.session.get("n").value, str(count))
+            self.assertEqual(impostor.blocks, 2)
+
+    def test_an_uncertain_write_is_never_repeated_and_a_read_is(self):
+        for reply in [b"-UNCERTAIN perhaps", None]:
+            impostor = Impostor(self, reply)
+            with self.offer_first(impostor):
+                with self.assertRaises(abreast.UncertainWrite):
+                    self.session.incr("n")
+                self.assertEqual(impostor.blocks, 1)
+                self.assertEqual(self.session.block().get("n").execute(on_primary=True).value, [None])
+
+
+class Resp3(Resp2):
+    protocol = 3

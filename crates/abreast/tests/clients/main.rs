@@ -1,0 +1,181 @@
+//! Real client libraries follow the primary from node to node, and so does our Python package.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use common::{Cluster, run, wait_until};
+use redis::sentinel::{SentinelClient, SentinelServerType};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Switchover,
+    Kill,
+    /// Only a client with timeouts, or one that listens for news, gets away from this.
+    Freeze,
+}
+
+const FAULTS: [Fault; 3] = [Fault::Switchover, Fault::Kill, Fault::Freeze];
+
+/// Where the client libraries are, once installed.
+static LIBRARIES: LazyLock<PathBuf> = LazyLock::new(|| {
+    run(&mut Command::new(in_repository("scripts/install-test-clients.sh"))).success();
+    in_repository("target/test-clients")
+});
+
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+fn python() -> Command {
+    let mut python = Command::new(LIBRARIES.join("venv/bin/python"));
+    python.env("PYTHONPATH", in_repository("clients/python")).env("PYTHONDONTWRITEBYTECODE", "1");
+    python
+}
+
+/// Takes the role from one primary after another, and sees each time that `saved` goes on growing.
+fn endure(cluster: &mut Cluster, faults: &[Fault], mut saved: impl FnMut() -> usize) {
+    let mut see_progress = |when: &str| {
+        let before = saved();
+        wait_until(&format!("the client writes {when}"), || saved() > before + 20);
+    };
+    see_progress("at first");
+    for fault in faults {
+        let old = cluster.primary();
+        match fault {
+            Fault::Switchover => drop(cluster.admin("switchover", &[]).success()),
+            Fault::Kill => cluster.kill(old),
+            Fault::Freeze => cluster.pause(old),
+        }
+        assert_ne!(cluster.primary(), old);
+        see_progress(&format!("after a {fault:?}"));
+        if matches!(fault, Fault::Freeze) {
+            cluster.resume(old);
+        }
+        cluster.start_all();
+    }
+}
+
+/// Dropping it kills it.
+struct Program(Child);
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Runs a program that takes the nodes' addresses, and prints a line for each member that it has
+/// added to what `count` counts. Returns those lines.
+fn follows(program: &mut Command, faults: &[Fault], count: &str) -> Vec<String> {
+    let mut cluster = Cluster::start(3);
+    let [output, errors] = ["output", "client.log"].map(|name| cluster.dir().join(name));
+    program.args([0, 1, 2].map(|node| cluster.address(node)));
+    program.stdout(File::create(&output).unwrap()).stderr(File::create(errors).unwrap());
+    let mut program = Program(program.spawn().unwrap());
+    let lines = || {
+        let text = fs::read_to_string(&output).unwrap();
+        text.split_inclusive('\n')
+            .filter_map(|l| Some(l.strip_suffix('\n')?.to_owned()))
+            .collect::<Vec<_>>()
+    };
+    endure(&mut cluster, faults, || {
+        assert_eq!(program.0.try_wait().unwrap(), None, "the client has ended");
+        lines().len()
+    });
+    let saved = lines();
+    assert!(cluster.connect_primary().ask(count).int() >= saved.len() as i64);
+    saved
+}
+
+fn redis_py_follows(protocol: &str) {
+    let script = in_repository("crates/abreast/tests/clients/follow.py");
+    follows(python().arg(script).arg(protocol), &FAULTS, "SCARD numbers");
+}
+
+#[test]
+fn redis_py_follows_on_resp2() {
+    redis_py_follows("2");
+}
+
+#[test]
+fn redis_py_follows_on_resp3() {
+    redis_py_follows("3");
+}
+
+fn ioredis_follows(package: &str, options: &str, faults: &[Fault]) {
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", LIBRARIES.join("node_modules"));
+    node.arg(in_repository("crates/abreast/tests/clients/follow.js")).args([package, options]);
+    follows(&mut node, faults, "SCARD numbers");
+}
+
+#[test]
+fn ioredis_5_follows_with_its_defaults() {
+    ioredis_follows("ioredis5", "{}", &[Fault::Switchover, Fault::Kill]);
+}
+
+#[test]
+fn ioredis_6_follows_with_the_documented_settings() {
+    let options = r#"{"failoverDetector": true, "sentinelCommandTimeout": 1000,
+        "autoResendUnfulfilledCommands": false, "commandTimeout": 5000}"#;
+    ioredis_follows("ioredis6", options, &FAULTS);
+}
+
+/// Its blocking Sentinel client has no timeouts, so it is not frozen.
+#[test]
+fn redis_rs_follows() {
+    let mut cluster = Cluster::start(3);
+    let sentinels =
+        (0..3).map(|node| format!("redis://{}", cluster.ports.sentinel(node))).collect();
+    let mut client =
+        SentinelClient::build(sentinels, "abreast".into(), None, SentinelServerType::Master)
+            .unwrap();
+    let (saved, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let mut add_numbers = || -> redis::RedisResult<()> {
+        let mut primary = client.get_connection()?;
+        while !stop.load(Ordering::Relaxed) {
+            let number = saved.load(Ordering::Relaxed) + 1;
+            redis::pipe().atomic().sadd("numbers", number).exec(&mut primary)?;
+            saved.store(number, Ordering::Relaxed);
+        }
+        Ok(())
+    };
+    scope(|threads| {
+        threads.spawn(|| {
+            while add_numbers().is_err() && !stop.load(Ordering::Relaxed) {
+                sleep(Duration::from_millis(50));
+            }
+        });
+        let _stop = common::RaiseOnDrop(&stop);
+        endure(&mut cluster, &[Fault::Switchover, Fault::Kill], || saved.load(Ordering::Relaxed));
+    });
+    assert!(cluster.connect_primary().ask("SCARD numbers").int() >= saved.into_inner() as i64);
+}
+
+#[test]
+fn the_album_example_always_sees_its_newest_picture() {
+    let example = in_repository("clients/python/examples/album.py");
+    let pages = follows(python().arg(example), &FAULTS, "ZCARD album:holiday:pictures");
+    for (page, count) in pages.iter().zip(1..) {
+        let is_right =
+            page.starts_with(&format!("{count} ")) && page.ends_with(&format!(" {count}"));
+        assert!(is_right, "page {count}: {page}");
+    }
+}
+
+#[test]
+fn the_python_package_passes_its_own_tests() {
+    let mut python = python();
+    let cluster = Cluster::start(3);
+    python.env("ABREAST_NODES", [0, 1, 2].map(|node| cluster.address(node)).join(","));
+    run(python.args(["-m", "unittest", "discover"]).arg(in_repository("clients/python/tests")))
+        .success();
+}

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Installs the Redis clients that the tests run, under target/test-clients, unless they are there.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+pins=$PWD/crates/abreast/tests/clients
+into=target/test-clients
+wanted=$(cat "$pins/requirements.txt" "$pins/package.json")
+[ "$(cat $into/installed 2>/dev/null)" != "$wanted" ] || exit 0
+
+# A Python or a Node that came from elsewhere will do, and Debian's might clash with it.
+python3 -c 'import ensurepip' 2>/dev/null || scripts/install-packages.sh python3-venv
+command -v npm >/dev/null || scripts/install-packages.sh nodejs npm
+
+echo "Installing redis-py and ioredis"
+mkdir -p $into
+cd $into
+python3 -m venv --clear venv
+venv/bin/pip install --quiet --disable-pip-version-check --requirement "$pins/requirements.txt"
+cp "$pins/package.json" .
+npm install --loglevel=error --no-package-lock --no-audit --no-fund --ignore-scripts
+echo "$wanted" >installed
