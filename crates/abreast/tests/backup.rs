@@ -32,7 +32,7 @@ fn restore(cluster: &Cluster, backup: &Path) -> Finished {
 /// Three nodes for which there is no cluster yet.
 fn vacant() -> Cluster {
     let cluster = Cluster::create(3);
-    fs::remove_file(cluster.dir().join("coordinator")).unwrap();
+    fs::remove_dir_all(cluster.dir().join("coordinator")).unwrap();
     cluster
 }
 

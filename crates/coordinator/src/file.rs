@@ -1,92 +1,81 @@
-//! The value in a file: its version on the first line, and then its bytes.
+//! The value in a folder, with one file for each version that it has had, named by its number.
 //!
-//! The file is only ever replaced whole, by a rename. Swaps take turns by locking `PATH.lock`.
-//! Reads take no lock, so that a paused process holds up as little as it can.
+//! A swap writes a draft, and renames it to the next number unless that name is taken. There is no
+//! lock, because a node that froze while holding one would stop the election that replaces it.
+//! For the same reason old versions stay: the frozen node may still be about to take their names.
+//! They are small, and a failover adds only a few.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
 
-use crate::{Failure, Swap, TIMEOUT, Version, Versioned};
+use crate::{Failure, Swap, Version, Versioned};
 
 #[derive(Clone, Debug)]
-pub(crate) struct LockedFile(PathBuf);
+pub(crate) struct Folder(PathBuf);
 
-impl LockedFile {
+impl Folder {
     pub(crate) fn new(path: &Path) -> Self {
         Self(path.to_owned())
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
-        let file = self.clone();
-        Ok(spawn_blocking(move || file.load()).await??)
+        let folder = self.clone();
+        Ok(spawn_blocking(move || folder.load()).await??)
     }
 
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
-        let file = self.clone();
-        Ok(spawn_blocking(move || file.replace(expected, &value)).await??)
+        let folder = self.clone();
+        Ok(spawn_blocking(move || folder.replace(expected, &value)).await??)
     }
 
     fn load(&self) -> io::Result<Option<Versioned>> {
-        let bytes = match fs::read(&self.0) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            read => read?,
+        let entries = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            entries => entries?,
         };
+        let mut newest = None;
+        for entry in entries {
+            newest = newest.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()));
+        }
+        let Some(version) = newest.map(Version) else { return Ok(None) };
         // The writer may not have synced its rename yet, and nobody may act on what could be undone.
-        self.sync_dir()?;
-        let parse = || {
-            let (line, rest) = bytes.split_at(bytes.iter().position(|byte| *byte == b'\n')?);
-            let version = Version(str::from_utf8(line).ok()?.parse().ok()?);
-            Some(Versioned { version, value: rest[1..].to_vec() })
-        };
-        parse().map(Some).ok_or_else(|| io::Error::other("the file does not start with a version"))
+        sync(&self.0)?;
+        Ok(Some(Versioned { version, value: fs::read(self.path_of(version))? }))
     }
 
     fn replace(&self, expected: Version, value: &[u8]) -> io::Result<Swap> {
-        fs::create_dir_all(self.dir())?;
-        let _lock = self.lock()?;
         let current = self.load()?;
         if current.as_ref().map_or(Version::ABSENT, |current| current.version) != expected {
             return Ok(Swap::Conflict(current));
         }
+        if expected == Version::ABSENT {
+            fs::create_dir_all(&self.0)?;
+            self.0.parent().map_or(Ok(()), sync)?;
+        }
+        let as_umask_allows = Permissions::from_mode(0o666);
+        let mut draft =
+            tempfile::Builder::new().permissions(as_umask_allows).tempfile_in(&self.0)?;
+        draft.write_all(value)?;
+        draft.as_file().sync_all()?;
         let version = Version(expected.0 + 1);
-        let draft = self.sibling(".new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&[format!("{}\n", version.0).as_bytes(), value].concat())?;
-        file.sync_all()?;
-        fs::rename(draft, &self.0)?;
-        self.sync_dir()?;
-        Ok(Swap::Done(version))
-    }
-
-    /// Polls, because a thread that is blocked on a lock cannot be timed out.
-    fn lock(&self) -> io::Result<File> {
-        let file = File::create(self.sibling(".lock"))?;
-        let deadline = Instant::now() + TIMEOUT;
-        loop {
-            match file.try_lock() {
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(1));
-                }
-                locked => return locked.map(|()| file).map_err(io::Error::from),
+        match draft.persist_noclobber(self.path_of(version)).map_err(io::Error::from) {
+            Ok(_) => sync(&self.0).map(|()| Swap::Done(version)),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                self.load().map(Swap::Conflict)
             }
+            Err(error) => Err(error),
         }
     }
 
-    fn sibling(&self, suffix: &str) -> PathBuf {
-        let mut path = self.0.clone().into_os_string();
-        path.push(suffix);
-        path.into()
+    fn path_of(&self, version: Version) -> PathBuf {
+        self.0.join(version.0.to_string())
     }
+}
 
-    fn dir(&self) -> &Path {
-        self.0.parent().unwrap_or(Path::new("/"))
-    }
-
-    fn sync_dir(&self) -> io::Result<()> {
-        File::open(self.dir())?.sync_all()
-    }
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
 }

@@ -1,6 +1,6 @@
 //! One small value that every node of a cluster sees in the same order of changes.
 //!
-//! It lives in etcd, or in a locked file when all nodes are on one machine. Reads are linearizable,
+//! It lives in etcd, or in a folder when all nodes are on one machine. Reads are linearizable,
 //! and every change is a compare-and-swap. This crate does not know what the value means.
 //!
 //! Every call ends within [`TIMEOUT`]. A change that fails has an *unknown* outcome: it may have
@@ -62,7 +62,7 @@ pub struct Coordinator {
 
 #[derive(Debug)]
 enum Backend {
-    File(file::LockedFile),
+    File(file::Folder),
     Etcd(Box<etcd::Etcd>),
 }
 
@@ -72,7 +72,7 @@ impl Coordinator {
     /// Does no I/O.
     pub fn new(url: Url) -> Self {
         let backend = match &url {
-            Url::File(path) => Backend::File(file::LockedFile::new(path)),
+            Url::File(path) => Backend::File(file::Folder::new(path)),
             Url::Etcd { endpoints, cluster, tls } => {
                 Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.as_deref()).into())
             }

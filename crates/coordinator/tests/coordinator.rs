@@ -91,10 +91,12 @@ async fn a_silent_coordinator_times_out() {
     let url = format!("etcd://{}/test", silent.local_addr().unwrap());
     assert!(Coordinator::new(url.parse().unwrap()).create(vec![]).await.is_err());
 
+    // Reading a pipe hangs as a stuck disk would, until somebody writes to it.
     let dir = tempfile::tempdir().unwrap();
-    let lock = std::fs::File::create(dir.path().join("cluster.lock")).unwrap();
-    lock.lock().unwrap();
-    assert!(Coordinator::new(Url::File(dir.path().join("cluster"))).create(vec![]).await.is_err());
+    let version = dir.path().join("1");
+    assert!(Command::new("mkfifo").arg(&version).status().unwrap().success());
+    assert!(Coordinator::new(Url::File(dir.path().into())).create(vec![]).await.is_err());
+    std::fs::write(version, "").unwrap();
 }
 
 #[test]

@@ -26,7 +26,7 @@ use scene::Scene;
 pub enum Coordinator {
     /// An `etcd` from the PATH, started for the run
     Etcd,
-    /// A locked file
+    /// A folder
     File,
 }
 
