@@ -136,12 +136,17 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
         memory: memory.as_u64(),
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
-        users,
+        users: users.clone(),
         tls,
     };
     abreast_server::start(node.clone(), serving)?;
     if let Some(listener) = http_listener {
-        abreast_monitor::start(node.clone(), listener)?;
+        abreast_monitor::start(
+            node.clone(),
+            listener,
+            users,
+            args.security.acceptor(Ports::Http)?,
+        )?;
     }
 
     machine::block_on(async {

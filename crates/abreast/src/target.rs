@@ -5,7 +5,7 @@ use std::time::Duration;
 use abreast_security::{Credentials, SignIn};
 use abreast_server::Report;
 use anyhow::{Context, anyhow};
-use redis::{Client, Connection, RedisError, TlsCertificates};
+use redis::{Client, Connection, ErrorKind, RedisError, TlsCertificates};
 use serde::de::DeserializeOwned;
 
 use crate::security::Tls;
@@ -68,7 +68,8 @@ impl Access {
             let connection = client.get_connection_with_timeout(ANSWER_WITHIN)?;
             connection.set_read_timeout(limit).map(|()| connection)
         };
-        let mut connection = open().with_context(|| format!("cannot reach {address}"))?;
+        let mut connection =
+            open().map_err(explain).with_context(|| format!("cannot reach {address}"))?;
         if let Some(credentials) = &self.credentials {
             redis::Cmd::new().arg(credentials.command()).exec(&mut connection).map_err(explain)?;
         }
@@ -98,6 +99,9 @@ pub(crate) fn explain(error: RedisError) -> anyhow::Error {
             anyhow!("the node wants a password: give --password-file, or set ABREAST_PASSWORD")
         }
         (Some(_), Some(detail)) => anyhow!("{detail}"),
-        _ => anyhow!("{error} (does the node want --tls?)"),
+        _ if error.kind() == ErrorKind::ParseError => {
+            anyhow!("its answer is not in Redis's protocol: does it want --tls?")
+        }
+        _ => anyhow!("{error}"),
     }
 }

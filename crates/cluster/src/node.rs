@@ -19,7 +19,7 @@ use crate::requests::{self, Request};
 use crate::shared::{Outlets, Shared};
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
-use crate::{Error, Options, RequestError, Secret, Service, Status, Verification};
+use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
 use crate::{chores, clock, coordination, peers};
 
 /// How long a stopping primary tries to hand over.
@@ -178,10 +178,7 @@ impl Node {
         let (done, finished) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
             if hand_over {
-                let request = Request::Command(Command::Switchover { to: None });
-                let switchover = requests::ask(&shared, shared.name, request);
-                // A backup is refused at once. If a primary is, there will be an election.
-                drop(block_on(async { tokio::time::timeout(HANDOVER_LIMIT, switchover).await }));
+                block_on(hand_over_to_any(&shared));
             }
             shared.stopping.store(true, Ordering::SeqCst);
             let senders = shared.driver.lock().stop(&shared);
@@ -205,6 +202,17 @@ impl Drop for Node {
 impl std::fmt::Debug for Node {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
+    }
+}
+
+/// Does nothing on a backup.
+async fn hand_over_to_any(shared: &Arc<Shared>) {
+    let request = Request::Command(Command::Switchover { to: None });
+    match tokio::time::timeout(HANDOVER_LIMIT, requests::ask(shared, shared.name, request)).await {
+        Ok(Ok(_)) => tracing::info!("handed over"),
+        Ok(Err(RequestError::Refused(CommandError::NotPrimary))) => {}
+        Ok(Err(error)) => tracing::warn!("could not hand over: {error}"),
+        Err(_) => tracing::warn!("no backup took over in time"),
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use abreast_replication::{Config, Envelope, Input, Name};
@@ -149,11 +150,32 @@ async fn receive_notes(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::
 
 /// The threads of incoming connections. Dropping it ends them, and waits for that.
 #[derive(Default)]
-struct Callers(Vec<Worker>);
+struct Callers(Vec<Caller>);
+
+struct Caller {
+    worker: Worker,
+    /// Set once it has shown the secret.
+    proven: Arc<AtomicBool>,
+}
+
+impl Callers {
+    /// Says whether there is room for one more, hanging up on the oldest stranger if need be.
+    /// Otherwise anyone could keep the members out, by calling and saying nothing.
+    fn make_room(&mut self) -> bool {
+        self.0.retain(|caller| !caller.worker.is_finished());
+        let is_stranger = |caller: &Caller| !caller.proven.load(Ordering::Relaxed);
+        if self.0.len() == MAX_CALLERS
+            && let Some(oldest) = self.0.iter().position(is_stranger)
+        {
+            self.0.remove(oldest).worker.join();
+        }
+        self.0.len() < MAX_CALLERS
+    }
+}
 
 impl Drop for Callers {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Worker::join);
+        self.0.drain(..).for_each(|caller| caller.worker.join());
     }
 }
 
@@ -165,15 +187,16 @@ pub(crate) async fn listen(shared: &Arc<Shared>, listener: std::net::TcpListener
     let (mut callers, latest) = (Callers::default(), Arc::<Latest>::default());
     loop {
         let accepted = listener.accept().await.and_then(|(stream, _)| stream.into_std());
-        callers.0.retain(|caller| !caller.is_finished());
         match accepted {
-            Ok(stream) if callers.0.len() < MAX_CALLERS => {
-                let latest = Arc::clone(&latest);
-                callers.0.push(shared.spawn("peer-in", async move |shared| {
-                    if let Err(error) = answer(shared, stream, &latest).await {
+            Ok(stream) if callers.make_room() => {
+                let (latest, proven) = (Arc::clone(&latest), Arc::<AtomicBool>::default());
+                let proof = Arc::clone(&proven);
+                let worker = shared.spawn("peer-in", async move |shared| {
+                    if let Err(error) = answer(shared, stream, &latest, &proof).await {
                         tracing::debug!("a peer's connection ended: {error}");
                     }
-                }));
+                });
+                callers.0.push(Caller { worker, proven });
             }
             Ok(_) => {}
             Err(error) => {
@@ -188,8 +211,10 @@ async fn answer(
     shared: &Arc<Shared>,
     stream: std::net::TcpStream,
     latest: &Latest,
+    proven: &AtomicBool,
 ) -> io::Result<()> {
     let (from, purpose, link) = shared.identity.answer(TcpStream::from_std(stream)?).await?;
+    proven.store(true, Ordering::Relaxed);
     let (supersede, superseded) = oneshot::channel();
     if purpose != Purpose::Request {
         let mut latest = latest.lock();

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Node, Unavailable};
+use abreast_security::Users;
 use abreast_server::Report;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Sample};
-use crate::metrics;
+use crate::{guard, metrics};
 
 /// A node that has given no report for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -28,7 +30,7 @@ struct Watched {
     history: Arc<Mutex<History>>,
 }
 
-pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>) -> Router {
+pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>, users: Users) -> Router {
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
         .route("/style.css", file("text/css", include_str!("../page/style.css")))
@@ -36,6 +38,8 @@ pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>) -> Router {
         .route("/chart.js", file("text/javascript", include_str!("../page/chart.js")))
         .route("/report", get(report))
         .route("/metrics", get(metrics))
+        .route_layer(from_fn_with_state(Arc::new(users), guard::require_user))
+        // The rest are open, since few load balancers can sign in, and they say only yes or no.
         .route("/health", check(Watched::is_alive))
         .route("/ready", check(Watched::serves_reads))
         .route("/primary", check(Watched::is_primary))

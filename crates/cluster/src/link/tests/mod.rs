@@ -2,6 +2,8 @@ use tokio::net::TcpListener;
 
 use super::*;
 
+mod hostile;
+
 fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
     Identity { cluster, name: name.parse().unwrap(), secret: Secret::new(secret), tls: None }
 }

@@ -1,0 +1,155 @@
+//! TLS on each kind of connection, with certificates made afresh.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::common::{Connection, Ports, abreast, cli, eventually, run, wait_until};
+use crate::{guarded, strings, write};
+
+/// The paths of an authority's certificate, and of one that it has signed for a host.
+pub(crate) struct Certificates {
+    pub(crate) authority: String,
+    pub(crate) certificate: String,
+    pub(crate) key: String,
+}
+
+impl Certificates {
+    pub(crate) fn new(dir: &Path, name: &str, host: &str) -> Self {
+        let mut root = CertificateParams::default();
+        root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        root.distinguished_name.push(DnType::CommonName, name);
+        let root = CertifiedIssuer::self_signed(root, KeyPair::generate().unwrap()).unwrap();
+        let key = KeyPair::generate().unwrap();
+        let leaf = CertificateParams::new([host.to_owned()]).unwrap().signed_by(&key, &root);
+        Self {
+            authority: write(dir, &format!("{name}-ca.pem"), &root.pem()),
+            certificate: write(dir, &format!("{name}.pem"), &leaf.unwrap().pem()),
+            key: write(dir, &format!("{name}.key"), &key.serialize_pem()),
+        }
+    }
+
+    fn options(&self) -> Vec<String> {
+        let Self { authority, certificate, key } = self;
+        strings(&["--tls-ca", authority, "--tls-cert", certificate, "--tls-key", key])
+    }
+
+    /// Sends `request` over TLS, and gives all that comes back until the other end closes.
+    fn exchange(&self, address: SocketAddr, request: &str) -> io::Result<String> {
+        let connector = abreast_security::connector(self.authority.as_ref()).unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+            let socket = tokio::net::TcpStream::connect(address).await?;
+            let mut stream = connector.connect(address.ip().into(), socket).await?;
+            stream.write_all(request.as_bytes()).await?;
+            stream.flush().await?;
+            let mut said = String::new();
+            stream.read_to_string(&mut said).await.map(|_| said)
+        })
+    }
+}
+
+#[test]
+fn a_cluster_with_tls_everywhere_replicates_rebuilds_and_hands_over() {
+    let mut cluster = guarded(3);
+    let ours = Certificates::new(cluster.dir(), "ours", "127.0.0.1");
+    cluster.options.extend(ours.options().into_iter().chain(["--tls".into()]));
+    (0..3).for_each(|node| cluster.start_node(node));
+    let admin = |command: &str, more: &[&str]| {
+        let mut program = abreast();
+        program.args([command, &cluster.address(0), "--tls", "--tls-ca", &ours.authority]);
+        run(program.args(more).env("ABREAST_PASSWORD", "sesame-d"))
+    };
+    let ask = |node, request: &str| {
+        let request = format!("AUTH sesame-d\r\n{request}\r\nQUIT\r\n");
+        ours.exchange(cluster.ports.client(node), &request).unwrap_or_default()
+    };
+    // Many records of TLS, and more than a socket holds.
+    let value = "0123456789".repeat(1 << 20);
+    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\na\r\n${}\r\n{value}", value.len());
+    wait_until("a write is saved", || (0..3).any(|node| ask(node, &set) == "+OK\r\n".repeat(3)));
+    wait_until("all have it", || (0..3).all(|node| ask(node, "GET a").contains(&value)));
+
+    let backup = (0..3).find(|&node| ask(node, "ROLE").contains("slave")).unwrap();
+    let name = format!("n{backup}");
+    admin("rebuild", &[&name]).success();
+    wait_until("it is rebuilt", || {
+        cluster.node_dir(backup).join("kept").read_dir().is_ok_and(|mut kept| kept.next().is_some())
+    });
+    wait_until("it takes over", || admin("switchover", &["--to", &name]).status.success());
+    wait_until("the nodes agree", || admin("verify", &[]).status.success());
+
+    let health = ours.exchange(cluster.ports.http(0), "GET /health HTTP/1.0\r\n\r\n");
+    assert!(health.unwrap().contains(" 200 "));
+    assert!(
+        ours.exchange(cluster.ports.sentinel(0), "PING\r\nQUIT\r\n").unwrap().contains("NOAUTH")
+    );
+    for address in [cluster.ports.client(0), cluster.ports.peer(0), cluster.ports.http(0)] {
+        let mut plain = Connection::open(address).unwrap();
+        let said = plain.queue_raw("GET /health HTTP/1.0\r\n\r\n").read_to_end();
+        assert!(said.unwrap_or_default().len() < 10, "only an alert");
+    }
+    assert!(cli(&["status", &cluster.address(0)]).failure().contains("--tls"));
+    let theirs = Certificates::new(cluster.dir(), "theirs", "127.0.0.1");
+    let complaint = admin("status", &["--tls-ca", &theirs.authority]).failure();
+    assert!(complaint.contains("certificate"), "{complaint}");
+}
+
+#[test]
+fn peers_refuse_a_certificate_for_another_host() {
+    let mut cluster = guarded(2);
+    let misnamed = Certificates::new(cluster.dir(), "misnamed", "elsewhere.example");
+    cluster.options.extend(misnamed.options().into_iter().chain(["--tls=peers".into()]));
+    (0..2).for_each(|node| cluster.start_node(node));
+    wait_until("it says why", || cluster.log(0).contains("certificate not valid for name"));
+    assert_ne!(cluster.connect(0).ask("SET a 1"), "OK");
+}
+
+/// Killed when dropped.
+pub(crate) struct Running(pub(crate) Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn etcd_is_reached_with_a_certificate_and_not_without() {
+    let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
+    let Certificates { authority, certificate, key } =
+        Certificates::new(dir.path(), "etcd", "127.0.0.1");
+    let (client, peer) =
+        (format!("https://{}", ports.client(8)), format!("http://{}", ports.peer(8)));
+    let etcd = Command::new("etcd")
+        .current_dir(&dir)
+        .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
+        .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
+        .args(["--initial-cluster", &format!("default={peer}"), "--client-cert-auth"])
+        .args(["--trusted-ca-file", &authority, "--cert-file", &certificate, "--key-file", &key])
+        .stderr(Stdio::null())
+        .spawn();
+    let _etcd = Running(etcd.expect("etcd is installed"));
+    let url = format!("--coordinator=etcd://{}/test", ports.client(8));
+    let access = [&url, "--etcd-ca", &authority, "--etcd-cert", &certificate, "--etcd-key", &key];
+    let members = format!("--members=n0={},n1={}", ports.peer(0), ports.peer(1));
+    let init = |access: &[&str]| cli(&[&["init", &members], access].concat());
+    wait_until("the cluster exists", || init(&access).stderr.contains("exists"));
+    for lacking in [&access[..1], &access[..3]] {
+        assert!(init(lacking).failure().contains("did not answer"));
+    }
+
+    let _nodes = [0, 1].map(|node| {
+        let mut program = abreast();
+        program.current_dir(&dir).arg("node").args(access).arg("--memory=64MiB");
+        program.args([format!("--name=n{node}"), format!("--dir=n{node}")]);
+        program.arg(format!("--listen={}", ports.client(node)));
+        program.arg(format!("--peer-listen={}", ports.peer(node)));
+        Running(program.stderr(Stdio::null()).spawn().unwrap())
+    });
+    let set = |node| Connection::open(ports.client(node)).ok()?.try_ask("SET a 1").ok();
+    eventually("a write is saved", || (0..2).filter_map(set).find(|reply| *reply == "OK"));
+}

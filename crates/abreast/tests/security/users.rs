@@ -1,0 +1,146 @@
+//! Signing in, roles, and what a stranger can cost a node.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use crate::common::{Cluster, Connection, Value, abreast, run, wait_until};
+use crate::{start_guarded, stranger, write};
+
+/// Each reply's error code, or the reply itself.
+fn codes(connection: &mut Connection, requests: &str) -> String {
+    let replies = connection.pipeline(&requests.split("; ").collect::<Vec<_>>());
+    let code = |reply: &Value| match reply.code() {
+        "" => reply.to_string(),
+        code => code.to_owned(),
+    };
+    replies.list().iter().map(code).collect::<Vec<_>>().join("; ")
+}
+
+#[test]
+fn a_stranger_can_do_nothing_but_sign_in() {
+    let cluster = start_guarded(2, &[]);
+    for address in [cluster.ports.client(0), cluster.ports.sentinel(0)] {
+        let mut stranger = Connection::open(address).unwrap();
+        for command in abreast_commands::Command::all() {
+            let arity = (1..).find(|&count| command.accepts(count)).unwrap();
+            if !["auth", "quit", "reset"].contains(&command.name) {
+                let reply = stranger.ask(&(command.name.to_owned() + &" 3".repeat(arity - 1)));
+                assert_eq!(reply.code(), "NOAUTH", "{}", command.name);
+            }
+        }
+        let tries = "AUTH x; AUTH rae sesame-w; AUTH sesame-r; HELLO 3 AUTH eve x; PING";
+        assert_eq!(codes(&mut stranger, tries), "WRONGPASS; ".repeat(4) + "NOAUTH");
+        assert_eq!(stranger.ask("HELLO 3 AUTH rae sesame-r").list()[5], "3");
+        // A failure keeps the user, and a reset drops it.
+        let then = "AUTH x; PING; RESET; PING; GET a; AT 0 0 GET a; HELLO 3; AUTH sesame-d";
+        let expected = "WRONGPASS; PONG; RESET; NOAUTH; NOAUTH; NOAUTH; NOAUTH; OK";
+        assert_eq!(codes(&mut stranger, then), expected);
+    }
+}
+
+#[test]
+fn a_role_holds_however_a_command_is_wrapped() {
+    let cluster = start_guarded(2, &[]);
+    let mut client = stranger(&cluster);
+    for (requests, expected) in [
+        ("AUTH wes sesame-w; SET a 1; FLUSHALL; AT 0 0 flushdb", "OK; OK; NOPERM; NOPERM"),
+        ("ABREAST SWITCHOVER; ABREAST VERIFY; AT 0 0 ABREAST VERIFY", "NOPERM; NOPERM; ERR"),
+        ("MULTI; SET a 2; AUTH rae sesame-r; EXEC", "OK; QUEUED; ERR; EXECABORT"),
+        ("MULTI; HELLO 2 AUTH rae sesame-r; EXEC", "OK; ERR; EXECABORT"),
+        ("MULTI; SET a 3; RESET; EXEC", "OK; QUEUED; RESET; NOAUTH"),
+        ("AUTH rae sesame-r; EXEC; SET a 4; AT 0 0 SET a 5", "OK; ERR; NOPERM; NOPERM"),
+        ("MULTI; SET a 6; AT 0 0 EXEC", "OK; NOPERM; EXECABORT"),
+        ("GETDEL a; MULTI; GET a; EXEC", "NOPERM; OK; QUEUED; [1]"),
+        ("AUTH ann sesame-a; FLUSHALL; GET a", "OK; OK; nil"),
+    ] {
+        assert_eq!(codes(&mut client, requests), expected, "{requests}");
+    }
+}
+
+#[test]
+fn with_no_users_auth_answers_as_redis_does_and_a_web_page_cannot_post_commands() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect_primary();
+    assert_eq!(codes(&mut client, "AUTH x; AUTH default x; AUTH ann x"), "ERR; OK; WRONGPASS");
+    let mut browser = cluster.connect_primary();
+    browser.queue_raw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET a 1\r\n");
+    assert_eq!(browser.read_to_end().unwrap().lines().count(), 1);
+    assert_eq!(client.ask("GET a"), "nil");
+}
+
+#[test]
+fn a_stranger_gets_small_requests_and_few_guesses() {
+    let cluster = start_guarded(2, &[]);
+    for request in ["*1000\r\n", "*2\r\n$4\r\nAUTH\r\n$100000\r\n", &"x".repeat(20_000)] {
+        let said = stranger(&cluster).queue_raw(request).read_to_end().unwrap();
+        assert!(said.starts_with("-ERR Protocol error"), "{said}");
+    }
+    let guesses = "AUTH guess\r\n".repeat(50) + "AUTH sesame-d\r\n";
+    let said = stranger(&cluster).queue_raw(guesses).read_to_end().unwrap();
+    assert_eq!((said.lines().count(), said.matches("WRONGPASS").count()), (10, 10));
+
+    // A reader cannot go on guessing either.
+    let guesses = format!("AUTH rae sesame-r; {}AUTH sesame-d", "AUTH guess; ".repeat(10));
+    assert!(codes(&mut stranger(&cluster), &guesses).ends_with("WRONGPASS"));
+    // The limits are lifted for what is sent along with the password.
+    let large = format!("AUTH sesame-d; SET a {}; STRLEN a", "x".repeat(1 << 20));
+    assert_eq!(codes(&mut stranger(&cluster), &large), "OK; OK; 1048576");
+}
+
+#[test]
+fn strangers_cannot_sit_on_the_connections() {
+    let cluster = start_guarded(2, &["--max-clients", "20"]);
+    let mut member = cluster.connect_primary();
+    let address = cluster.ports.client(cluster.primary());
+    let mut idlers: Vec<_> = (0..30).map(|_| Connection::open(address).unwrap()).collect();
+    let said: Vec<_> = idlers.iter_mut().map(|idler| idler.read_to_end().unwrap()).collect();
+    assert!(said.contains(&String::new()), "some were let in, and then hung up on");
+    assert!(said.contains(&"-ERR max number of clients reached\r\n".to_owned()));
+    assert_eq!(member.ask("PING"), "PONG");
+    wait_until("they are forgotten", || member.ask("INFO").field("connected_clients") == "1");
+}
+
+#[test]
+fn the_commands_sign_in_and_no_secret_is_ever_shown() {
+    let cluster = start_guarded(2, &["--log", "trace"]);
+    let address = cluster.address(cluster.primary());
+    let file = write(cluster.dir(), "password", "sesame-r\n");
+    let as_reader = |command: &str| {
+        run(abreast().args([command, &address, "--user=rae", "--password-file", &file]))
+    };
+    let mut shown = run(abreast().args(["status", &address])).failure();
+    assert!(shown.contains("wants a password"), "{shown}");
+    shown += &as_reader("status").success();
+    shown += &as_reader("switchover").failure();
+    assert!(shown.contains("no permissions"), "{shown}");
+    shown += &cluster.admin("verify", &[]).success();
+    let load = ["--rate=100", "--seconds=1", "--warmup=0", "--connections=2", "--user=wes"];
+    let file = write(cluster.dir(), "password", "sesame-w");
+    shown +=
+        &cluster.admin("bench load", &[&load[..], &["--password-file", &file]].concat()).success();
+    shown += &cluster.admin("status", &["--help"]).success();
+    let requests =
+        ["AUTH sesame-x sesame-y", "AUTH sesame-d", "INFO", "CONFIG GET *", "CLIENT INFO"];
+    shown += &stranger(&cluster).pipeline(&requests).to_string();
+    shown += &(cluster.log(0) + &cluster.log(1));
+    assert!(shown.contains("a wrong password") && !shown.contains("sesame"), "{shown}");
+}
+
+#[test]
+fn over_http_only_the_checks_are_open() {
+    let cluster = start_guarded(2, &[]);
+    let get = |path: &str, token: &str| {
+        let mut socket = TcpStream::connect(cluster.ports.http(0)).unwrap();
+        let request = format!("GET {path} HTTP/1.0\r\nAuthorization: Basic {token}\r\n\r\n");
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        response.split(' ').nth(1).unwrap().to_owned()
+    };
+    // These are rae:sesame-r and rae:sesame-w.
+    let (right, wrong) = ("cmFlOnNlc2FtZS1y", "cmFlOnNlc2FtZS13");
+    for path in ["/", "/report", "/metrics"] {
+        assert_eq!([get(path, ""), get(path, wrong), get(path, right)], ["401", "401", "200"]);
+    }
+    assert_eq!(get("/health", ""), "200");
+}

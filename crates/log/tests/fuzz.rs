@@ -1,0 +1,116 @@
+//! Seeded damage to segments and batches. The reader may refuse, but may not crash or invent.
+
+use std::fs;
+use std::path::Path;
+
+use abreast_log::{
+    Batch, BatchHeader, DiskError, Epoch, Log, Mark, Point, RecordBuilder, Write, Writer,
+};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use xxhash_rust::xxh3::xxh3_64;
+
+const BLOCK: usize = 4096;
+const SEGMENT_BYTES: u64 = 32 << 10;
+
+/// A batch of one record.
+fn batch_after(end: Mark, rng: &mut StdRng) -> Batch {
+    let mut value = vec![0; rng.random_range(0..6000)];
+    rng.fill(&mut value[..]);
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"k", field: b"", value: Some(&value) });
+    let end = Mark { position: end.position.next(), epoch: Epoch(1), ..end };
+    Batch::new([record.record()], end, Point::Plain)
+}
+
+/// What disks and people do to files.
+fn damage(bytes: &mut Vec<u8>, rng: &mut StdRng) {
+    if bytes.len() < BLOCK {
+        return bytes.push(rng.random());
+    }
+    // Most of a file is zeroes that have been written ahead.
+    let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+    let span = (used + 2 * BLOCK).min(bytes.len());
+    let at = rng.random_range(0..span);
+    let [block, other] = [(); 2].map(|()| rng.random_range(0..span / BLOCK) * BLOCK);
+    match rng.random_range(0..8) {
+        0 => bytes[at] ^= 1 << rng.random_range(0..8),
+        1 => bytes[block + rng.random_range(0..100)] = rng.random(),
+        2 => bytes[block..block + BLOCK].fill(0),
+        3 => rng.fill(&mut bytes[block..block + 512]),
+        4 => bytes.copy_within(other..other + BLOCK, block),
+        5 => bytes.truncate(at),
+        6 => bytes.truncate(block),
+        _ => bytes.extend_from_within(..at),
+    }
+}
+
+fn damage_a_segment(dir: &Path, rng: &mut StdRng) {
+    let mut paths: Vec<_> = fs::read_dir(dir).unwrap().map(|e| e.unwrap().path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|end| end == "log"));
+    paths.sort();
+    let path = paths.choose(rng).unwrap();
+    let mut bytes = fs::read(path).unwrap();
+    damage(&mut bytes, rng);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Reads as far as it can, checking each batch against what was written.
+fn read_back(log: &Log, written: &[Batch]) -> Result<(), DiskError> {
+    let mut after = log.history().start.position;
+    while after < log.history().end.position {
+        let batches = log.read(after)?;
+        assert!(batches == written[after.0 as usize..][..batches.len()], "after {after}");
+        after = batches.last().expect("the log has more").end().position;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_damaged_log_gives_what_was_written_or_an_error() {
+    let mut refused = 0;
+    for seed in 0..400 {
+        println!("seed {seed}");
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let mut writer = Writer::open(dir.path(), SEGMENT_BYTES).unwrap();
+        let mut written = Vec::new();
+        for _ in 0..rng.random_range(1..12) {
+            written.push(batch_after(writer.end(), &mut rng));
+            writer.append(&written[written.len() - 1..]).unwrap();
+        }
+        (0..rng.random_range(1..4)).for_each(|_| damage_a_segment(dir.path(), &mut rng));
+        let _ = read_back(writer.log(), &written);
+        drop(writer);
+        match Writer::open(dir.path(), SEGMENT_BYTES) {
+            // What it accepts on opening, it can read and add to.
+            Ok(mut writer) => {
+                written.truncate(writer.end().position.0 as usize);
+                written.push(batch_after(writer.end(), &mut rng));
+                writer.append(&written[written.len() - 1..]).unwrap();
+                read_back(writer.log(), &written).unwrap();
+            }
+            // A node sets a damaged log aside and goes on. Any other error would keep it down.
+            Err(DiskError::Damaged { .. }) => refused += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    assert!((50..350).contains(&refused), "{refused}");
+}
+
+#[test]
+fn an_altered_batch_is_refused_and_a_forged_header_does_no_harm() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..20_000 {
+        let mut bytes = batch_after(Mark::default(), &mut rng).bytes().to_vec();
+        let end = if rng.random() { BatchHeader::SIZE } else { bytes.len() };
+        bytes[rng.random_range(0..end)] ^= rng.random_range(1..=255);
+        assert!(Batch::decode_all(bytes.clone().into()).is_err());
+
+        let checksum = xxh3_64(&bytes[4..BatchHeader::SIZE]) as u32;
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        for batch in Batch::decode_all(bytes.into()).unwrap_or_default() {
+            assert!(batch.header().first() <= batch.end().position);
+        }
+    }
+}
