@@ -4,11 +4,18 @@ import itertools
 import sys
 import time
 
-import redis
+from redis import RedisError, Sentinel
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 protocol, nodes = int(sys.argv[1]), [address.split(":") for address in sys.argv[2:]]
-options = {"protocol": protocol, "socket_timeout": 2}
-sentinel = redis.Sentinel([(host, int(port)) for host, port in nodes], sentinel_kwargs=options, **options)
+sentinel = Sentinel(
+    [(host, int(port)) for host, port in nodes],
+    sentinel_kwargs={"socket_timeout": 1, "protocol": protocol},
+    socket_timeout=5,
+    retry=Retry(NoBackoff(), 0),
+    protocol=protocol,
+)
 primary, backup = sentinel.master_for("abreast"), sentinel.slave_for("abreast")
 
 for number in itertools.count(1):
@@ -18,7 +25,7 @@ for number in itertools.count(1):
             assert primary.pipeline().set("last", number).get("last").execute()[1] == b"%d" % number
             assert backup.execute_command("AT", position, 1000, "SCARD", "numbers")[1] == number
             break
-        except redis.RedisError as error:
+        except RedisError as error:
             print(repr(error), file=sys.stderr)
             time.sleep(0.05)
     print(number, flush=True)
