@@ -42,6 +42,8 @@ fn read(path: &Path, command: &Command) -> anyhow::Result<Settings> {
         let key = name.replace('_', "-");
         match spell(&value) {
             _ if !has_key(command, &key) => bail!("there is no option `{name}`"),
+            // Every switch is off by default, and `--tls` has no value that means that.
+            _ if value.as_bool() == Some(false) => continue,
             Some(value) => settings.insert(key, value),
             None => bail!("`{name}` must be text, a whole number, true, false or a list"),
         };

@@ -40,7 +40,7 @@ fn listening_beyond_loopback_takes_both_secrets_or_insecure() {
 fn the_command_line_beats_the_environment_which_beats_the_file() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
     let text = format!(
-        "name = 'a'\ndir = 'data'\ncoordinator = 'file://{}/coordinator'\ninsecure = false\n\
+        "name = 'a'\ndir = 'data'\ncoordinator = 'file://{}/coordinator'\ntls = false\n\
          members = ['a={peer}', 'b={}']\npeer_listen = '{peer}'\nlisten = '{}'\n\
          memory = '64MiB'\nmax-clients = 11\n",
         dir.path().display(),
