@@ -5,7 +5,6 @@
 //! past it. The strategies differ only in how they share out the work.
 
 mod graph;
-mod owned;
 mod serial;
 mod sharded;
 mod window;
@@ -33,8 +32,6 @@ pub enum Strategy {
     /// Each worker takes a batch of its own, and groups its writes by shard.
     #[default]
     Sharded,
-    /// An experiment: each worker owns some of the shards.
-    Owned,
 }
 
 impl FromStr for Strategy {
@@ -45,7 +42,6 @@ impl FromStr for Strategy {
             "serial" => Ok(Self::Serial),
             "graph" => Ok(Self::Graph),
             "sharded" => Ok(Self::Sharded),
-            "owned" => Ok(Self::Owned),
             _ => Err(format!("'{name}' is not serial, graph or sharded")),
         }
     }
@@ -57,7 +53,6 @@ impl std::fmt::Display for Strategy {
             Self::Serial => "serial",
             Self::Graph => "graph",
             Self::Sharded => "sharded",
-            Self::Owned => "owned",
         })
     }
 }
@@ -111,7 +106,6 @@ impl Replay {
             Strategy::Serial => Box::new(serial::start(options, &mut workers)),
             Strategy::Graph => Box::new(graph::start(options, &mut workers)),
             Strategy::Sharded => Box::new(sharded::start(options, &mut workers)),
-            Strategy::Owned => Box::new(owned::start(options, &mut workers)),
         };
         Self { window: Arc::new(Window::new(store)), scheduler, _workers: workers }
     }

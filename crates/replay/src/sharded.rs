@@ -83,7 +83,7 @@ impl Piece {
 }
 
 /// Sorts `changes` by their keys' hashes, and leaves out each header's writes but the last.
-pub(crate) fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
+fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
     // Plain numbers sort fastest: the top of the hash, and then the change's place in the log.
     const PLACE: u64 = u32::MAX as u64;
     let number = |(place, change): (usize, &Change<'_>)| change.key_hash() & !PLACE | place as u64;
