@@ -57,10 +57,14 @@ fn measure(args: &Args) -> anyhow::Result<Report> {
     let backup = Backup::start(args, hook(args, &batches[..upset_at], writes_per_record))?;
     let spacing = if args.no_checkpoints { u64::MAX } else { backup.store.checkpoint_bytes() };
     let mut placer = Placer::new(backup.store.readable(), spacing);
-    for batch in args.upset.into_iter().flat_map(Upset::preparation) {
-        backup.receive(placer.place(&batch, Point::Plain))?;
+    if let Some(upset) = args.upset {
+        for batch in upset.preparation() {
+            backup.receive(placer.place(&batch, Point::Plain))?;
+        }
+        backup.receive(placer.tick(Point::Checkpoint))?;
+        backup.wait_for_checkpoint(placer.end.position)?;
+        backup.finish();
     }
-    backup.finish();
 
     let digest_at = (args.upset == Some(Upset::FullDigest)).then_some(upset_at);
     let log = feed::Log { batches, digest_at, placer: &mut placer };
@@ -97,7 +101,8 @@ fn record_size(batches: &[Batch]) -> (f64, u64) {
 fn hook(args: &Args, before_upset: &[Batch], writes_per_record: f64) -> Option<Hook> {
     let records = before_upset.iter().map(|batch| u64::from(batch.header().records)).sum();
     let held = args.upset == Some(Upset::HeldWorker);
-    let hold = held.then(|| hooks::hold(Position(records).next()));
+    // The preparation's one record comes first.
+    let hold = held.then(|| hooks::hold(Position(records) + 2));
     let writes_a_second = f64::from(args.emulated_rate) * writes_per_record.max(1.0);
     let time = Duration::from_secs(1).div_f64(writes_a_second);
     hold.or(args.emulate.map(|cost| hooks::emulate(cost, time)))
