@@ -38,3 +38,18 @@ pay a look at the clock, and only for a key that has a deadline.
 `redis.Redis` resends after a broken connection, and raises the same error whether or not anything was sent. Taking a connection from its pool
 separates the two, which is the whole difference between "try the next node" and "uncertain". Whether a command reads is asked of `COMMAND`, so
 there is no second table to keep.
+
+## A small node took far more than its `--memory`
+
+The store kept to its share, but the allocator held on to what was freed. Peak resident MiB of the primary, under `redis-benchmark` setting new
+1,000-byte values, on a busy machine and at rates that varied from run to run:
+
+| `--memory` | as it was | no huge pages | and freed memory returned after 10 ms |
+| --- | --- | --- | --- |
+| 64 MiB | 316 | 162 | 134 |
+| 256 MiB | 647 | 450 | 338 |
+| 512 MiB | 1,021 | | 583 |
+| 2 GiB (4,000-byte values) | 2,103 | | |
+
+So a node with under 2 GiB takes the last column's settings, and a larger one keeps the allocator's faster defaults. What the change costs in speed was not measured.
+A node still takes up to about 80 MiB more than it is told.

@@ -97,6 +97,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
+    machine::tune_allocator(memory.as_u64());
     let others = args.sentinel_listen.iter().chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;
