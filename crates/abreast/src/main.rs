@@ -6,6 +6,7 @@ mod config;
 mod logging;
 mod machine;
 mod node;
+mod repair;
 mod security;
 mod target;
 mod up;

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_cluster::{Node, Tuning};
 use abreast_replay::Strategy;
@@ -12,8 +12,8 @@ use bytesize::ByteSize;
 use rustix::net::sockopt;
 
 use crate::logging::Logging;
-use crate::machine;
 use crate::security::{Coordinator, Ports, Security};
+use crate::{machine, repair};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -85,7 +85,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.logging.start()?;
     abort_on_panic();
     let structured = args.logging.is_structured();
-    match serve(args) {
+    let started = Instant::now();
+    match serve(args).map_err(|error| repair::restart_if_damaged(error, started.elapsed())) {
         Err(error) if structured => {
             tracing::error!("{error:#}");
             Ok(ExitCode::FAILURE)

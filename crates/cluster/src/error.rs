@@ -61,6 +61,17 @@ pub enum Error {
     Panicked(String),
 }
 
+impl Error {
+    /// Whether this node's data is at fault. Its next start sets that aside and takes a good copy.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
+            Self::Store(error) => error.is_damage(),
+            _ => false,
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Folder(error.into())

@@ -9,6 +9,7 @@ use abreast_replication::{Name, StoreHealth};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, clock};
 
@@ -28,11 +29,29 @@ const SCRATCH: &str = "scratch";
 /// What an operator may want to look into. Only an operator deletes it.
 const KEPT: &str = "kept";
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Every later format must keep these fields, or this version would take its folder for damaged.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Owner {
     format: u32,
     cluster: u64,
     name: Name,
+    /// Tells a changed byte from a folder that really is another's.
+    checksum: u64,
+}
+
+impl Owner {
+    fn new(format: u32, cluster: u64, name: Name) -> Self {
+        let checksum = xxh3_64(format!("{format} {cluster} {name}").as_bytes());
+        Self { format, cluster, name, checksum }
+    }
+
+    /// None if the file is missing or damaged.
+    fn read(path: &Path) -> Result<Option<Self>, Error> {
+        match read_json::<Self>(path) {
+            Err(Error::Format(_)) => Ok(None),
+            read => Ok(read?.filter(|it| *it == Self::new(it.format, it.cluster, it.name))),
+        }
+    }
 }
 
 /// A data folder that no other process is using.
@@ -60,8 +79,11 @@ impl Folder {
     /// Checks that the folder is new or this member's, and finishes what a crash interrupted.
     pub(crate) fn claim(&self, cluster: u64, name: Name) -> Result<(), Error> {
         let path = self.dir.join(OWNER);
-        match read_json::<Owner>(&path)? {
-            None => write_json(&path, &Owner { format: FORMAT, cluster, name })?,
+        match Owner::read(&path)? {
+            None => {
+                self.give_up_everything()?;
+                write_json(&path, &Owner::new(FORMAT, cluster, name))?;
+            }
             Some(Owner { format, .. }) if format != FORMAT => {
                 return Err(Error::Format(path.display().to_string()));
             }
@@ -85,6 +107,14 @@ impl Folder {
         Ok(self.dir.ancestors().take(2).try_for_each(sync_dir)?)
     }
 
+    /// Data with no owner may be another cluster's, whose epochs and positions would pass for ours.
+    fn give_up_everything(&self) -> io::Result<()> {
+        for entry in [NEW_STORE, STORE].into_iter().filter(|entry| self.dir.join(entry).exists()) {
+            self.keep(entry)?;
+        }
+        if self.log().exists() { self.give_up_log() } else { Ok(()) }
+    }
+
     pub(crate) fn log(&self) -> PathBuf {
         self.dir.join(LOG)
     }
@@ -105,7 +135,8 @@ impl Folder {
 
     pub(crate) fn health(&self) -> Result<StoreHealth, Error> {
         match read_json(&self.store().join(HEALTH)) {
-            Err(Error::Format(_)) => Ok(StoreHealth::Suspect),
+            // The verdict is lost, and a rebuild is right whatever it was.
+            Err(Error::Format(_)) => Ok(StoreHealth::Wrong),
             read => Ok(read?.unwrap_or_default()),
         }
     }

@@ -11,7 +11,7 @@ use abreast_log::{Mark, varint};
 use abreast_view::Direction;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator,
-    IngestExternalFileOptions, ReadOptions, SliceTransform, SstFileWriter, properties,
+    IngestExternalFileOptions, ReadOptions, SliceTransform, SstFileWriter, WriteBatch, properties,
 };
 
 use crate::digest::Digest;
@@ -208,6 +208,8 @@ impl Engine {
     /// Whether compaction is so far behind that reads would suffer from another checkpoint.
     pub(crate) fn is_overloaded(&self) -> Result<bool, Error> {
         if self.number(properties::BACKGROUND_ERRORS) > 0 {
+            // RocksDB tells the cause, which may be damage, only to a write that it refuses.
+            self.db.write_without_wal(WriteBatch::default())?;
             return Err(Error::Compaction);
         }
         let files = self.number(&properties::num_files_at_level(0));
@@ -325,4 +327,32 @@ fn options(cache_bytes: usize) -> rocksdb::Options {
     options.set_keep_log_file_num(3);
     options.set_max_log_file_size(16 << 20);
     options
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_that_a_compaction_meets_is_reported_as_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Engine::open(dir.path(), 0).unwrap();
+        for round in 0..2 {
+            let mut file = engine.file(0).unwrap();
+            for key in 0..5000_u64 {
+                file.add(&key.to_be_bytes(), Some(&[round; 100])).unwrap();
+            }
+            engine.ingest(file.finish().unwrap().into_iter().collect()).unwrap();
+        }
+        let table = dir.path().join(&engine.db.live_files().unwrap()[0].name[1..]);
+        let mut bytes = std::fs::read(&table).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        std::fs::write(table, bytes).unwrap();
+
+        engine.db.compact_range::<&[u8], &[u8]>(None, None);
+        // The failure is counted a moment after the caller has been told.
+        let error = std::iter::repeat_with(|| engine.is_overloaded()).find_map(Result::err);
+        assert!(error.as_ref().is_some_and(Error::is_damage), "{error:?}");
+    }
 }

@@ -4,6 +4,7 @@
 mod common;
 
 mod connections;
+mod damage;
 mod operating;
 mod positions;
 mod refusals;

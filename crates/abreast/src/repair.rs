@@ -1,0 +1,37 @@
+//! A node that meets damage in its data starts again in place, since it is a start that repairs.
+//!
+//! The process replaces itself. It keeps its id, so whatever supervises it notices nothing, and no
+//! thread or cached byte of the damaged run survives.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+/// Carries the number of restarts in a row from one run to the next.
+const RESTARTS: &str = "ABREAST_RESTARTS_FOR_DAMAGE";
+/// Each sets a store aside, so a disk that damages every copy must not go on for ever.
+const MAX_RESTARTS: u32 = 3;
+/// A run of this length shows that the last repair held.
+const SOUND_RUN: Duration = Duration::from_secs(3600);
+
+/// Returns only if `error` is not damage, or starting again is of no use.
+pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> anyhow::Error {
+    if !error.downcast_ref().is_some_and(abreast_cluster::Error::is_damage) {
+        return error;
+    }
+    let earlier = env::var(RESTARTS).ok().filter(|_| ran_for < SOUND_RUN);
+    let earlier: u32 = earlier.and_then(|count| count.parse().ok()).unwrap_or(0);
+    if earlier >= MAX_RESTARTS {
+        return error
+            .context("damage keeps coming back: check this disk, and run `abreast verify`");
+    }
+    tracing::warn!("starting again, to replace the damaged data");
+    // The path keeps the process's name, but an upgrade may have taken it away.
+    let path = env::current_exe().ok().filter(|path| path.exists());
+    let mut program = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut words = env::args_os();
+    program.arg0(words.next().unwrap_or_default()).args(words);
+    let failure = program.env(RESTARTS, (earlier + 1).to_string()).exec();
+    error.context(format!("cannot start again ({failure})"))
+}

@@ -1,0 +1,54 @@
+//! A node with a damaged disk repairs itself, with nobody to start it again.
+
+use std::fs;
+
+use crate::common::{Cluster, wait_until};
+use crate::{after, noise, write};
+
+/// A stopped backup whose store has a checkpoint of some size.
+fn cluster_with_a_stopped_backup() -> (Cluster, usize) {
+    let mut cluster = Cluster::start(3);
+    let mut primary = cluster.connect_primary();
+    for key in 0..200 {
+        write(&mut primary, &[b"SET".to_vec(), key.to_string().into(), noise(key, 10_000)]);
+    }
+    write(&mut primary, &["SET", "last", "saved"]);
+    cluster.admin("verify", &[]).success();
+    let backup = cluster.backups()[0];
+    cluster.kill(backup);
+    (cluster, backup)
+}
+
+fn assert_repairs_itself(mut cluster: Cluster, node: usize) {
+    cluster.start_node(node);
+    wait_until("it sets data aside", || cluster.node_dir(node).join("kept").exists());
+    cluster.wait_ready();
+    let mut primary = cluster.connect_primary();
+    primary.ask("GET last");
+    assert_eq!(after(&mut primary, &mut cluster.connect(node), "GET last"), "saved");
+    cluster.admin("verify", &[]).success();
+}
+
+#[test]
+fn damage_that_is_met_only_after_the_start() {
+    let (cluster, backup) = cluster_with_a_stopped_backup();
+    let files = fs::read_dir(cluster.node_dir(backup).join("store")).unwrap();
+    let tables = files.map(|entry| entry.unwrap().path());
+    for table in tables.filter(|path| path.extension().is_some_and(|end| end == "sst")) {
+        let mut bytes = fs::read(&table).unwrap();
+        if bytes.len() > 50_000 {
+            bytes[100] ^= 1;
+            fs::write(table, bytes).unwrap();
+        }
+    }
+    assert_repairs_itself(cluster, backup);
+}
+
+#[test]
+fn a_changed_byte_that_makes_the_folder_look_like_another_members() {
+    let (cluster, backup) = cluster_with_a_stopped_backup();
+    let path = cluster.node_dir(backup).join("node.json");
+    let owner = fs::read_to_string(&path).unwrap();
+    fs::write(path, owner.replace(&format!("\"n{backup}\""), "\"n7\"")).unwrap();
+    assert_repairs_itself(cluster, backup);
+}
