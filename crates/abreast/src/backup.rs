@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -53,7 +54,9 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup { node, folder, rate } => {
             ensure!(rate.as_u64() > 0, "--rate must be more than 0");
             let connection = node.access()?.connect(&node.address, None)?;
-            fs::create_dir(&folder)
+            fs::DirBuilder::new()
+                .mode(0o700)
+                .create(&folder)
                 .with_context(|| format!("cannot create {}", folder.display()))?;
             let manifest = back_up(connection, &folder, rate).inspect_err(|_| {
                 // If it cannot be deleted, its lack of a manifest still shows that it is unfinished.

@@ -40,7 +40,15 @@ async function fetchReport() {
   return report.age_ms < SILENCE_MS ? report : null;
 }
 
+// The rows were heard up to a heartbeat apart. What any node has committed, the primary had first.
+function updatePrimary({ primary, members }) {
+  const row = members.find((member) => member.name === primary) ?? {};
+  const committed = Math.max(...members.map((member) => member.committed));
+  for (const position of ["durable", "committed", "readable"]) row[position] = Math.max(row[position], committed);
+}
+
 function show(report) {
+  updatePrimary(report);
   const series = themed("--series").split(/\s+/);
   report.members.forEach((member, index) => (member.colour = series[index % series.length]));
   const troubles = report.troubles.concat(report.throttled ? [`refusing some writes: ${report.throttled}`] : []);

@@ -1,0 +1,66 @@
+# Prometheus rules. Each `see` is a heading in docs/operations.md.
+# Also alert on free space in the data folder, on etcd's health and on abreast-backup.service.
+groups:
+  - name: abreast
+    interval: 5s
+    rules:
+      - alert: AbreastNoPrimary
+        # The second half covers a cluster of which no node answers.
+        expr: max by (job) (abreast_primary or up{job=~"abreast.*"} * 0) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: No node takes writes, see: There is no primary }
+
+      - alert: AbreastLastBackup
+        expr: abreast_members_in_sync <= 2 and abreast_members > 2 and abreast_primary == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: One more failure would stop writes, see: A node is down }
+
+      - alert: AbreastDiverged
+        expr: abreast_diverged == 1
+        labels: { severity: page }
+        annotations: { summary: "The data on {{ $labels.instance }} differs", see: Digests differ }
+
+      - alert: AbreastThrottled
+        expr: avg_over_time(abreast_throttled[2m]) > 0.25
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: The primary is holding writes back, see: Writes are refused }
+
+      - alert: AbreastTrouble
+        expr: max by (job) (abreast_troubles) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "`abreast status` says what is wrong", see: When something fails }
+
+      - alert: AbreastNodeDown
+        expr: up{job=~"abreast.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer", see: A node is down }
+
+      - alert: AbreastNotServing
+        expr: abreast_ready == 0 and abreast_rebuilding == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} refuses reads", see: A backup lags }
+
+      - alert: AbreastLagging
+        expr: avg_over_time(abreast_lag_seconds[5m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is behind", see: A backup lags }
+
+      - alert: AbreastNotCompared
+        expr: >
+          rate(abreast_readable_position[10m]) > 1
+          unless changes(abreast_digest_position[10m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has compared no digest", see: A backup lags }
+
+      - alert: AbreastElections
+        expr: max by (job) (changes(abreast_epoch[30m])) > 4
+        labels: { severity: ticket }
+        annotations: { summary: The primary keeps changing, see: Failovers keep happening }
