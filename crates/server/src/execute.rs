@@ -139,13 +139,21 @@ fn transact(
     if sequencer.is_closed() {
         return Ok(Outcome::Refused(closed));
     }
-    if pace == Pace::Patient {
-        let start = reply.mark();
-        job.run(&mut service.store.rehearse(sequencer, now_ms())?, reply)?;
-        reply.rewind(start);
-    }
-    let mut transaction = service.store.begin(sequencer, job.scope(), now_ms(), pace)?;
-    job.run(&mut transaction, reply)?;
+    let start = reply.mark();
+    let mut attempt = |rehearse: bool| {
+        if rehearse {
+            reply.rewind(start);
+            job.run(&mut service.store.rehearse(sequencer, now_ms(), pace)?, reply)?;
+            reply.rewind(start);
+        }
+        let mut transaction = service.store.begin(sequencer, job.scope(), now_ms(), pace)?;
+        job.run(&mut transaction, reply).map(|()| transaction)
+    };
+    // Most jobs find all that they need in memory.
+    let transaction = match pace {
+        Pace::Quick => attempt(false).or_else(|Interrupted| attempt(true))?,
+        Pace::Patient => attempt(true)?,
+    };
     match transaction.commit() {
         Ok(position) => Ok(Outcome::Tentative(position)),
         Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),

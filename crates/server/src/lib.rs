@@ -103,7 +103,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
         clients: 0.into(),
         clients_ever: 0.into(),
     });
-    let workers = (0..options.threads.max(1)).map(|_| Worker::spawn(server.clone()));
+    let threads = options.threads.max(1);
+    let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));
     let workers = workers.collect::<io::Result<Vec<_>>>()?;
     let ports = [(Some(options.listener), Port::Data), (options.sentinel_listener, Port::Sentinel)];
     for (listener, port) in ports {

@@ -12,8 +12,9 @@ use crate::local::Client;
 use crate::relay::Relay;
 use crate::{Server, gate};
 
-/// How many of one worker's connections may have a thread of their own at once.
-const PATIENT_THREADS: usize = 16;
+/// Threads that may block take several megabytes each of the allocator's memory, so a node has one
+/// for each this much of `--memory`, and each worker between 2 and 32.
+const MEMORY_A_PATIENT_THREAD: u64 = 48 << 20;
 /// How many new connections may wait for a busy worker.
 const ARRIVALS: usize = 1024;
 
@@ -27,11 +28,12 @@ pub(crate) struct Worker {
 
 impl Worker {
     /// Starts a thread that serves whatever is sent to it.
-    pub(crate) fn spawn(server: Arc<Server>) -> io::Result<mpsc::Sender<Arrival>> {
+    pub(crate) fn spawn(server: Arc<Server>, workers: usize) -> io::Result<mpsc::Sender<Arrival>> {
+        let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize / workers;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("patient")
-            .max_blocking_threads(PATIENT_THREADS)
+            .max_blocking_threads(patient_threads.clamp(2, 32))
             .build()?;
         let (arrivals, queue) = mpsc::channel(ARRIVALS);
         std::thread::Builder::new().name("clients".into()).spawn(move || {

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use abreast_log::{Mark, varint};
 use abreast_view::Direction;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator,
-    IngestExternalFileOptions, ReadOptions, SliceTransform, SstFileWriter, WriteBatch, properties,
+    BlockBasedOptions, DB, DBCompressionType, DBRawIterator, IngestExternalFileOptions,
+    ReadOptions, SliceTransform, SstFileWriter, WriteBatch, properties,
 };
 
 use crate::digest::Digest;
@@ -76,15 +76,20 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn open(dir: &Path, cache_bytes: usize) -> Result<Self, Error> {
+    pub(crate) fn open(dir: &Path, checkpoint_bytes: u64) -> Result<Self, Error> {
         std::fs::create_dir_all(dir)?;
-        let options = options(cache_bytes);
+        let mut options = options();
+        options.set_max_bytes_for_level_base(checkpoint_bytes * COMPACT_AFTER as u64);
+        // Compaction is never urgent and holds no lock that a client needs.
+        let mut env = rocksdb::Env::new()?;
+        env.lower_thread_pool_cpu_priority();
+        options.set_env(&env);
         Ok(Self { db: DB::open(&options, dir)?, options, dir: dir.to_owned() })
     }
 
     /// Opens an engine without writing anything to its folder.
     pub(crate) fn open_read_only(dir: &Path) -> Result<Self, Error> {
-        let options = options(32 << 20);
+        let options = options();
         Ok(Self { db: DB::open_for_read_only(&options, dir, false)?, options, dir: dir.to_owned() })
     }
 
@@ -220,6 +225,11 @@ impl Engine {
         self.number(properties::LIVE_SST_FILES_SIZE)
     }
 
+    /// The memory that indexes and filters take.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.number(properties::ESTIMATE_TABLE_READERS_MEM)
+    }
+
     pub(crate) fn compaction_debt(&self) -> u64 {
         self.number(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
     }
@@ -296,21 +306,21 @@ fn bulk_read(hashes: Range<u64>) -> ReadOptions {
     options
 }
 
-fn options(cache_bytes: usize) -> rocksdb::Options {
-    // Indexes and filters are cut into blocks and kept in the cache, so that they too are bounded.
+fn options() -> rocksdb::Options {
+    // The memory layer is the cache. Indexes and filters, about a hundredth of the data, stay in
+    // memory whole and count against its budget: finding their pieces in a cache cost more than
+    // the read itself.
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(cache_bytes));
-    table.set_block_size(8 << 10);
+    table.disable_cache();
+    table.set_block_size(4 << 10);
     table.set_bloom_filter(10.0, false);
-    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    table.set_partition_filters(true);
-    table.set_cache_index_and_filter_blocks(true);
-    table.set_pin_top_level_index_and_filter(true);
 
     let mut options = rocksdb::Options::default();
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table);
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(HASH_BYTES));
+    // Few reads are for keys that do not exist, so the largest level needs no filter.
+    options.set_optimize_filters_for_hits(true);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_zero_file_num_compaction_trigger((COMPACT_AFTER * checkpoint::PARTS) as i32);
     // Checkpoints wait in `is_overloaded` instead.
@@ -318,7 +328,6 @@ fn options(cache_bytes: usize) -> rocksdb::Options {
     options.set_level_zero_stop_writes_trigger(1 << 20);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
-    options.set_max_bytes_for_level_base(4 << 30);
     options.set_target_file_size_base(128 << 20);
     options.set_max_background_jobs(6);
     options.set_max_subcompactions(2);

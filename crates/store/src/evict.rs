@@ -21,12 +21,16 @@ use crate::{Error, Shared};
 const POLL: Duration = Duration::from_millis(10);
 
 /// Evicts until the store closes.
-pub(crate) fn run(store: &Shared) -> Result<(), Error> {
+pub(crate) fn run(store: &Shared, engine: &Engine) -> Result<(), Error> {
     loop {
         let mut evicted = 0;
+        let mut budget = room(store, engine);
         for index in 0..SHARDS {
-            while store.memory.bytes() <= store.budget {
+            while store.memory.bytes() <= budget {
                 store.pause(POLL)?;
+                if store.memory.bytes() > store.budget / 4 {
+                    budget = room(store, engine);
+                }
             }
             let garbage = sweep(store.memory.write(index));
             store.evictions.fetch_add(garbage.len() as u64, Ordering::Relaxed);
@@ -37,6 +41,12 @@ pub(crate) fn run(store: &Shared) -> Result<(), Error> {
             store.pause(POLL * 10)?;
         }
     }
+}
+
+/// What the engine leaves for the memory layer. With hardly any cache nothing would get done, so
+/// past about fifty times `--memory` in data, the bound gives way instead.
+fn room(store: &Shared, engine: &Engine) -> u64 {
+    store.budget.saturating_sub(engine.memory_bytes()).max(store.budget / 4)
 }
 
 /// Returns what it evicted, to be freed once the lock is released.

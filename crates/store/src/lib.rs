@@ -17,6 +17,7 @@
 mod checkpoint;
 mod collection;
 mod digest;
+mod disk_speed;
 mod engine;
 mod evict;
 mod filter;
@@ -68,6 +69,12 @@ const CONGESTED_AT: usize = 4;
 pub struct Options {
     /// The bytes that the whole node may use. The store leaves a share for buffers.
     pub memory: u64,
+}
+
+impl Options {
+    fn checkpoint_bytes(self) -> u64 {
+        (self.memory / 24).clamp(1 << 20, 512 << 20)
+    }
 }
 
 impl Default for Options {
@@ -169,7 +176,7 @@ pub struct Store {
 /// What the store's users and its background threads share.
 struct Shared {
     memory: memory::Memory,
-    /// What `memory` may hold.
+    /// What `memory` and the engine's indexes may hold together.
     budget: u64,
     prefixes: CachePadded<prefix::Prefixes>,
     /// Gone once the store is closed, so that the folder is free even if the store lingers.
@@ -180,6 +187,7 @@ struct Shared {
     checkpointed: Mutex<Mark>,
     ingesting: Mutex<()>,
     checkpoints_due: AtomicUsize,
+    disk_speed: CachePadded<disk_speed::DiskSpeed>,
     fills: CachePadded<AtomicU64>,
     evictions: CachePadded<AtomicU64>,
     hot_keys: CachePadded<hot_keys::HotKeys>,
@@ -196,8 +204,8 @@ impl Store {
     ) -> Result<Arc<Self>, Error> {
         // A quarter is left for the log's and the clients' buffers, and the allocator's slack.
         let share = |sixteenths: u64| options.memory / 16 * sixteenths;
-        let (budget, cache_bytes, filter_bytes) = (share(10), share(1), share(1));
-        let engine = Arc::new(Engine::open(dir, cache_bytes as usize)?);
+        let (budget, filter_bytes) = (share(11), share(1));
+        let engine = Arc::new(Engine::open(dir, options.checkpoint_bytes())?);
         let mark = engine.mark()?;
         let shared = Arc::new(Shared {
             memory: memory::Memory::new(mark.position, filter_bytes as usize),
@@ -208,6 +216,7 @@ impl Store {
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
             checkpoints_due: 0.into(),
+            disk_speed: CachePadded::default(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
             hot_keys: CachePadded::default(),
@@ -222,8 +231,9 @@ impl Store {
             let engine = engine.clone();
             store.spawn("survey", move |shared| evict::survey(shared, &engine))?;
         }
+        let indexes = engine.clone();
+        store.spawn("evict", move |shared| evict::run(shared, &indexes))?;
         store.spawn("checkpoint", move |shared| checkpoint::run(shared, &engine, &requests))?;
-        store.spawn("evict", evict::run)?;
         Ok(Arc::new(store))
     }
 
@@ -277,8 +287,9 @@ impl Store {
         &'a self,
         sequencer: &'a Sequencer,
         now_ms: u64,
+        pace: Pace,
     ) -> Result<Transaction<'a>, Interrupted> {
-        Transaction::begin(&self.shared, sequencer, None, (now_ms, Pace::Patient))
+        Transaction::begin(&self.shared, sequencer, None, (now_ms, pace))
     }
 
     /// Installs some of the writes of a batch that is not yet published. Batches and writes may
@@ -328,7 +339,7 @@ impl Store {
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
     /// write less in all, but pin more memory and make a start longer.
     pub fn checkpoint_bytes(&self) -> u64 {
-        (self.options.memory / 24).clamp(1 << 20, 512 << 20)
+        self.options.checkpoint_bytes()
     }
 
     /// Figures for operators.

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER, Interrupted, Visitor};
@@ -32,10 +33,13 @@ const QUICK_BYTES: usize = 512 << 10;
 /// What a step counts as, besides its bytes.
 const STEP_BYTES: usize = 256;
 
+/// What a read of the engine counts as.
+const FILL_BYTES: usize = 8 << 10;
+
 /// Whether the calling thread has others to serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {
-    /// It has. The view is interrupted rather than read the disk, wait long or work long.
+    /// It has. The view is interrupted rather than wait for the disk or a lock, or work long.
     Quick,
     /// It has not. The view is interrupted only if it outlasts a checkpoint, or the store fails.
     Patient,
@@ -165,6 +169,9 @@ impl<'a> Reader<'a> {
         count: usize,
         out: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
+        if self.pace == Pace::Quick {
+            return Err(Interrupted);
+        }
         let count = count.max(1);
         // Whatever exists is unsaved or in the engine. Memory comes first, since a checkpoint may
         // move keys from there to the engine, but never the other way.
@@ -208,9 +215,6 @@ impl<'a> Reader<'a> {
         &self,
         read: impl FnOnce(&Engine) -> Result<T, Error>,
     ) -> Result<T, Interrupted> {
-        if self.pace == Pace::Quick {
-            return Err(Interrupted);
-        }
         let engine = self.store.engine.load();
         engine.as_deref().ok_or(Error::Closed).and_then(read).map_err(|error| {
             self.store.report(error);
@@ -251,7 +255,13 @@ impl<'a> Reader<'a> {
         cache: impl FnOnce(&mut Shard, &Prefix, T),
     ) -> Result<(), Interrupted> {
         let checkpointed = self.with_shard(key.shard(), |shard| shard.checkpointed)?;
+        if self.pace == Pace::Quick && (self.locks.is_some() || !self.store.disk_speed.is_quick()) {
+            return Err(Interrupted);
+        }
+        self.spend(FILL_BYTES)?;
+        let started = Instant::now();
         let found = self.with_engine(read)?;
+        self.store.disk_speed.note(started.elapsed());
         self.store.fills.fetch_add(1, Ordering::Relaxed);
         self.check_not_overtaken()?;
         let mut locked_now;
@@ -259,7 +269,7 @@ impl<'a> Reader<'a> {
             let index = find_lock(locks, key.shard());
             &mut locks[index].1
         } else {
-            locked_now = self.store.memory.write(key.shard());
+            locked_now = self.store.memory.write_at(key.shard(), self.pace).ok_or(Interrupted)?;
             &mut locked_now
         };
         if shard.checkpointed == checkpointed {

@@ -131,7 +131,7 @@ fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<()
     };
     std::thread::sleep(Duration::from_micros(200));
     run(Pace::Quick, rng).or_else(|Interrupted| {
-        transfer(&mut store.rehearse(sequencer, 0)?, accounts, rng)?;
+        transfer(&mut store.rehearse(sequencer, 0, Pace::Patient)?, accounts, rng)?;
         run(Pace::Patient, rng)
     })
 }
