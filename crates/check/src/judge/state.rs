@@ -41,7 +41,7 @@ struct Search<'a> {
     floating_bare: Vec<&'a Operation>,
     /// Never empty.
     worlds: Vec<World>,
-    /// Whether to rule out a world in which a key outlives its deadline.
+    /// Whether to rule out a world in which a command meets a key long past its deadline.
     punctual: bool,
 }
 
@@ -208,12 +208,14 @@ fn after_an_expiry(world: &World, now: Micros) -> Vec<World> {
 impl World {
     /// Runs `operation`. An error has how many replies were right, and what was wrong.
     fn answer(&mut self, operation: &Operation, punctual: bool) -> Result<(), (usize, String)> {
-        let overdue = self.album.deadlines.iter().find(|(_, due)| due.latest < operation.sent);
-        let overdue = overdue.filter(|_| punctual).map(|(&key, _)| key);
         let when = Window { earliest: operation.sent, latest: operation.done };
         for (index, (&command, got)) in
             operation.commands.iter().zip(operation.replies()).enumerate()
         {
+            let deadline = self.album.deadlines.get(&command.0);
+            if punctual && deadline.is_some_and(|due| due.latest < operation.sent) {
+                return Err((index, format!("{:?} outlived its deadline", command.0)));
+            }
             let expected = command.summarize(self.album.run(command, when));
             if expected != *got {
                 let what =
@@ -222,9 +224,6 @@ impl World {
             }
             self.blocks_done += usize::from(matches!(command.1, Verb::Append(_)));
         }
-        match overdue {
-            Some(key) => Err((usize::MAX, format!("{key:?} outlived its deadline"))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
