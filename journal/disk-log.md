@@ -28,5 +28,9 @@ Those figures were taken beforehand, on the bare disk. Three things follow from 
 
 The rate follows the group's size, and groups grow by themselves when syncs are slow.
 
-**Left as it is.** A start reads the whole log, to check it. Damage to the last group passes for a torn end, which the rule that a start
+**A start** first read the whole log, to check it. But up to 64 GiB may be kept for another member, which is minutes of a cloud disk. Index
+files would be one more thing to sync and to find damaged. Instead a start reads only the header of a segment that lies behind the checkpoint and within one epoch:
+the next header says where it ends. Whoever first reads it pays for the check.
+
+**Left as it is.** Damage to the last group passes for a torn end, which the rule that a start
 proves nothing covers. The path for filesystems without direct I/O has not been run.

@@ -74,6 +74,19 @@ fn damage_before_the_last_group_is_reported_on_opening() {
 }
 
 #[test]
+fn the_log_behind_the_checkpoint_is_checked_only_when_it_is_read() {
+    let dir = tempfile::tempdir().unwrap();
+    // Three segments, of six records each.
+    fill(dir.path(), SMALL_SEGMENTS, 9);
+    flip(&files(dir.path())[1], 2 * BLOCK);
+    let open = |checkpoint| Writer::open_after(dir.path(), SMALL_SEGMENTS, Position(checkpoint));
+    assert!(matches!(open(10), Err(DiskError::Damaged { .. })));
+    let writer = open(12).unwrap();
+    assert!(matches!(writer.log().read(Position(8)), Err(DiskError::Damaged { .. })));
+    assert_eq!(writer.log().read(Position(12)).unwrap().len(), 3);
+}
+
+#[test]
 fn a_missing_segment_is_damage() {
     let dir = tempfile::tempdir().unwrap();
     fill(dir.path(), SMALL_SEGMENTS, 9);
@@ -101,6 +114,8 @@ fn a_writer_that_has_failed_stays_failed() {
     assert!(writer.append(&next).is_err());
     fs::create_dir(&log_dir).unwrap();
     assert!(writer.append(&next).is_err());
+    // Another thread may not have heard yet, and bring what comes after the batch that failed.
+    assert!(writer.append(&[batch_after(next[0].end(), Epoch(1), 10)]).is_err());
 }
 
 #[derive(Clone, Debug)]
@@ -110,7 +125,7 @@ enum Step {
     Cut(prop::sample::Index),
     Trim(prop::sample::Index),
     Reset(u64),
-    Reopen,
+    Reopen(prop::sample::Index),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -120,7 +135,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => any::<prop::sample::Index>().prop_map(Step::Cut),
         2 => any::<prop::sample::Index>().prop_map(Step::Trim),
         1 => (0..20_u64).prop_map(Step::Reset),
-        3 => Just(Step::Reopen),
+        3 => any::<prop::sample::Index>().prop_map(Step::Reopen),
     ]
 }
 
@@ -158,10 +173,13 @@ proptest! {
                     writer.reset(start).unwrap();
                     list.clear();
                 }
-                Step::Reopen => writer = Writer::open(dir.path(), SMALL_SEGMENTS).unwrap(),
+                Step::Reopen(at) => {
+                    let checkpoint = at.get(&ends).position;
+                    writer = Writer::open_after(dir.path(), SMALL_SEGMENTS, checkpoint).unwrap();
+                }
             }
-            prop_assert_eq!(&read_all(writer.log()), &list);
             let history = writer.log().history();
+            prop_assert_eq!(&read_all(writer.log()), &list);
             prop_assert_eq!((history.start, history.end), (start, list.last().map_or(start, Batch::end)));
             for batch in &list {
                 prop_assert_eq!(history.epoch_at(batch.header().first()), Some(batch.end().epoch));

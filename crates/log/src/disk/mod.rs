@@ -11,6 +11,9 @@
 //!   whatever they held before unreadable.
 //!
 //! A cut changes no file. It starts a new segment, and a segment ends where the next one starts.
+//!
+//! Most of a long log lies behind the checkpoint and is kept only for other nodes. Opening reads
+//! just the headers there, and the rest of such a segment is checked when it is first asked for.
 
 mod file;
 mod format;
@@ -99,11 +102,14 @@ struct Segment {
     groups: Vec<(Position, u64)>,
     /// Each epoch in this segment, and its first position here.
     epochs: Vec<(Epoch, Position)>,
+    /// The size of the file, while `groups` is empty because only its header has been read.
+    unscanned: Option<u64>,
 }
 
 impl Segment {
-    fn new(file: BlockFile, salt: u64, start: Mark) -> Self {
-        Self { file: file.into(), salt, start, end: start, groups: Vec::new(), epochs: Vec::new() }
+    fn new(file: Arc<BlockFile>, salt: u64, start: Mark) -> Self {
+        let (groups, epochs) = Default::default();
+        Self { file, salt, start, end: start, groups, epochs, unscanned: None }
     }
 
     fn offset_of_group(&self, index: usize) -> u64 {
@@ -112,7 +118,7 @@ impl Segment {
 
     /// The offset after the last group.
     fn size(&self) -> u64 {
-        self.offset_of_group(self.groups.len())
+        self.unscanned.unwrap_or_else(|| self.offset_of_group(self.groups.len()))
     }
 
     fn push_group(&mut self, batches: &[Batch], size: usize) {
@@ -166,12 +172,17 @@ impl Log {
         let Some(segment) = segments.iter().find(|s| s.end.position > after) else {
             return Ok(Vec::new());
         };
+        let (file, salt) = (Arc::clone(&segment.file), segment.salt);
+        let (start, end) = (segment.start, segment.end);
+        if segment.unscanned.is_some() {
+            drop(segments);
+            self.scan(Segment::new(file, salt, start), end)?;
+            return self.read_around(after);
+        }
         let first = segment.groups.partition_point(|(last, _)| *last <= after);
         let from = segment.offset_of_group(first);
         let enough = segment.groups[first..].iter().find(|(_, to)| to - from >= READ_SIZE);
         let to = enough.map_or(segment.size(), |(_, to)| *to);
-        let (file, salt) = (Arc::clone(&segment.file), segment.salt);
-        let (start, end) = (segment.start, segment.end);
         drop(segments);
 
         let mut bytes = file.read(from, (to - from) as usize)?;
@@ -185,6 +196,18 @@ impl Log {
             offset += size as u64;
         }
         Ok(batches)
+    }
+
+    /// Finds the groups of a segment that opening passed over.
+    fn scan(&self, segment: Segment, end: Mark) -> Result<(), DiskError> {
+        let scanned = recover::scan_groups(&self.dir, segment, Some(end))?;
+        let mut segments = self.segments.lock();
+        // It may have been trimmed in the meantime, or scanned by another reader.
+        let is_it = |segment: &&mut Segment| segment.salt == scanned.salt;
+        if let Some(segment) = segments.iter_mut().find(is_it).filter(|s| s.unscanned.is_some()) {
+            *segment = scanned;
+        }
+        Ok(())
     }
 
     /// Gives up the oldest segments that hold nothing after `through`, and then more of them, up

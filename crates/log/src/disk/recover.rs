@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use super::file::{BLOCK, BlockFile};
 use super::format::{SegmentHeader, VERSION, decode_group, decode_group_header};
 use super::{DiskError, Segment, segment_path};
-use crate::Mark;
+use crate::{Mark, Position};
 
 /// The files in `dir` whose names end in `extension`, in the order of their names.
 pub(super) fn list(dir: &Path, extension: &str) -> Result<Vec<PathBuf>, DiskError> {
@@ -18,32 +18,51 @@ pub(super) fn list(dir: &Path, extension: &str) -> Result<Vec<PathBuf>, DiskErro
     Ok(paths)
 }
 
-/// Reads and checks every segment. It goes newest first, since each says where the one before ends.
-pub(super) fn scan(dir: &Path) -> Result<VecDeque<Segment>, DiskError> {
+/// Checks every header, and every segment with records after `checkpoint`. It goes newest first,
+/// since each segment says where the one before ends.
+pub(super) fn scan(dir: &Path, checkpoint: Position) -> Result<VecDeque<Segment>, DiskError> {
     let mut segments = VecDeque::<Segment>::new();
     for path in list(dir, "log")?.iter().rev() {
-        let end = segments.front().map(|next| next.start);
-        segments.push_front(scan_segment(dir, path, end)?);
+        let mut segment = open_segment(dir, path)?;
+        match segments.front().map(|next| next.start) {
+            // Only its groups tell where an epoch begins in a segment.
+            Some(end) if end.position <= checkpoint && end.epoch == segment.start.epoch => {
+                segment.end = end;
+                segment.epochs.push((end.epoch, segment.start.position.next()));
+                segment.unscanned = Some(segment.file.size()?);
+            }
+            end => segment = scan_groups(dir, segment, end)?,
+        }
+        segments.push_front(segment);
     }
     Ok(segments)
 }
 
-/// Reads a segment that must reach `end`, or the last segment as far as it goes.
-fn scan_segment(dir: &Path, path: &Path, end: Option<Mark>) -> Result<Segment, DiskError> {
-    let damaged = |offset| DiskError::Damaged { path: path.to_owned(), offset };
+/// Reads only the header.
+fn open_segment(dir: &Path, path: &Path) -> Result<Segment, DiskError> {
+    let damaged = || DiskError::Damaged { path: path.to_owned(), offset: 0 };
     let file = BlockFile::open(path)?;
-    let bytes = file.read(0, file.size()? as usize)?;
+    let block = file.read(0, BLOCK.min(file.size()? as usize))?;
     let SegmentHeader { version, salt, start } =
-        SegmentHeader::decode(&bytes).ok_or_else(|| damaged(0))?;
+        SegmentHeader::decode(&block).ok_or_else(damaged)?;
     if version != VERSION {
         return Err(DiskError::Version(version));
     }
     if path != segment_path(dir, start) {
-        return Err(damaged(0));
+        return Err(damaged());
     }
+    Ok(Segment::new(file.into(), salt, start))
+}
 
-    let mut segment = Segment::new(file, salt, start);
-    let mut offset = BLOCK;
+/// Reads a segment that must reach `end`, or the last segment as far as it goes.
+pub(super) fn scan_groups(
+    dir: &Path,
+    mut segment: Segment,
+    end: Option<Mark>,
+) -> Result<Segment, DiskError> {
+    let (salt, path) = (segment.salt, segment_path(dir, segment.start));
+    let bytes = segment.file.read(0, segment.file.size()? as usize)?;
+    let mut offset = BLOCK.min(bytes.len());
     while let Some((batches, size)) = decode_group(&bytes.slice(offset..), salt, offset as u64) {
         segment.push_group(&batches, size);
         if let Some(end) = end.filter(|end| batches.iter().any(|batch| batch.end() == *end)) {
@@ -56,7 +75,7 @@ fn scan_segment(dir: &Path, path: &Path, end: Option<Mark>) -> Result<Segment, D
     // If a later group was begun, then this one had been synced.
     let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
     if end.is_some() || (offset + BLOCK..bytes.len()).step_by(BLOCK).any(begun) {
-        return Err(damaged(offset as u64));
+        return Err(DiskError::Damaged { path, offset: offset as u64 });
     }
     // The last process may have died between its write and its sync.
     segment.file.sync()?;

@@ -32,10 +32,20 @@ impl Writer {
     /// Opens the log in `dir`, or creates an empty one. A torn end is dropped.
     /// A new segment is begun whenever the last has reached `segment_bytes`.
     pub fn open(dir: &Path, segment_bytes: u64) -> Result<Self, DiskError> {
+        Self::open_after(dir, segment_bytes, Position::ZERO)
+    }
+
+    /// The same, but damage up to `checkpoint` may go unnoticed until that part is read. So the
+    /// time that this takes does not grow with the log that is kept behind the checkpoint.
+    pub fn open_after(
+        dir: &Path,
+        segment_bytes: u64,
+        checkpoint: Position,
+    ) -> Result<Self, DiskError> {
         fs::create_dir_all(dir)?;
         // The last process may have died between a rename and its sync.
         sync_dir(dir)?;
-        let segments = recover::scan(dir)?;
+        let segments = recover::scan(dir, checkpoint)?;
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             dir: dir.to_owned(),
@@ -63,11 +73,11 @@ impl Writer {
 
     /// Appends and syncs `batches`. Panics unless they continue the log.
     pub fn append(&mut self, mut batches: &[Batch]) -> Result<(), DiskError> {
-        batches.iter().fold(self.end(), |end, batch| {
-            assert!(batch.follows(end), "{:?} does not follow {end:?}", batch.header());
-            batch.end()
-        });
         self.change(|writer| {
+            batches.iter().fold(writer.end(), |end, batch| {
+                assert!(batch.follows(end), "{:?} does not follow {end:?}", batch.header());
+                batch.end()
+            });
             while !batches.is_empty() {
                 let (room, mut size) = (writer.make_room()?, 0);
                 let fits = batches.iter().take_while(|batch| {
@@ -193,6 +203,6 @@ impl Writer {
         fs::rename(spare, segment_path(dir, start))?;
         sync_dir(dir)?;
         self.file_size = file.size()?;
-        Ok(Segment::new(file, salt, start))
+        Ok(Segment::new(file.into(), salt, start))
     }
 }
