@@ -74,6 +74,9 @@ pub(crate) struct Args {
     /// How often, as primary, to have every node digest all its data, as `verify` does.
     #[arg(long, value_name = "N", default_value = "6", env = "ABREAST_SCRUB_HOURS")]
     scrub_hours: std::num::NonZeroU16,
+    /// How much a second, as primary, to send to a node that is being rebuilt.
+    #[arg(long, value_name = "SIZE", default_value = "64MiB", env = "ABREAST_REBUILD_RATE")]
+    rebuild_rate: ByteSize,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -98,6 +101,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
+    ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
     machine::tune_allocator(memory.as_u64());
     let others = args.sentinel_listen.iter().chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
@@ -127,6 +131,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
         peer_secret: args.security.peer_secret()?,
         peer_tls: args.security.peer_tls()?,
         tuning: Tuning {
+            rebuild_rate: args.rebuild_rate.as_u64(),
             scrub_interval: HOUR * args.scrub_hours.get().into(),
             ..Tuning::default()
         },

@@ -31,7 +31,6 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
     let status = shared.driver.lock().machine.status();
-    announce(shared);
     compare_digests(shared, &status)?;
     if report_of(&status, shared.name).is_some_and(|own| own.trusted) {
         shared.folder.forget_loss()?;
@@ -41,6 +40,14 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
 
 fn report_of(status: &Status, name: Name) -> Option<Report> {
     status.members.iter().find(|member| member.name == name)?.report
+}
+
+/// Apart from the rest, since a node that is silent about its digests fails `abreast verify`.
+pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
+    loop {
+        announce(shared);
+        tokio::time::sleep(INTERVAL).await;
+    }
 }
 
 fn announce(shared: &Shared) {
@@ -90,15 +97,25 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
         (driver.machine.trim_limit(), driver.store.checkpointed().position)
     };
     let needed_after = held.values().copied().min().unwrap_or_default();
-    let log = &shared.tail.log;
-    let before = log.history().start;
-    log.trim(needed_after, followed.min(checkpointed), shared.options.tuning.max_log_bytes)?;
-    // No other member's need is worth filling this one's disk.
-    let room = log.bytes_after(Position::ZERO) + shared.folder.free_bytes()?;
-    log.trim(Position::ZERO, checkpointed, MAX_FOLLOWED_BYTES.min(room / 2))?;
-    let start = log.history().start;
-    if start != before {
-        shared.handle(Input::Trimmed(start.position));
-    }
+    let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
+    log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
+    log.trim(Position::ZERO, checkpointed, room_for_log(shared)?)?;
+    shared.handle(Input::Trimmed(log.history().start.position));
     Ok(())
+}
+
+/// The most log that is kept for any member. No other's need is worth filling this one's disk.
+pub(crate) fn room_for_log(shared: &Shared) -> io::Result<u64> {
+    let room = shared.tail.log.bytes_after(Position::ZERO) + shared.folder.free_bytes()?;
+    Ok(MAX_FOLLOWED_BYTES.min(room / 2))
+}
+
+/// Gives up all the log that only others need, and says whether what follows `after` went with it.
+pub(crate) fn shed_log(shared: &Arc<Shared>, after: Position) -> io::Result<bool> {
+    let _swapping = shared.swapping.lock();
+    let checkpointed = shared.driver.lock().store.checkpointed().position;
+    shared.tail.log.trim(checkpointed, checkpointed, 0)?;
+    let start = shared.tail.log.history().start.position;
+    shared.handle(Input::Trimmed(start));
+    Ok(start > after)
 }

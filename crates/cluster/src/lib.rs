@@ -19,6 +19,7 @@
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver` | time, and the coordinator; it never waits for a disk |
 //! | chores | `chores` | trims the log, and compares digests |
+//! | herald | `chores` | tells the others its digests, whatever the disk is doing |
 //!
 //! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].

@@ -92,6 +92,7 @@ impl Node {
             }),
             shared.spawn("sealer", async |shared| disk::run_sealer(shared)),
             shared.spawn("chores", chores::run),
+            shared.spawn("herald", chores::keep_announcing),
         ];
         Ok(Arc::new(Self { shared, workers: Some(workers).into() }))
     }
@@ -222,7 +223,8 @@ fn parse(name: String) -> Result<Name, RequestError> {
 
 /// Opens a log that reaches `checkpoint`. One that is damaged or does not is set aside.
 fn open_log(folder: &Folder, options: &Options, checkpoint: Mark) -> Result<Writer, Error> {
-    let open = || Writer::open(&folder.log(), options.tuning.segment_bytes);
+    let open =
+        || Writer::open_after(&folder.log(), options.tuning.segment_bytes, checkpoint.position);
     match open() {
         Ok(writer) => {
             let history = writer.log().history();

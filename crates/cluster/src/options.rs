@@ -41,6 +41,9 @@ pub struct Tuning {
     pub segment_bytes: u64,
     /// How much log is kept for a member that is away. Past that, it gets a checkpoint.
     pub max_log_bytes: u64,
+    /// Bytes a second at which a serving primary sends a checkpoint. It goes faster if the log
+    /// could not be kept for that long.
+    pub rebuild_rate: u64,
     /// The longest that a write waits for a checkpoint, and so for a comparison of digests.
     pub checkpoint_interval: Duration,
     /// How often all nodes digest and compare their whole state, which finds what rots at rest.
@@ -53,6 +56,7 @@ impl Default for Tuning {
             timing: Timing::default(),
             segment_bytes: 64 << 20,
             max_log_bytes: 4 << 30,
+            rebuild_rate: 64 << 20,
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(6 * 60 * 60),
         }

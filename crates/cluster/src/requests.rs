@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, CommandError, MemberStatus, Name, StoreHealth, Time};
+use abreast_replication::{Command, CommandError, MemberStatus, Name, Report, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
 use crate::{RequestError, chores, clock};
@@ -17,6 +18,10 @@ use crate::{RequestError, chores, clock};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
 const MAX_STANDSTILL: Duration = Duration::from_secs(60);
+/// A member that is busy with a large digest may miss a few heartbeats, and still deliver.
+const MAX_SILENCE: Duration = Duration::from_secs(3);
+/// How long a member may be past the position without saying that it is digesting there.
+const MAX_UNANNOUNCED: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -173,48 +178,67 @@ pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<Position, 
 
 /// Waits for each member's digest for as long as it is at work on it, or moving towards it.
 pub(crate) async fn gather_digests(shared: &Shared, position: Position) -> Verification {
-    let names: Vec<Name> = members(shared).iter().map(|member| member.name).collect();
-    let mut members = Vec::new();
-    for name in names {
-        let digest = wait_for_digest(shared, name, position).await.map_err(str::to_owned);
-        members.push(MemberDigest { name: name.to_string(), digest });
+    let mut waits: Vec<_> = members(shared).iter().map(|m| (Wait::new(m.name), None)).collect();
+    while shared.is_running() && waits.iter().any(|(_, outcome)| outcome.is_none()) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let members = members(shared);
+        for (wait, outcome) in waits.iter_mut().filter(|(_, outcome)| outcome.is_none()) {
+            let member = members.iter().find(|m| m.name == wait.name && m.reachable);
+            let bulletin = shared.outlets.digests.lock().of(wait.name, shared.name).cloned();
+            let report = member.and_then(|member| member.report);
+            *outcome = wait.look(position, report, &bulletin.unwrap_or_default());
+        }
     }
-    Verification { position, members }
+    let members = waits.into_iter().map(|(wait, outcome)| {
+        let digest = outcome.unwrap_or(Err("the node that was asked is stopping"));
+        MemberDigest { name: wait.name.to_string(), digest: digest.map_err(str::to_owned) }
+    });
+    Verification { position, members: members.collect() }
 }
 
 fn members(shared: &Shared) -> Vec<MemberStatus> {
     shared.driver.lock().machine.status().members
 }
 
-async fn wait_for_digest(
-    shared: &Shared,
+/// The wait for one member's digest. It counts looks instead of reading the clock, so that a stall
+/// of this process is not held against the member.
+struct Wait {
     name: Name,
-    position: Position,
-) -> Result<Digest, &'static str> {
-    let mut moved: (Time, Position) = (clock::now(), Position::ZERO);
-    while shared.is_running() {
-        let bulletin = shared.outlets.digests.lock().of(name, shared.name).cloned();
-        let bulletin = bulletin.unwrap_or_default();
-        if let Some(digest) = bulletin.whole_at(position) {
-            return Ok(digest);
-        }
-        let member = members(shared).into_iter().find(|m| m.name == name && m.reachable);
-        let report = member.and_then(|member| member.report).ok_or("it cannot be reached")?;
-        if report.rebuilding {
-            return Err("it is being rebuilt");
-        }
-        let reached = report.readable.min(position);
-        if reached > moved.1 || reached == position && bulletin.verifying == position {
-            moved = (clock::now(), reached);
-        }
-        let idle = clock::now() - moved.0;
-        if reached < position && idle > MAX_STANDSTILL {
-            return Err("its replay stands still before that position");
-        }
-        if reached == position && idle > shared.options.tuning.timing.patience {
-            return Err("it passed that position without a digest, by a restart or a rebuild");
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    reached: Position,
+    idle: Duration,
+    silent: Duration,
+}
+
+impl Wait {
+    fn new(name: Name) -> Self {
+        Self { name, reached: Position::ZERO, idle: Duration::ZERO, silent: Duration::ZERO }
     }
-    Err("the node that was asked is stopping")
+
+    /// Call it every [`POLL_INTERVAL`], with the member's report if it can be reached.
+    fn look(
+        &mut self,
+        position: Position,
+        report: Option<Report>,
+        bulletin: &Bulletin,
+    ) -> Option<Result<Digest, &'static str>> {
+        if let Some(digest) = bulletin.whole_at(position) {
+            return Some(Ok(digest));
+        }
+        let Some(report) = report else {
+            self.silent += POLL_INTERVAL;
+            return (self.silent > MAX_SILENCE).then_some(Err("it cannot be reached"));
+        };
+        let reached = report.readable.min(position);
+        let moves = reached > self.reached || reached == position && bulletin.verifying == position;
+        self.idle = if moves { Duration::ZERO } else { self.idle + POLL_INTERVAL };
+        (self.reached, self.silent) = (reached, Duration::ZERO);
+        if report.rebuilding {
+            Some(Err("it is being rebuilt"))
+        } else if reached == position && self.idle > MAX_UNANNOUNCED {
+            Some(Err("it passed that position without a digest, by a restart or a rebuild"))
+        } else {
+            (self.idle > MAX_STANDSTILL)
+                .then_some(Err("its replay stands still before that position"))
+        }
+    }
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use abreast_log::{Batch, DiskError, Position};
 use abreast_replication::{Input, Name, StreamId};
+use bytes::Bytes;
 
 use crate::link::{Link, Purpose, Receiver, Sender};
 use crate::peers::Contact;
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{clock, disk};
+use crate::{chores, clock, disk};
 
 /// Starts sending the batches that follow `after`.
 pub(crate) fn start(
@@ -47,7 +48,7 @@ async fn take_confirmations(
 }
 
 async fn send_batches(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut sender: Sender,
     mut after: Position,
     generation: u64,
@@ -59,13 +60,7 @@ async fn send_batches(
         if shared.tail.generation() != generation {
             return Err(io::Error::other("the log was cut"));
         }
-        let batches = read.map_err(|error| {
-            let ended = io::Error::other(error.to_string());
-            if !matches!(error, DiskError::NotHeld(_)) {
-                shared.fail(error.into());
-            }
-            ended
-        })?;
+        let batches = read.map_err(|error| give_up_reading(shared, after, error))?;
         let Some(last) = batches.last() else {
             changes.changed().await.map_err(io::Error::other)?;
             continue;
@@ -75,6 +70,38 @@ async fn send_batches(
         sender.send_data(&parts).await?;
         // While catching up there is always more to send, and confirmations must get their turn.
         tokio::task::yield_now().await;
+    }
+}
+
+/// Ends the stream, and the node too if it needs that part of the log itself.
+fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> io::Error {
+    let ended = io::Error::other(error.to_string());
+    match error {
+        DiskError::NotHeld(_) => {}
+        DiskError::Damaged { .. } if chores::shed_log(shared, after).is_ok_and(|gone| gone) => {
+            tracing::error!("{error}; members that need that part will get a checkpoint instead");
+        }
+        _ => shared.fail(error.into()),
+    }
+    ended
+}
+
+/// The stream's next frame. On a slow link a large one can take longer than the state machine
+/// waits for a stream that stands still, so that is told meanwhile that this one moves.
+pub(crate) async fn receive_frame(
+    shared: &Arc<Shared>,
+    stream: StreamId,
+    receiver: &mut Receiver,
+) -> io::Result<Bytes> {
+    let interval = shared.options.tuning.timing.patience / 10;
+    loop {
+        let before = receiver.buffered_bytes();
+        if let Ok(frame) = tokio::time::timeout(interval, receiver.receive_data()).await {
+            return frame;
+        }
+        if receiver.buffered_bytes() > before {
+            shared.handle(Input::StreamProgress(stream));
+        }
     }
 }
 
@@ -95,7 +122,7 @@ async fn save_batches(
 ) -> io::Result<Infallible> {
     loop {
         let mut batches = Vec::new();
-        let mut frame = Some(link.receiver.receive_data().await?);
+        let mut frame = Some(receive_frame(shared, stream, &mut link.receiver).await?);
         while let Some(bytes) = frame {
             batches.extend(Batch::decode_all(bytes).map_err(io::Error::other)?);
             frame = link.receiver.buffered_data()?;

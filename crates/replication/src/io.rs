@@ -56,9 +56,9 @@ pub enum Input {
     /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
     /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.
     StreamFailed(StreamId),
-    /// Another piece of a checkpoint has arrived. After [`Timing::patience`] without one, the node
-    /// asks afresh.
-    CheckpointProgress(StreamId),
+    /// Another piece of a checkpoint or of a large batch has arrived. After [`Timing::patience`]
+    /// without one, the node asks afresh.
+    StreamProgress(StreamId),
 
     /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
     ConfigRead(Config),

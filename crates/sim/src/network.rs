@@ -108,7 +108,7 @@ impl World {
             let takes = self.up_to(self.settings.transfer);
             self.after(takes, Event::Stream(self.network.streams.len()));
             for second in 1..=takes.as_secs() {
-                let progress = Step::Input(Input::CheckpointProgress(id));
+                let progress = Step::Input(Input::StreamProgress(id));
                 self.after(Duration::from_secs(second), self.for_process(receiver, progress));
             }
         }

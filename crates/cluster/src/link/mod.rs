@@ -107,6 +107,11 @@ impl Receiver {
         self.take_frame(MAX_DATA_SIZE)
     }
 
+    /// How much has come of frames that have not been taken yet.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     async fn next_frame(&mut self, max_size: usize, buffer_size: usize) -> io::Result<Bytes> {
         loop {
             if let Some(frame) = self.take_frame(max_size)? {

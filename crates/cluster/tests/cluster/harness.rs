@@ -5,12 +5,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Node, Options, Secret, Service, Tuning, Url};
+use abreast_cluster::{Node, Options, Secret, Service, Timing, Tuning, Url};
 use abreast_log::Position;
+use abreast_replay::Hook;
 use abreast_store::{Pace, Scope};
 use abreast_view::{HEADER, View};
+use parking_lot::RwLock;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+
+use crate::slow_link;
+
+/// Only there to end a test that has failed.
+const LIMIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Cluster {
     nodes: Vec<Option<Arc<Node>>>,
@@ -18,13 +25,35 @@ pub(crate) struct Cluster {
     pub(crate) runtime: Runtime,
     /// The keys `0..saved` have been acknowledged.
     saved: u64,
+    tuning: Tuning,
+    /// Where each node listens, which is its address unless there is a slow link before it.
+    listens: Vec<String>,
+    /// No node replays while this is locked for writing.
+    pub(crate) replay_gate: Arc<RwLock<()>>,
     dir: TempDir,
 }
 
-/// Polls until there is an answer. The limit is only there to end a test that has failed.
+/// Limits so small that rare paths are common.
+pub(crate) fn small() -> Tuning {
+    Tuning {
+        segment_bytes: 256 << 10,
+        max_log_bytes: 2 << 20,
+        checkpoint_interval: Duration::from_millis(300),
+        ..Tuning::default()
+    }
+}
+
+/// For a story about what happens while nothing fails. A busy machine can hold up a process or a
+/// sync for seconds, and the cluster would be right to take that for a failure.
+pub(crate) fn unsuspecting() -> Tuning {
+    let [silence, disk, patience] = [Duration::from_secs(30); 3];
+    Tuning { timing: Timing { silence, disk, patience, ..Timing::default() }, ..small() }
+}
+
+/// Polls until there is an answer.
 #[track_caller]
 pub(crate) fn eventually<T>(mut check: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + LIMIT;
     loop {
         if let Some(answer) = check() {
             return answer;
@@ -61,13 +90,26 @@ fn value(key: u64) -> Vec<u8> {
 impl Cluster {
     /// Four members, all in the sync set, and an address for a fifth.
     pub(crate) fn start() -> Self {
+        Self::start_with(small(), None)
+    }
+
+    /// With a `link_rate`, each connection carries at most so many bytes a second.
+    pub(crate) fn start_with(tuning: Tuning, link_rate: Option<u32>) -> Self {
         drop(tracing_subscriber::fmt().with_test_writer().with_thread_names(true).try_init());
         // A loopback address of its own, so that no other test takes the port of a stopped node.
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
         let listeners = [(); 5].map(|()| TcpListener::bind(format!("127.{a}.{b}.{c}:0")).unwrap());
+        let listens: Vec<_> =
+            listeners.iter().map(|l| l.local_addr().unwrap().to_string()).collect();
+        let address = |to: &String| link_rate.map_or(to.clone(), |rate| slow_link::to(to, rate));
+        let addresses = listens.iter().map(address).collect();
+        drop(listeners);
         let mut cluster = Self {
             nodes: vec![None; 5],
-            addresses: listeners.map(|l| l.local_addr().unwrap().to_string()).into(),
+            addresses,
+            listens,
+            tuning,
+            replay_gate: Arc::default(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             saved: 0,
             dir: tempfile::tempdir().unwrap(),
@@ -84,23 +126,20 @@ impl Cluster {
     }
 
     pub(crate) fn options(&self, index: usize) -> Options {
+        let gate = Arc::clone(&self.replay_gate);
+        let before_write: Option<Hook> = Some(Arc::new(move |_| drop(gate.read())));
         Options {
             name: name(index),
             dir: self.dir(index),
-            peer_listen: self.addresses[index].clone(),
+            peer_listen: self.listens[index].clone(),
             client_address: format!("client-{index}:1"),
             sentinel_address: Some(format!("sentinel-{index}:1")),
             coordinator: Url::File(self.dir.path().join("coordinator")),
             memory: 32 << 20,
-            replay: abreast_replay::Options { threads: 2, ..Default::default() },
+            replay: abreast_replay::Options { threads: 2, before_write, ..Default::default() },
             peer_secret: Some(Secret::new("secret")),
             peer_tls: None,
-            tuning: Tuning {
-                segment_bytes: 256 << 10,
-                max_log_bytes: 2 << 20,
-                checkpoint_interval: Duration::from_millis(300),
-                ..Tuning::default()
-            },
+            tuning: self.tuning,
         }
     }
 
@@ -160,7 +199,8 @@ impl Cluster {
     pub(crate) fn is_saved(&self, service: &Service, position: Position) -> bool {
         let mut progress = service.progress();
         let decided = progress.wait_for(|p| p.ended || p.readable >= position);
-        self.runtime.block_on(decided).unwrap().readable >= position
+        let decided = self.runtime.block_on(async { tokio::time::timeout(LIMIT, decided).await });
+        decided.expect("it was never decided").unwrap().readable >= position
     }
 
     /// Every running node has every acknowledged write, and all have the same state.

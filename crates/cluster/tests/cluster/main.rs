@@ -1,6 +1,8 @@
 //! Short stories of a whole cluster. Each ends by checking that nothing acknowledged is missing.
 
 mod harness;
+mod slow_link;
+mod strain;
 
 use std::fs;
 
@@ -8,7 +10,7 @@ use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Unavailabl
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
 use abreast_store::Change;
-use harness::{Cluster, eventually, get, name, put};
+use harness::{Cluster, eventually, get, name, put, unsuspecting};
 
 #[test]
 fn writes_reach_every_backup_and_the_log_is_trimmed() {
@@ -123,7 +125,7 @@ fn a_deposed_primary_acknowledges_nothing_more_and_goes_back_to_replaying() {
 
 #[test]
 fn a_switchover_leaves_no_write_uncertain() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
     for _ in 0..5 {
         cluster.write(100);
         let ((_, service), to) = (cluster.primary(), cluster.backup());

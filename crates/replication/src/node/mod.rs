@@ -163,7 +163,7 @@ impl Node {
             Input::Message(envelope) => self.on_envelope(envelope),
             Input::Unreachable(name) => self.on_unreachable(name),
             Input::StreamFailed(stream) => self.on_stream_failed(stream),
-            Input::CheckpointProgress(stream) => self.on_progress(stream),
+            Input::StreamProgress(stream) => self.on_progress(stream),
             Input::ConfigRead(config) => self.on_config_read(config),
             Input::ConfigSwapped => self.on_config_swapped(),
             Input::CoordinatorFailed => self.on_coordinator_failed(),
