@@ -175,6 +175,7 @@ fn the_album_example_always_sees_its_newest_picture() {
 fn the_python_package_passes_its_own_tests() {
     let mut python = python();
     let cluster = Cluster::start(3);
+    cluster.wait_acquainted();
     python.env("ABREAST_NODES", [0, 1, 2].map(|node| cluster.address(node)).join(","));
     run(python.args(["-m", "unittest", "discover"]).arg(in_repository("clients/python/tests")))
         .success();

@@ -259,6 +259,20 @@ impl Cluster {
         }
     }
 
+    /// Waits until each node knows that all the others serve, which it hears a moment after they do.
+    pub fn wait_acquainted(&self) {
+        let others = self.nodes.len() - 1;
+        for node in self.running() {
+            let mut sentinel = Connection::open(self.ports.sentinel(node)).unwrap();
+            for kind in ["replicas", "sentinels"] {
+                wait_until(&format!("n{node} knows the {kind}"), || {
+                    let known = sentinel.ask(&format!("SENTINEL {kind} abreast"));
+                    known.list().len() == others && !known.to_string().contains("s_down")
+                });
+            }
+        }
+    }
+
     /// Waits until a running node takes writes, and says which.
     pub fn primary(&self) -> usize {
         // Deleting what is not there is a write that adds nothing to the log.

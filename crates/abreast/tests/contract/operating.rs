@@ -56,6 +56,7 @@ fn a_node_that_cannot_start_says_why_and_harms_nothing() {
 #[test]
 fn status_and_verify_speak_for_every_member_from_any_node() {
     let mut cluster = Cluster::start(3);
+    cluster.wait_acquainted();
     let position = cluster.connect_primary().ask("AT 0 0 SET a 1").list()[0].int();
     for address in [0, 2].map(|node| cluster.address(node)) {
         let table = cli(&["status", &address]).success();
@@ -79,6 +80,7 @@ fn status_and_verify_speak_for_every_member_from_any_node() {
 #[test]
 fn every_node_answers_as_a_sentinel() {
     let cluster = Cluster::start(3);
+    cluster.wait_acquainted();
     let primary = format!("[{}]", cluster.address(0).replace(':', " "));
     for node in 0..3 {
         let mut sentinel = Connection::open(cluster.ports.sentinel(node)).unwrap();

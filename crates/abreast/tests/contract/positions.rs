@@ -124,6 +124,7 @@ fn a_deep_mixed_pipeline_runs_in_order_and_reads_its_own_writes() {
 #[test]
 fn info_shows_roles_and_positions() {
     let cluster = Cluster::start(3);
+    cluster.wait_acquainted();
     let (mut primary, mut backup) = (cluster.connect_primary(), cluster.connect_backup());
     let position = primary.ask("AT 0 0 SET a 1").list()[0].int();
     assert_eq!(after(&mut primary, &mut backup, "GET a"), "1");
