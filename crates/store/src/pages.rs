@@ -85,12 +85,28 @@ impl Page {
     }
 }
 
+/// The least field that a page covers. It sorts as the field does, but mostly by one number.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Start {
+    /// The field's first eight bytes, with zeros for any that it lacks.
+    head: u64,
+    field: Field,
+}
+
+impl Start {
+    #[inline]
+    fn new(field: &[u8]) -> Self {
+        let padded = || std::array::from_fn(|at| field.get(at).copied().unwrap_or(0));
+        let head = u64::from_be_bytes(field.first_chunk().copied().unwrap_or_else(padded));
+        Self { head, field: Field::from_slice(field) }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Pages {
     /// Most collections have one page, and so need no tree.
     first: Page,
-    /// By the least field that each covers.
-    rest: BTreeMap<Field, Page>,
+    rest: BTreeMap<Start, Page>,
     bytes: usize,
 }
 
@@ -112,8 +128,8 @@ impl Pages {
 
     /// The last page that starts within `upper`, and where it starts.
     fn last_within(&self, upper: Bound<&[u8]>) -> (&[u8], &Page) {
-        let found = self.rest.range::<[u8], _>((Unbounded, upper)).next_back();
-        found.map_or((&[], &self.first), |(start, page)| (start, page))
+        let found = self.rest.range((Unbounded, upper.map(Start::new))).next_back();
+        found.map_or((&[], &self.first), |(start, page)| (&start.field, page))
     }
 
     pub(crate) fn page(&self, field: &[u8]) -> &Page {
@@ -124,9 +140,9 @@ impl Pages {
     pub(crate) fn leading(&self, window: &Window, direction: Direction) -> (&Page, Option<Window>) {
         let (page, rest) = match direction {
             Direction::Forward => {
-                let next = self.rest.range::<[u8], _>((Excluded(&*window.start), Unbounded)).next();
+                let next = self.rest.range((Excluded(Start::new(&window.start)), Unbounded)).next();
                 let rest = |start: &Field| Window { start: start.clone(), end: window.end.clone() };
-                (self.page(&window.start), next.map(|(start, _)| rest(start)))
+                (self.page(&window.start), next.map(|(start, _)| rest(&start.field)))
             }
             Direction::Backward => {
                 let (start, page) = self.last_within(window.bounds().1);
@@ -157,7 +173,7 @@ impl Pages {
         self.bytes -= lower.bytes();
         let upper = Page { rows: lower.rows.split_off(&field), used: true.into(), ..*lower };
         self.bytes += lower.bytes() + upper.bytes();
-        self.rest.insert(field, upper);
+        self.rest.insert(Start::new(&field), upper);
     }
 
     pub(crate) fn insert(&mut self, row: Row<'_>, context: Context<'_>) {
@@ -184,16 +200,18 @@ impl Pages {
             });
         }
         let first = window.start.is_empty().then_some(&mut self.first);
-        let rest = self.rest.range_mut::<[u8], _>(window.bounds()).map(|(_, page)| page);
+        let (lower, upper) = window.bounds();
+        let rest = self.rest.range_mut((lower.map(Start::new), upper.map(Start::new)));
+        let rest = rest.map(|(_, page)| page);
         first.into_iter().chain(rest).for_each(|page| page.complete = true);
     }
 
     /// Visits some pages in order, starting with the one that covers `from`, and joins those that
     /// end up empty to their neighbours. Returns where to go on, unless it reached the end.
     pub(crate) fn sweep(&mut self, from: &[u8], mut visit: impl FnMut(&mut Page)) -> Option<Field> {
-        let start = Field::from_slice(self.last_within(Included(from)).0);
-        let first = start.is_empty().then_some((&start, &mut self.first));
-        let rest = self.rest.range_mut::<[u8], _>((Included(&*start), Unbounded));
+        let start = Start::new(self.last_within(Included(from)).0);
+        let first = start.field.is_empty().then_some((&start, &mut self.first));
+        let rest = self.rest.range_mut(&start..);
         let mut pages = first.into_iter().chain(rest);
         let mut previous: Option<&mut Page> = None;
         let mut joined = Vec::new();
@@ -211,7 +229,7 @@ impl Pages {
                 }
             }
         }
-        let next = pages.next().map(|(start, _)| start.clone());
+        let next = pages.next().map(|(start, _)| start.field.clone());
         joined.iter().for_each(|start| drop(self.rest.remove(start)));
         next
     }
@@ -227,9 +245,9 @@ impl Pages {
 
 fn covering<'a>(
     first: &'a mut Page,
-    rest: &'a mut BTreeMap<Field, Page>,
+    rest: &'a mut BTreeMap<Start, Page>,
     field: &[u8],
 ) -> &'a mut Page {
-    let found = rest.range_mut::<[u8], _>((Unbounded, Included(field))).next_back();
+    let found = rest.range_mut(..=Start::new(field)).next_back();
     found.map_or(first, |(_, page)| page)
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use abreast_log::Position;
 use abreast_view::HEADER;
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 use crate::collection::Collection;
 use crate::filter::Filter;
@@ -202,24 +203,30 @@ impl Shard {
         let tag = key.tag();
         let table_before = self.headers.allocation_size();
         let same_key = |header: &Header| header.tag == tag && header.rows.label() == key.bytes;
-        let mut existed = true;
-        let entry = self.headers.entry(tag.spread(), same_key, |header| header.tag.spread());
-        let header = entry.or_insert_with(|| {
-            existed = false;
-            let (rows, complete) =
-                (Rows::assemble(key.bytes, written), !self.on_disk.may_hold(tag));
-            Header { rows, tag, complete, listed: false, used: true.into() }
-        });
-        let header = header.into_mut();
-        let before = if existed { header.rows.bytes() } else { 0 };
-        if existed || written.is_none() {
-            change(&mut header.rows);
-        }
-        *header.used.get_mut() = true;
-        if written.is_some() && !std::mem::replace(&mut header.listed, true) {
+        let lists = match self.headers.entry(tag.spread(), same_key, |header| header.tag.spread()) {
+            Entry::Occupied(entry) => {
+                let header = entry.into_mut();
+                self.growth -= header.rows.bytes() as isize;
+                change(&mut header.rows);
+                self.growth += header.rows.bytes() as isize;
+                *header.used.get_mut() = true;
+                written.is_some() && !std::mem::replace(&mut header.listed, true)
+            }
+            // The slot is probably not in the cache. Reading it back would wait for that.
+            Entry::Vacant(entry) => {
+                let (mut rows, listed) = (Rows::assemble(key.bytes, written), written.is_some());
+                if !listed {
+                    change(&mut rows);
+                }
+                self.growth += rows.bytes() as isize;
+                let complete = !self.on_disk.may_hold(tag);
+                entry.insert(Header { rows, tag, complete, listed, used: true.into() });
+                listed
+            }
+        };
+        if lists {
             self.listed_headers.push(tag);
         }
-        self.growth += header.rows.bytes() as isize - before as isize;
         self.growth += self.headers.allocation_size() as isize - table_before as isize;
     }
 
