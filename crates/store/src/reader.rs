@@ -299,3 +299,53 @@ fn visit_rows<'r>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Batch, Mark, Point, Record, Write};
+
+    use super::*;
+    use crate::{Change, Options, Store};
+
+    fn write_and_checkpoint(store: &Store, value: &[u8]) {
+        let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+        let batch = Batch::new([Record::default()], end, Point::Checkpoint);
+        let write = Write::Object { key: b"key", field: HEADER, value: Some(value) };
+        store.install(batch.header(), &[Change::new(end.position, write)]);
+        store.publish(batch.header());
+    }
+
+    fn wait_for_evictions(store: &Store, count: u64) {
+        while store.stats().evictions < count {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    }
+
+    /// This race is too narrow for a stress test to meet, so it is staged.
+    #[test]
+    fn a_slow_fill_does_not_bring_back_an_overwritten_value() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options { memory: 0 }, |_| {}).unwrap();
+        // Enough to count as over the budget, whatever shard it is in.
+        let (old, new) = ([1; 4096], [2; 4096]);
+        write_and_checkpoint(&store, &old);
+        wait_for_evictions(&store, 1);
+
+        let holds_up_the_checkpoint = store.snapshot(Pace::Patient);
+        write_and_checkpoint(&store, &new);
+        let (mut reader, key) = (Reader::new(&store.shared, None, Pace::Patient), Key::new(b"key"));
+        let slow_read = |engine: &Engine| {
+            let stale = engine.header(key);
+            drop(holds_up_the_checkpoint);
+            wait_for_evictions(&store, 2);
+            stale
+        };
+        reader
+            .fill(key, slow_read, |shard, _, value| shard.fill_header(key, value.as_deref()))
+            .unwrap();
+
+        let mut value = Vec::new();
+        assert!(reader.get(key, HEADER, &mut value).unwrap());
+        assert!(value == new);
+    }
+}

@@ -212,7 +212,9 @@ fn the_sum_never_changes() {
         let enough =
             || nodes.iter().all(Node::has_done_enough) && started.elapsed().as_secs() >= at_least;
         while !(stop.load(Ordering::Relaxed) || checkpoints >= CHECKPOINTS && enough()) {
-            let room = nodes.iter().all(|node| node.store.stats().checkpoints_due < 2);
+            // In a lull, the evictor goes round often enough to meet what is not yet saved.
+            let lull = started.elapsed().as_millis() % 1000 < 500;
+            let room = !lull && nodes.iter().all(|node| node.store.stats().checkpoints_due < 2);
             commit_some(nodes, sequencer, if room { Point::Checkpoint } else { Point::Plain });
             checkpoints += usize::from(room);
         }
