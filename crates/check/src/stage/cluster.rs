@@ -26,6 +26,8 @@ pub(super) struct Cluster {
     binary: PathBuf,
     folder: PathBuf,
     pub(super) addresses: Vec<SocketAddr>,
+    /// As `init` takes them.
+    pub(super) members: Vec<String>,
     pub(super) network: Network,
     /// The nodes, then etcd if it is used.
     processes: Vec<Process>,
@@ -50,6 +52,7 @@ impl Cluster {
             binary: setup.binary.clone(),
             folder: folder.to_owned(),
             addresses: Vec::new(),
+            members: Vec::new(),
             network: Network::default(),
             processes: Vec::new(),
             exits: Vec::new(),
@@ -59,10 +62,9 @@ impl Cluster {
             Coordinator::Etcd => format!("etcd://{}/check", cluster.network.proxy(ETCD, etcd)?),
             Coordinator::File => format!("file://{}", folder.join("coordinator").display()),
         };
-        let mut members = Vec::new();
         for node in 0..NODES {
             let (client, peer) = (free_address()?, free_address()?);
-            members.push(format!("{}={}", name(node), cluster.network.proxy(node, peer)?));
+            cluster.members.push(format!("{}={}", name(node), cluster.network.proxy(node, peer)?));
             let mut command = Command::new(&setup.binary);
             command.args(["node", "--name", &name(node), "--coordinator", &url]);
             command.args(["--listen", &client.to_string(), "--peer-listen", &peer.to_string()]);
@@ -77,7 +79,13 @@ impl Cluster {
             cluster.start(ETCD)?;
             wait_for("etcd to listen", || std::net::TcpStream::connect(etcd).ok())?;
         }
-        cluster.abreast(&["init", "--coordinator", &url, "--members", &members.join(",")])?;
+        cluster.abreast(&[
+            "init",
+            "--coordinator",
+            &url,
+            "--members",
+            &cluster.members.join(","),
+        ])?;
         cluster.restore()?;
         Ok(cluster)
     }
@@ -117,6 +125,16 @@ impl Cluster {
         for &node in nodes {
             self.processes[node].running.take().map(|mut child| child.wait()).transpose()?;
         }
+        Ok(())
+    }
+
+    /// Asks a node to stop, and requires that it does so cleanly.
+    pub(super) fn terminate(&mut self, node: usize) -> Result<()> {
+        self.signal(node, Signal::TERM)?;
+        let running = &mut self.processes[node].running;
+        let status = wait_for("a node to stop", || running.as_mut()?.try_wait().ok()?)?;
+        *running = None;
+        ensure!(status.success(), "{} stopped with {status}", name(node));
         Ok(())
     }
 

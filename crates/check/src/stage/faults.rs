@@ -54,6 +54,12 @@ pub enum Fault {
     Switchover,
     /// Hit a node in the middle of a switchover
     DuringSwitchover,
+    /// Stop each node in turn with SIGTERM, and start it again
+    RollingRestart,
+    /// Order a node rebuilt, and hit a node meanwhile
+    OrderedRebuild,
+    /// Remove a member, kill the primary, and add the member again
+    Membership,
     /// Hit a second node while the primary is being replaced
     DuringElection,
     /// Kill a node just as it starts a new table file
@@ -89,6 +95,9 @@ impl Scene<'_> {
             Fault::CoordinatorOutage => self.coordinator_outage(),
             Fault::Switchover => self.switchover(),
             Fault::DuringSwitchover => self.during_switchover(),
+            Fault::RollingRestart => self.rolling_restart(),
+            Fault::OrderedRebuild => self.ordered_rebuild(),
+            Fault::Membership => self.membership(),
             Fault::DuringElection => self.during_election(),
             Fault::DuringCheckpoint => self.during_checkpoint(),
             Fault::DuringRebuild => self.during_rebuild(),
@@ -241,6 +250,39 @@ impl Scene<'_> {
         command.kill()?;
         command.wait()?;
         outcome
+    }
+
+    fn rolling_restart(&mut self) -> Result<()> {
+        for node in 0..NODES {
+            self.say("terminate", &[node]);
+            self.cluster.terminate(node)?;
+            self.start(node)?;
+            self.recorder.await_health()?;
+        }
+        Ok(())
+    }
+
+    fn ordered_rebuild(&mut self) -> Result<()> {
+        let rebuilt = self.anyone();
+        if rebuilt == self.primary {
+            self.hand_over_to(self.backups[0]);
+        }
+        self.order(&["rebuild"], &name(rebuilt))?;
+        self.rest(0..500);
+        let node = if self.rng.random() { rebuilt } else { self.anyone() };
+        self.hit(node)?;
+        self.rest(0..1500);
+        Ok(())
+    }
+
+    fn membership(&mut self) -> Result<()> {
+        let leaver = self.backups[0];
+        self.kill(&[leaver])?;
+        self.order(&["member", "remove"], &name(leaver))?;
+        self.wipe(leaver)?;
+        self.kill(&[self.primary])?;
+        self.go_on(0..500)?;
+        self.order(&["member", "add"], &self.cluster.members[leaver].clone())
     }
 
     fn during_election(&mut self) -> Result<()> {

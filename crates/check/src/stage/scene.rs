@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, NODES, name};
-use crate::record::Recorder;
+use crate::record::{Recorder, wait_for};
 
 /// One fault in progress.
 pub(super) struct Scene<'a> {
@@ -112,6 +112,18 @@ impl<'a> Scene<'a> {
                 Ok(())
             }
         }
+    }
+
+    /// Runs `abreast COMMAND… ADDRESS ARGUMENT` against one node after another, until it works.
+    pub(super) fn order(&mut self, command: &[&str], argument: &str) -> Result<()> {
+        let what = format!("{} {argument}", command.join(" "));
+        self.say(&what, &[]);
+        let mut addresses = self.cluster.addresses.iter().cycle().map(ToString::to_string);
+        wait_for(&what, || {
+            let outcome =
+                self.cluster.abreast(&[command, &[&addresses.next()?, argument]].concat());
+            outcome.map(drop).map_err(|error| self.say(error.to_string().trim(), &[])).ok()
+        })
     }
 
     /// A refusal is no violation: the node may not be fit to lead just now.
