@@ -48,10 +48,10 @@ pub enum Error {
     #[error("the data folder failed: {0}")]
     Folder(Arc<io::Error>),
     /// The log failed.
-    #[error(transparent)]
+    #[error("{0}")]
     Log(Arc<DiskError>),
     /// The store failed.
-    #[error(transparent)]
+    #[error("{0}")]
     Store(Arc<abreast_store::Error>),
     /// The rules of replication say that this process must stop.
     #[error(transparent)]

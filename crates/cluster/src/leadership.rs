@@ -20,8 +20,6 @@ const FULL_PACE_RATE: f64 = 250_000.0;
 const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
 /// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
-/// Only a checkpoint relieves a congested store, so one is marked after this long.
-const CONGESTED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -126,14 +124,12 @@ impl Leadership {
         batches
     }
 
+    /// A congested store has checkpoints enough. Time records go on while writes are refused, and
+    /// marking more for them could keep it congested for ever.
     fn is_checkpoint_due(&self, service: &Service, now: Time) -> bool {
-        let interval = match service.store.is_congested() {
-            true => self.tuning.checkpoint_interval.min(CONGESTED_CHECKPOINT_INTERVAL),
-            false => self.tuning.checkpoint_interval,
-        };
-        self.unchecked_bytes > 0
-            && (self.unchecked_bytes >= service.store.checkpoint_bytes()
-                || now >= self.unchecked_since + interval)
+        let is_old = now >= self.unchecked_since + self.tuning.checkpoint_interval;
+        self.unchecked_bytes >= service.store.checkpoint_bytes()
+            || self.unchecked_bytes > 0 && is_old && !service.store.is_congested()
     }
 
     /// Makes committed writes readable, which acknowledges them. False if replay has to.

@@ -31,6 +31,13 @@ enum Part {
     End(Mark),
 }
 
+/// The receiver's answer. If it no longer wants the checkpoint, it hangs up instead.
+#[derive(Debug, Serialize, Deserialize)]
+enum Receipt {
+    Installed,
+    Damaged,
+}
+
 /// Keeps a transfer from taking the disk and the network that the primary's writes need.
 #[derive(Debug)]
 struct Pace {
@@ -80,7 +87,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
     let dir = scratch.path().join("checkpoint");
     let mark = store.export(&dir).map_err(io::Error::other)?;
     let mut chunk = vec![0; CHUNK_SIZE as usize];
-    let entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    let entries = fs::read_dir(&dir)?.collect::<io::Result<Vec<_>>>()?;
     let sizes = entries.iter().map(|entry| Ok(entry.metadata()?.len()));
     let mut pace = Pace {
         rate: shared.options.tuning.rebuild_rate,
@@ -107,7 +114,18 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
     }
     link.sender.send(&Part::End(mark)).await?;
     // Until the receiver has taken it, a broken link must still be reported from this end.
-    link.receiver.receive().await
+    match link.receiver.receive().await? {
+        Receipt::Installed => Ok(()),
+        Receipt::Damaged => {
+            // If the damage is here, every further copy would have it too.
+            if let Err(error) = abreast_store::inspect(&dir)
+                && error.is_damage()
+            {
+                shared.fail(error.into());
+            }
+            Err(io::Error::other("the receiver found it damaged"))
+        }
+    }
 }
 
 /// Takes a checkpoint, and installs it if the state machine still wants it.
@@ -116,11 +134,15 @@ pub(crate) async fn receive(shared: &Arc<Shared>, mut link: Link) -> io::Result<
     let download = async {
         let scratch = shared.folder.scratch()?;
         let mark = save_files(shared, stream, &mut link, scratch.path()).await?;
-        io::Result::Ok((scratch, mark))
+        if !is_whole(shared, stream, scratch.path(), mark).await? {
+            link.sender.send(&Receipt::Damaged).await?;
+            return Err(io::Error::other("its files are damaged"));
+        }
+        Ok((scratch, mark))
     };
     match download.await {
         Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark) {
-            Ok(true) => link.sender.send(&()).await?,
+            Ok(true) => link.sender.send(&Receipt::Installed).await?,
             Ok(false) => {}
             Err(error) => shared.fail(error),
         },
@@ -158,6 +180,27 @@ async fn save_files(
             }
         }
         file.sync_all()?;
+    }
+}
+
+/// Reads every block. The sender only copies its files, and may not know that they have rotted.
+async fn is_whole(
+    shared: &Arc<Shared>,
+    stream: StreamId,
+    dir: &Path,
+    mark: Mark,
+) -> io::Result<bool> {
+    let dir = dir.to_owned();
+    let mut inspection = tokio::task::spawn_blocking(move || abreast_store::inspect(&dir));
+    let interval = shared.options.tuning.timing.patience / 10;
+    loop {
+        shared.handle(Input::StreamProgress(stream));
+        let Ok(outcome) = tokio::time::timeout(interval, &mut inspection).await else { continue };
+        return match outcome? {
+            Ok((found, _)) => Ok(found == mark),
+            Err(error) if error.is_damage() => Ok(false),
+            Err(error) => Err(io::Error::other(error)),
+        };
     }
 }
 

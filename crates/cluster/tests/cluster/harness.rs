@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{Node, Options, Secret, Service, Timing, Tuning, Url};
+use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url};
 use abreast_log::Position;
 use abreast_replay::Hook;
 use abreast_store::{Pace, Scope};
@@ -154,6 +154,12 @@ impl Cluster {
 
     pub(crate) fn node(&self, index: usize) -> &Node {
         self.nodes[index].as_ref().expect("the node is running")
+    }
+
+    /// Waits until the node stops by itself, and says why.
+    pub(crate) fn failure(&self, index: usize) -> Error {
+        let failed = async { tokio::time::timeout(LIMIT, self.node(index).failed()).await };
+        self.runtime.block_on(failed).expect("it never stopped")
     }
 
     pub(crate) fn running(&self) -> impl Iterator<Item = usize> {

@@ -166,7 +166,7 @@ fn a_primary_whose_log_fails_stops_and_gives_way() {
     // Its next segment cannot be made.
     fs::rename(cluster.dir(primary).join("log"), cluster.dir(primary).join("away")).unwrap();
     cluster.write(2000);
-    let error = cluster.runtime.block_on(cluster.node(primary).failed());
+    let error = cluster.failure(primary);
     assert!(matches!(error, Error::Log(_) | Error::Folder(_)), "{error}");
     assert!(service.has_ended());
     cluster.kill(primary);
@@ -184,6 +184,26 @@ fn writes_go_on_without_the_coordinator() {
     cluster.write(1000);
     fs::rename(path.with_extension("away"), &path).unwrap();
     cluster.check();
+}
+
+#[test]
+fn no_node_starts_from_a_coordinator_that_has_gone_back() {
+    let mut cluster = Cluster::start();
+    let coordinator = Coordinator::new(cluster.options(0).coordinator);
+    let read =
+        |cluster: &Cluster| eventually(|| cluster.runtime.block_on(coordinator.read()).ok()?);
+    let old = read(&cluster).value;
+    cluster.kill(cluster.primary().0);
+    cluster.write(100);
+    let primary = cluster.primary().0;
+    (0..4).for_each(|index| cluster.kill(index));
+    eventually(|| {
+        let found = read(&cluster);
+        drop(cluster.runtime.block_on(coordinator.swap(found.version, old.clone())));
+        (read(&cluster).value == old).then_some(())
+    });
+    cluster.launch(primary);
+    assert!(cluster.failure(primary).to_string().contains("an older state"));
 }
 
 #[test]
@@ -306,7 +326,7 @@ fn members_come_and_go() {
     cluster.launch(4);
     cluster.check();
     cluster.runtime.block_on(cluster.node(4).remove_member(name(leaving))).unwrap();
-    assert!(matches!(cluster.runtime.block_on(cluster.node(leaving).failed()), Error::Halted(_)));
+    assert!(matches!(cluster.failure(leaving), Error::Halted(_)));
     cluster.kill(leaving);
     cluster.write(100);
     cluster.check();

@@ -1,10 +1,13 @@
-//! Slow links, slow replay, and damage in the log that is kept for others.
+//! Slow links, slow replay and slow checkpoints; and damage that only another node would meet.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
+use abreast_log::{Draft, Totals};
+use abreast_store::Pace;
 
 use crate::harness::{Cluster, eventually, put, small, unsuspecting};
 
@@ -31,6 +34,52 @@ fn writes_are_refused_while_no_backup_replays() {
     drop(closed);
     cluster.write(100);
     cluster.check();
+}
+
+#[test]
+fn time_records_pile_no_checkpoints_on_a_store_that_is_behind_with_them() {
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
+    let service = cluster.primary().1;
+    // Each checkpoint waits some seconds for this reader.
+    let reader = service.store.snapshot(Pace::Patient);
+    let draft = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
+    service.sequencer.as_ref().unwrap().append(draft).unwrap();
+    eventually(|| (service.may_write() == Err(Unavailable::Overloaded)).then_some(()));
+    // Two seconds of time records, which is time for six checkpoints.
+    let position = service.sequencer.as_ref().unwrap().assigned();
+    assert!(cluster.is_saved(&service, position));
+    let due = service.store.stats().checkpoints_due;
+    assert!(cluster.is_saved(&service, position + 200));
+    assert!(service.store.stats().checkpoints_due <= due + 1);
+    drop(reader);
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
+fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
+    // With few checkpoints there is no compaction, which would find the damage first.
+    let tuning = Tuning { checkpoint_interval: Duration::from_secs(3600), ..unsuspecting() };
+    let mut cluster = Cluster::start_with(tuning, None);
+    cluster.write(2000);
+    cluster.check();
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    eventually(|| (cluster.node(primary).status().log_bytes < 512 << 10).then_some(()));
+    let files = fs::read_dir(cluster.dir(primary).join("store")).unwrap();
+    let tables = files.map(|entry| entry.unwrap().path());
+    let tables = tables.filter(|path| path.extension().is_some_and(|end| end == "sst"));
+    let largest = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    File::options().write(true).open(largest).unwrap().write_all(b"rot").unwrap();
+
+    cluster.kill(backup);
+    fs::remove_dir_all(cluster.dir(backup)).unwrap();
+    cluster.settle();
+    cluster.launch(backup);
+    assert!(cluster.failure(primary).is_damage());
+    cluster.kill(primary);
+    cluster.launch(primary);
+    cluster.check();
+    assert!(!cluster.dir(backup).join("kept").exists());
 }
 
 #[test]

@@ -104,6 +104,10 @@ impl Node {
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
+        // The coordinator has gone back. It would give out used epochs, and name an old sync set.
+        if self.log.end().epoch > config.epoch {
+            return self.halt(Halt::WrongCluster);
+        }
         member.incarnation = Some(Incarnation(config.version + 1));
         member.client_address = Some(self.client_address.clone());
         // The epoch was given to an earlier process, whose records this disk may have forgotten.
