@@ -10,7 +10,7 @@ pub struct Packing {
 }
 
 /// For sets, sorted sets and lists. Any values can read what any others wrote.
-pub const PACKING: Packing = Packing { members: 16, bytes: 512 };
+pub const PACKING: Packing = Packing { members: 8, bytes: 384 };
 
 /// For hashes, which are mostly rows that are written and read whole.
 pub const HASH_PACKING: Packing = Packing { members: 24, bytes: 768 };

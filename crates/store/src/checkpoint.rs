@@ -235,8 +235,19 @@ impl Changes {
         if !page.untidy {
             return;
         }
-        for row in page.rows.at(span.to).filter(|row| row.position > span.from) {
-            self.push(key, row.field, row.value);
+        page.rows.prefetch();
+        // Mostly a page has only gained members, and one pass over it shows that.
+        let mut plain = true;
+        for (row, replaced) in page.rows.iter().with_successors() {
+            plain &= replaced.is_none() && row.value.is_some();
+            let seen = row.position <= span.to && replaced.is_none_or(|at| at > span.to);
+            if seen && row.position > span.from {
+                self.push(key, row.field, row.value);
+            }
+        }
+        if plain {
+            page.untidy = page.newest > span.to;
+            return;
         }
         // Once the engine has a deletion, no reader is older than it, and memory can forget it.
         page.rows.retain(|row, replaced| {

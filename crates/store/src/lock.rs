@@ -17,11 +17,28 @@ use crate::Pace;
 const SPIN: Duration = Duration::from_micros(100);
 /// How long a quick view waits for a holder that may be slow, since most turn out not to be.
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
+/// How long background work keeps a lock that is wanted. A sleep this short lasts several times longer.
+const TURN: Duration = Duration::from_micros(20);
 const POISONED: &str = "a thread panicked while changing a shard";
+
+/// Starts a cache line, so that those who spin on the lock do not take that line from its holder.
+#[derive(Debug)]
+#[repr(align(64))]
+pub(crate) struct Aligned<T>(T);
+
+impl<T> Deref for Aligned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+pub(crate) type ReadGuard<'a, T> = RwLockReadGuard<'a, Aligned<T>>;
 
 #[derive(Debug)]
 pub(crate) struct Lock<T> {
-    value: RwLock<T>,
+    value: RwLock<Aligned<T>>,
     waiting: AtomicU32,
     /// The holder has no bound on its work.
     held_slowly: AtomicBool,
@@ -29,12 +46,12 @@ pub(crate) struct Lock<T> {
 
 impl<T> Lock<T> {
     pub(crate) fn new(value: T) -> Self {
-        Self { value: RwLock::new(value), waiting: 0.into(), held_slowly: false.into() }
+        Self { value: RwLock::new(Aligned(value)), waiting: 0.into(), held_slowly: false.into() }
     }
 
     /// Only a quick caller is ever refused: it does not wait long for a slow holder.
     #[inline]
-    pub(crate) fn read(&self, pace: Pace) -> Option<RwLockReadGuard<'_, T>> {
+    pub(crate) fn read(&self, pace: Pace) -> Option<ReadGuard<'_, T>> {
         let block = || self.value.read().expect(POISONED);
         self.try_read().or_else(|| self.wait(pace, || self.try_read(), block))
     }
@@ -47,7 +64,7 @@ impl<T> Lock<T> {
     }
 
     #[inline]
-    pub(crate) fn try_read(&self) -> Option<RwLockReadGuard<'_, T>> {
+    pub(crate) fn try_read(&self) -> Option<ReadGuard<'_, T>> {
         self.value.try_read().ok()
     }
 
@@ -56,8 +73,8 @@ impl<T> Lock<T> {
         self.value.try_write().ok().map(|value| self.guard(value))
     }
 
-    fn guard<'a>(&'a self, value: RwLockWriteGuard<'a, T>) -> WriteGuard<'a, T> {
-        WriteGuard { lock: self, value: Some(value), slow: false }
+    fn guard<'a>(&'a self, value: RwLockWriteGuard<'a, Aligned<T>>) -> WriteGuard<'a, T> {
+        WriteGuard { lock: self, value: Some(value), slow: false, turn_began: None }
     }
 
     #[cold]
@@ -76,7 +93,7 @@ impl<T> Lock<T> {
             match (started.elapsed(), pace == Pace::Quick && self.held_slowly.load(Relaxed)) {
                 (waited, true) if waited > WAIT_FOR_SLOW => break None,
                 (waited, false) if waited > SPIN => break Some(block()),
-                _ => (0..4).for_each(|_| std::hint::spin_loop()),
+                _ => (0..8).for_each(|_| std::hint::spin_loop()),
             }
         };
         self.waiting.fetch_sub(1, Relaxed);
@@ -87,8 +104,9 @@ impl<T> Lock<T> {
 pub(crate) struct WriteGuard<'a, T> {
     lock: &'a Lock<T>,
     /// None only inside [`give_way`](Self::give_way).
-    value: Option<RwLockWriteGuard<'a, T>>,
+    value: Option<RwLockWriteGuard<'a, Aligned<T>>>,
     slow: bool,
+    turn_began: Option<Instant>,
 }
 
 impl<T> WriteGuard<'_, T> {
@@ -98,12 +116,20 @@ impl<T> WriteGuard<'_, T> {
         self.lock.held_slowly.store(true, Relaxed);
     }
 
-    /// Lets whoever is waiting go first.
+    /// Whether anybody is waiting for the lock.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.lock.waiting.load(Relaxed) > 0
+    }
+
+    /// Lets whoever is waiting go first, once this holder has had a [`TURN`]. Background work calls
+    /// it often, and so takes well under half of a hot shard's time.
     pub(crate) fn give_way(&mut self) {
-        if self.lock.waiting.load(Relaxed) > 0 {
+        let turn_began = *self.turn_began.get_or_insert_with(Instant::now);
+        if self.is_wanted() && turn_began.elapsed() > TURN {
             self.value = None;
-            std::thread::sleep(Duration::from_micros(1));
+            std::thread::sleep(TURN);
             self.value = self.lock.write(Pace::Patient).and_then(|mut guard| guard.value.take());
+            self.turn_began = Some(Instant::now());
         }
     }
 }
@@ -120,7 +146,7 @@ impl<T> Deref for WriteGuard<'_, T> {
 impl<T> DerefMut for WriteGuard<'_, T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        self.value.as_mut().expect("the lock is held")
+        &mut self.value.as_mut().expect("the lock is held").0
     }
 }
 

@@ -1,7 +1,6 @@
 //! The shards, and the count of the memory that they use.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::RwLockReadGuard;
 use std::sync::atomic::{AtomicIsize, Ordering};
 
 use abreast_log::Position;
@@ -10,7 +9,7 @@ use crossbeam_utils::CachePadded;
 use crate::Pace;
 use crate::filter::Filter;
 use crate::key::SHARDS;
-use crate::lock::{Lock, WriteGuard};
+use crate::lock::{Lock, ReadGuard, WriteGuard};
 use crate::prefetch::prefetch;
 use crate::shard::Shard;
 
@@ -18,14 +17,14 @@ use crate::shard::Shard;
 const REPORT_BYTES: isize = 1024;
 
 pub(crate) struct Memory {
-    shards: Box<[CachePadded<Lock<Shard>>]>,
+    shards: Box<[Lock<Shard>]>,
     bytes: CachePadded<AtomicIsize>,
 }
 
 impl Memory {
     pub(crate) fn new(checkpointed: Position, filter_bytes: usize) -> Self {
         let filter = || Filter::new(filter_bytes / SHARDS, checkpointed == Position::ZERO);
-        let shards = (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter())).into());
+        let shards = (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter())));
         Self { shards: shards.collect(), bytes: CachePadded::default() }
     }
 
@@ -35,12 +34,12 @@ impl Memory {
 
     #[inline]
     pub(crate) fn prefetch(&self, shard: usize) {
-        prefetch(&*self.shards[shard]);
+        prefetch(&self.shards[shard]);
     }
 
     /// Only a quick caller is ever refused.
     #[inline]
-    pub(crate) fn read_at(&self, shard: usize, pace: Pace) -> Option<RwLockReadGuard<'_, Shard>> {
+    pub(crate) fn read_at(&self, shard: usize, pace: Pace) -> Option<ReadGuard<'_, Shard>> {
         self.shards[shard].read(pace)
     }
 
@@ -54,7 +53,7 @@ impl Memory {
         self.write_at(shard, Pace::Patient).expect("a patient caller waits")
     }
 
-    pub(crate) fn try_read(&self, shard: usize) -> Option<RwLockReadGuard<'_, Shard>> {
+    pub(crate) fn try_read(&self, shard: usize) -> Option<ReadGuard<'_, Shard>> {
         self.shards[shard].try_read()
     }
 
@@ -74,6 +73,10 @@ pub(crate) struct ShardGuard<'a> {
 }
 
 impl ShardGuard<'_> {
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.shard.is_wanted()
+    }
+
     /// Lets whoever is waiting for the shard go first.
     pub(crate) fn give_way(&mut self) {
         self.shard.give_way();

@@ -17,8 +17,8 @@ use crate::rows::{Context, Row, Rows};
 const PAGE_BYTES: usize = 1024;
 /// A page's share of the tree above it.
 const PAGE_OVERHEAD: usize = 128;
-/// How many pages background work may visit before it lets go of the shard's lock.
-const SWEEP_PAGES: usize = 128;
+/// How many pages background work may visit before it offers the shard's lock to others.
+const SWEEP_PAGES: usize = 12;
 
 /// An owned field.
 pub(crate) type Field = SmallVec<[u8; 24]>;

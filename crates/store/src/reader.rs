@@ -280,7 +280,7 @@ impl<'a> Reader<'a> {
 }
 
 #[inline]
-pub(crate) fn find_lock(locks: &Locks<'_>, shard: usize) -> usize {
+fn find_lock(locks: &Locks<'_>, shard: usize) -> usize {
     let found = locks.binary_search_by_key(&shard, |(index, _)| *index);
     found.expect("a transaction touches only the keys that it declared")
 }

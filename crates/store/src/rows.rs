@@ -53,14 +53,15 @@ impl<'a> Iterator for Iter<'a> {
 
 impl<'a> Iter<'a> {
     /// Each row, with the position of the version that replaces it.
-    fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
-        let mut rows = self.peekable();
+    #[inline]
+    pub(crate) fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
+        let mut rows = self;
+        let mut upcoming = rows.next();
         std::iter::from_fn(move || {
-            let row = rows.next()?;
-            Some((
-                row,
-                rows.peek().filter(|next| next.field == row.field).map(|next| next.position),
-            ))
+            let row = upcoming?;
+            upcoming = rows.next();
+            let same_field = upcoming.filter(|next| compare(next.field, row.field).is_eq());
+            Some((row, same_field.map(|next| next.position)))
         })
     }
 }
@@ -238,6 +239,8 @@ impl Rows {
 fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
     match (a.first_chunk(), b.first_chunk()) {
         (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
+        _ if a.is_empty() || b.is_empty() => a.len().cmp(&b.len()),
+        _ if a[0] != b[0] => a[0].cmp(&b[0]),
         _ => a.cmp(b),
     }
 }

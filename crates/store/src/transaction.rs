@@ -15,10 +15,9 @@ use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Wr
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 use smallvec::SmallVec;
 
-use crate::install::apply;
 use crate::key::{Key, SHARDS};
 use crate::pages::{Field, Window};
-use crate::reader::{Locks, Pace, Reader, find_lock};
+use crate::reader::{Locks, Pace, Reader};
 use crate::rows::Context;
 use crate::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
@@ -155,13 +154,7 @@ impl<'a> Transaction<'a> {
         if self.writes.wiped {
             locks.iter_mut().for_each(|(_, shard)| shard.wipe(position, prefix));
         }
-        for writes in &self.writes.keys {
-            let (key, index) = (writes.key(), find_lock(&locks, writes.key().shard()));
-            writes
-                .iter()
-                .for_each(|write| apply(&mut locks[index].1, key, position, write, context));
-        }
-        drop(locks);
+        self.writes.install(locks, position, context);
         self.reader.store.hot_keys.sample(position, record.record());
         Ok(position)
     }

@@ -2,12 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use abreast_log::Write;
+use abreast_log::{Position, Write};
 use abreast_view::HEADER;
 use hashbrown::HashTable;
 
+use smallvec::SmallVec;
+
+use crate::install::apply;
 use crate::key::Key;
+use crate::memory::ShardGuard;
 use crate::pages::Field;
+use crate::reader::Locks;
+use crate::rows::Context;
 
 /// A final value; `None` is a deletion.
 pub(crate) type Value = Option<Vec<u8>>;
@@ -69,6 +75,24 @@ pub(crate) struct Writes {
 impl Writes {
     pub(crate) fn is_empty(&self) -> bool {
         !self.wiped && self.keys.is_empty()
+    }
+
+    /// Applies the writes of the record at `position`, and unlocks each shard as soon as it has
+    /// its own. Shards that others are waiting for go first.
+    pub(crate) fn install(&self, locks: Locks<'_>, position: Position, context: Context<'_>) {
+        let mut keys: SmallVec<[&KeyWrites; 8]> = self.keys.iter().collect();
+        keys.sort_unstable_by_key(|writes| writes.hash);
+        let finish = |(index, mut shard): (usize, ShardGuard<'_>)| {
+            let first = keys.partition_point(|writes| writes.key().shard() < index);
+            for writes in keys[first..].iter().take_while(|w| w.key().shard() == index) {
+                writes.iter().for_each(|w| apply(&mut shard, writes.key(), position, w, context));
+            }
+        };
+        let mut later = Locks::new();
+        for lock in locks {
+            if lock.1.is_wanted() { finish(lock) } else { later.push(lock) }
+        }
+        later.into_iter().for_each(finish);
     }
 
     pub(crate) fn of(&self, key: Key<'_>) -> Option<&KeyWrites> {
