@@ -26,9 +26,11 @@ pub(crate) fn tune_allocator(memory: u64) {
     if memory < PLENTY {
         // A kernel that refuses has none to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        // SAFETY: it stores one integer, and no other thread exists to read it meanwhile.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 10) };
     }
+    // Longer than the time between checkpoints, each of which frees what the next will want.
+    let delay_ms = if memory < PLENTY { 10 } else { 30_000 };
+    // SAFETY: it stores one integer, and no other thread exists to read it meanwhile.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, delay_ms) };
 }
 
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.

@@ -151,8 +151,8 @@ impl Batch {
     /// Makes a batch of `records`, the last of which is at `end`.
     pub fn new<'a>(records: impl IntoIterator<Item = Record<'a>>, end: Mark, point: Point) -> Self {
         let mut open = OpenBatch::default();
-        records.into_iter().for_each(|record| open.push(record, end));
-        open.seal(point)
+        records.into_iter().for_each(|record| open.push(record));
+        open.seal(end, point)
     }
 
     /// The header.
@@ -205,7 +205,6 @@ pub(crate) struct OpenBatch {
     /// Room for the header, then the body.
     bytes: Vec<u8>,
     records: u32,
-    end: Mark,
 }
 
 impl Default for OpenBatch {
@@ -215,16 +214,20 @@ impl Default for OpenBatch {
 }
 
 impl OpenBatch {
-    pub(crate) fn with_capacity(capacity: usize) -> Self {
-        let mut bytes = Vec::with_capacity(capacity);
-        bytes.resize(BatchHeader::SIZE, 0);
-        Self { bytes, records: 0, end: Mark::default() }
+    /// With room for somewhat more than `last` took, since growing happens under the sequencer's lock.
+    pub(crate) fn like(last: &Self) -> Self {
+        Self::with_capacity((last.size() * 3 / 2).min(Batch::FULL_SIZE + (8 << 10)))
     }
 
-    pub(crate) fn push(&mut self, record: Record<'_>, end: Mark) {
+    fn with_capacity(capacity: usize) -> Self {
+        let mut bytes = Vec::with_capacity(capacity);
+        bytes.resize(BatchHeader::SIZE, 0);
+        Self { bytes, records: 0 }
+    }
+
+    pub(crate) fn push(&mut self, record: Record<'_>) {
         varint::put_bytes(&mut self.bytes, record.0);
         self.records += 1;
-        self.end = end;
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -235,11 +238,11 @@ impl OpenBatch {
         self.records
     }
 
-    pub(crate) fn seal(mut self, point: Point) -> Batch {
+    pub(crate) fn seal(mut self, end: Mark, point: Point) -> Batch {
         assert!(self.records > 0, "a batch has at least one record");
         let body = &self.bytes[BatchHeader::SIZE..];
         let header = BatchHeader {
-            end: self.end,
+            end,
             point,
             records: self.records,
             body_len: body.len() as u32,

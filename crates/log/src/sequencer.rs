@@ -1,6 +1,6 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::batch::OpenBatch;
 use crate::{Batch, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
 
 /// Some tens of microseconds' worth.
-const SPINS: usize = 500;
+const SPINS: usize = 200;
 const POISONED: &str = "a thread panicked while appending to the log";
 
 /// A finished transaction that asks for a position.
@@ -64,10 +64,8 @@ pub enum Refusal {
 #[derive(Debug)]
 pub struct Sequencer {
     /// Not a fair lock, which on a busy machine would be handed to threads that have no core.
-    state: Mutex<State>,
+    state: CachePadded<Mutex<State>>,
     has_records: Condvar,
-    /// A copy of `state.end.position`, for readers that would rather not take the lock.
-    assigned: AtomicU64,
     /// Set only under the lock. Every transaction reads it, so it is kept away from what they write.
     closed: CachePadded<AtomicBool>,
 }
@@ -75,8 +73,8 @@ pub struct Sequencer {
 #[derive(Debug)]
 struct State {
     end: Mark,
-    /// Batches that filled up before the sealer came for them, oldest first.
-    full: Vec<OpenBatch>,
+    /// Batches that filled up before the sealer came for them, and their ends, oldest first.
+    full: Vec<(OpenBatch, Mark)>,
     open: OpenBatch,
     /// Waking it takes a system call, which is spared while it is busy anyway.
     sealer_waits: bool,
@@ -89,9 +87,8 @@ impl Sequencer {
         let state =
             State { end, full: Vec::new(), open: OpenBatch::default(), sealer_waits: false };
         Self {
-            state: Mutex::new(state),
+            state: Mutex::new(state).into(),
             has_records: Condvar::new(),
-            assigned: AtomicU64::new(end.position.0),
             closed: CachePadded::default(),
         }
     }
@@ -102,7 +99,7 @@ impl Sequencer {
             if let Ok(state) = self.state.try_lock() {
                 return state;
             }
-            (0..4).for_each(|_| std::hint::spin_loop());
+            (0..12).for_each(|_| std::hint::spin_loop());
         }
         self.state.lock().expect(POISONED)
     }
@@ -121,15 +118,15 @@ impl Sequencer {
             return Err(Refusal::Outdated);
         }
         if open.size() >= Batch::FULL_SIZE {
-            full.push(std::mem::take(open));
+            let next = OpenBatch::like(open);
+            full.push((std::mem::replace(open, next), *end));
         }
         end.position = end.position.next();
         end.time_ms = end.time_ms.max(draft.time_ms);
         end.totals = end.totals + draft.change;
         let earlier = u64::from(open.records());
         let slot = Slot { position: end.position, batch_first: Position(end.position.0 - earlier) };
-        open.push(draft.record, *end);
-        self.assigned.store(slot.position.0, Ordering::Release);
+        open.push(draft.record);
         let wake_sealer = std::mem::take(sealer_waits);
         drop(state);
         if wake_sealer {
@@ -140,16 +137,13 @@ impl Sequencer {
 
     /// The position that a transaction which wrote nothing has read at.
     pub fn observe(&self, valid_before_ms: u64) -> Result<Position, Refusal> {
-        if valid_before_ms == u64::MAX {
-            return Ok(self.assigned());
-        }
         let end = self.end();
         if end.time_ms < valid_before_ms { Ok(end.position) } else { Err(Refusal::Outdated) }
     }
 
     /// The last position given out, whether or not it is sealed.
     pub fn assigned(&self) -> Position {
-        Position(self.assigned.load(Ordering::Acquire))
+        self.end().position
     }
 
     /// The state of the log after the last position given out.
@@ -175,12 +169,11 @@ impl Sequencer {
             return Vec::new();
         }
         let full = std::mem::take(&mut state.full);
-        // The next batch will be about as large, and growing it would happen under the lock.
-        let next = OpenBatch::with_capacity(state.open.size().min(Batch::FULL_SIZE) * 5 / 4);
-        let last = std::mem::replace(&mut state.open, next);
+        let next = OpenBatch::like(&state.open);
+        let (last, end) = (std::mem::replace(&mut state.open, next), state.end);
         drop(state);
-        let full = full.into_iter().map(|batch| batch.seal(Point::Plain));
-        full.chain([last.seal(point)]).collect()
+        let full = full.into_iter().map(|(batch, end)| batch.seal(end, Point::Plain));
+        full.chain([last.seal(end, point)]).collect()
     }
 
     /// Refuses all further records. Those already appended can still be sealed.

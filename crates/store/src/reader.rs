@@ -146,6 +146,7 @@ impl<'a> Reader<'a> {
                 if !page.complete {
                     return Err(Miss);
                 }
+                page.rows.prefetch();
                 touch(&page.used);
                 let rows = page.rows.at(self.position).filter(|row| window.contains(row.field));
                 let go_on = visit_rows(rows, direction, visit).is_continue();

@@ -118,6 +118,7 @@ impl Shard {
         } else {
             let Some(pages) = self.members(key, position)? else { return Ok(None) };
             let page = pages.page(field);
+            page.rows.prefetch();
             touch(&page.used);
             (page.rows.get(field, position), page.complete)
         };
