@@ -41,3 +41,35 @@ receiver syncs and confirms by itself, on the same connection.
 **Who is wrong, when digests differ?** Backups share their bugs, so their vote against the primary shows nothing, and they stop serving until an
 operator decides. But a backup that agrees with the primary shows that commands and replay gave one state, so a third node that differs is rebuilt
 without asking. That happens once: while its old store lies in `kept/`, it waits for an operator, so that bad hardware cannot loop.
+
+## What a second reading found
+
+No way to lose a saved write or to show a wrong one while the coordinator keeps its value. Each of these now has a test, except the last.
+
+| problem | now |
+| --- | --- |
+| A record that took over 10 s to arrive restarted its stream for ever. | Part of a frame counts as progress. |
+| A congested primary marked a checkpoint every 0.5 s, for its own time records. If one took longer than that, it refused writes for ever. | It marks none by time while it is congested. |
+| A checkpoint was installed unchecked, so rot in the sender's files went to every node rebuilt from it. | The receiver reads every block first. If it refuses, the sender checks its own. |
+| Nodes that were all restarted accepted a coordinator restored to an earlier epoch. | A node whose log is of a later epoch halts. An old value of the same epoch still passes. |
+| Damage in log kept only for others stopped the primary. | It gives up that log. |
+| `verify` gave up on a member at the first 0.9 s of silence, and digests were announced by the thread that waits for the disk to trim. | It waits 3 s, not counting its own stalls, and announcing has its own thread. |
+
+The last was found by way of the test with a 60 MiB record, which had failed once with a member still writing its checkpoint. Its message was not kept, so the cause
+is inferred: 36 runs on two crowded cores passed, but with the process stopped for 1.2 s now and then, 2 of 12 failed with "it cannot be reached".
+
+**A rebuild's pace.** With no limit it takes whatever disk and network the primary has. With a fixed one, a large store under heavy writes never finishes,
+because the log outgrows its room first. So it keeps to `--rebuild-rate` while it is on course to use under half of that room, and goes at full speed otherwise,
+or when the sender has no lease. The default of 64 MiB/s is a guess, about one more backup's worth of log at the target. What it costs the others has not been measured.
+
+**Disks that hang or fill,** on real processes, with one node's folder on a file system of its own, once each. Every acknowledged write was there afterwards, and all digests agreed.
+
+| fault | a lone writer's longest gap |
+| --- | --- |
+| the primary's is frozen for 12 s, four nodes | 3.06 s: it gave way, and rejoined after the thaw |
+| a backup's is frozen for 12 s | 0.12 s |
+| the primary's fills | 0.11 s: it exited, and rejoined once it had room and was started |
+| the primary's is frozen for 6 s, two nodes, with 200 writes of 1 MiB | all of it: 98 writes waited and were saved, 102 got `-TRYAGAIN`, and reads went on |
+
+**The switchover test** assumed that nothing is taken for a failure while it runs, which a stall of the machine makes untrue. It now runs with timeouts of 30 s and the same
+assertions. Stopped for 1 to 3 s about every half second, it passed 48 times of 48.

@@ -45,3 +45,17 @@ The switches are behind a cargo feature. Cargo turns it on for everything in a b
 
 **Not checked.** Accepting a loss, and two disks lost at once, are in two stories but not in the random runs. Batches have one record. Clocks drift by at most 5%.
 The driver is the simulator's own, so the real one, and whether real syncs reach the disk, need the tests on real processes.
+
+## A second reader's verdict on the changes to the simulator
+
+The simulator was changed after failures, so somebody who had not written it checked that it is as strict as before. The changes after seeds 468 and 8325
+are older than its first commit, so they were judged from the code, and by taking them out again.
+
+| change | verdict |
+| --- | --- |
+| After seed 8325, the operator also condemns a store whose node is down. | **As strict.** It changes what recovery may assume, and no check. It is kinder than life, where `abreast rebuild` needs the node up, and it never mattered: see below. |
+| After seed 468, the sender is told of a stream that was refused or whose receiver is gone. | **Kinder than the real driver, but nothing rests on it.** A real sender hears at once if the socket closes, and after 5 s (log) or 60 s (checkpoint) if the machine vanishes. It never hears of a receiver that is frozen, or whose disk hangs, once all is sent. The state machine's own timeouts must cover that, and do. |
+| A broken checkpoint may go unnoticed at both ends; the log is held up as the sync set changes. | **Stricter.** Each adds a fault and removes no check or limit. The progress reports that came with the first are ones that the real driver gives. |
+
+With both kindnesses taken out (no sender is ever told of a refusal or a missing receiver, and the operator tries each second until the node is awake),
+seeds 0 to 99,999 broke no promise and every cluster became whole. The same seeds pass with the simulator as it is, after the rule was added that a node halts if its log is of a later epoch than the coordinator's.

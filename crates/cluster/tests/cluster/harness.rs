@@ -46,8 +46,8 @@ pub(crate) fn small() -> Tuning {
 /// For a story about what happens while nothing fails. A busy machine can hold up a process or a
 /// sync for seconds, and the cluster would be right to take that for a failure.
 pub(crate) fn unsuspecting() -> Tuning {
-    let [silence, disk, patience] = [Duration::from_secs(30); 3];
-    Tuning { timing: Timing { silence, disk, patience, ..Timing::default() }, ..small() }
+    let [silence, disk, patience, poll] = [Duration::from_secs(30); 4];
+    Tuning { timing: Timing { silence, disk, patience, poll, ..Timing::default() }, ..small() }
 }
 
 /// Polls until there is an answer.
