@@ -15,7 +15,8 @@ use crate::buffers::Share;
 use crate::input::Input;
 use crate::local::Client;
 use crate::relay::Relay;
-use crate::session::{Pause, Session};
+use crate::runner::Pause;
+use crate::session::Session;
 use crate::worker::Worker;
 use crate::{admin, errors};
 

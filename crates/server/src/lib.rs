@@ -18,6 +18,7 @@ mod jobs;
 mod local;
 mod output;
 mod relay;
+mod runner;
 mod sentinel;
 mod session;
 mod sweeper;

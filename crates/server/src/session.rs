@@ -10,13 +10,14 @@ use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
 use abreast_store::Pace;
 
-use crate::admin::{self, Errand, HeldBackup};
+use crate::admin::{self, HeldBackup};
 use crate::buffers::Share;
-use crate::execute::{Job, Outcome, execute, warm_up};
+use crate::execute::warm_up;
 use crate::input::Input;
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::local::Client;
 use crate::output::Output;
+use crate::runner::{Manner, Pause, Runner};
 use crate::{REQUEST_LIMITS, auth, errors};
 
 /// A request with more arguments, or a block with more bytes, is too much work for a thread that
@@ -29,29 +30,6 @@ const PATIENT_TURN: Duration = Duration::from_millis(1);
 const MAX_WATCHED: usize = 1 << 20;
 /// `AT` waits no longer than this, whatever it is told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
-/// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
-/// retries nothing, so it has to be slowed down instead.
-const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
-
-/// Why the session stopped working through its input.
-pub(crate) enum Pause {
-    /// It needs more.
-    Input,
-    /// Its replies have piled up.
-    Output,
-    /// The next request writes, and the primary is overloaded.
-    Overload,
-    /// The next request needs a thread of its own.
-    Thread,
-    /// It has had its thread for long enough.
-    Turn,
-    /// The next request waits for a position to be readable, for a time at most.
-    Position(Position, Option<Instant>),
-    /// The last request's reply is the result of this.
-    Errand(Errand),
-    /// There will be no more requests.
-    Close,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Multi {
@@ -80,15 +58,6 @@ pub(crate) struct Session {
     max_wait: Duration,
     /// When a write was first held back, if none has run since.
     overloaded_since: Option<Instant>,
-}
-
-/// How a request is to be run.
-#[derive(Clone, Copy)]
-struct Manner {
-    /// [`Pace::Patient`] if this thread may block.
-    patience: Pace,
-    /// It came inside an `AT`, so its reply goes out with its position.
-    wrapped: bool,
 }
 
 type Handled = Result<(), Pause>;
@@ -376,64 +345,5 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let overloaded_since = &mut self.overloaded_since;
         Runner { service, output: &mut self.output, protocol, overloaded_since }
-    }
-}
-
-/// The parts of a session that running a job needs.
-struct Runner<'a> {
-    service: Option<&'a Service>,
-    output: &'a mut Output,
-    protocol: abreast_resp::Protocol,
-    overloaded_since: &'a mut Option<Instant>,
-}
-
-impl Runner<'_> {
-    /// Runs `job` and replies. Returns the position that it ran at, unless it was refused.
-    fn run(self, job: &mut impl Job, large: bool, how: Manner) -> Result<Option<Position>, Pause> {
-        let offset = self.output.end();
-        let (writes, own_writes) = (job.writes(), self.output.last_held());
-        let mut reply = self.output.reply(self.protocol);
-        let mut attempt = |pace| match self.service {
-            Some(service) => execute(job, service, own_writes.is_some(), pace, &mut reply),
-            None => Outcome::Refused(errors::LOADING),
-        };
-        let mut outcome = if large { Outcome::TooSlow } else { attempt(Pace::Quick) };
-        // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
-        let first_wait_for = own_writes.filter(|_| !writes);
-        if matches!(outcome, Outcome::TooSlow)
-            && first_wait_for.is_none()
-            && how.patience == Pace::Patient
-        {
-            outcome = attempt(Pace::Patient);
-        }
-        let (position, tentative) = match (outcome, first_wait_for) {
-            (Outcome::Read(position), _) => (position, false),
-            (Outcome::Tentative(position), _) => (position, true),
-            (Outcome::Refused(error), _) => {
-                reply.error(error);
-                return Ok(None);
-            }
-            (Outcome::Overloaded, _) => {
-                if self.overloaded_since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
-                {
-                    return Err(Pause::Overload);
-                }
-                reply.error(errors::OVERLOADED);
-                return Ok(None);
-            }
-            (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
-            (Outcome::TooSlow, None) => return Err(Pause::Thread),
-        };
-        if writes {
-            *self.overloaded_since = None;
-        }
-        if how.wrapped {
-            self.output.wrap(offset, position);
-        }
-        if tentative {
-            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
-            self.output.hold(offset, position, otherwise);
-        }
-        Ok(Some(position))
     }
 }
