@@ -52,9 +52,11 @@ pub(crate) enum Outcome {
 /// memory would be most of what they cost, and much of it with a hot key locked.
 #[inline]
 pub(crate) fn warm_up(service: &Service, input: &mut Input) {
-    let mut keys = None;
+    if input.has_looked_ahead() {
+        return;
+    }
+    let mut keys = Upcoming::default();
     input.look_ahead(|args| {
-        let keys = keys.get_or_insert_with(Upcoming::default);
         if let [name, _, ..] = args
             && let Some(command) = Command::find(name).filter(|c| c.accepts(args.len()))
         {
@@ -62,7 +64,7 @@ pub(crate) fn warm_up(service: &Service, input: &mut Input) {
         }
         if keys.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    keys.into_iter().for_each(|keys| service.store.warm(keys));
+    service.store.warm(keys);
 }
 
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to

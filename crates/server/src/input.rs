@@ -14,7 +14,7 @@ const READ_BYTES: usize = 4 << 10;
 const SCOUT_LIMITS: Limits = Limits { max_request_bytes: KEEP_BYTES, max_args: 256 };
 
 /// One request's name and arguments.
-pub(crate) type Args<'a> = SmallVec<[&'a [u8]; 16]>;
+pub(crate) type Args<'a> = SmallVec<[&'a [u8]; 6]>;
 
 #[derive(Debug)]
 pub(crate) struct Input {
@@ -50,13 +50,13 @@ impl Input {
         Ok(self.whole.map(|_| self.parser.args().iter().map(|at| &request[at.clone()]).collect()))
     }
 
-    /// Shows `look` the requests from the current one on, until it has had enough, unless it has
-    /// seen the current one already.
-    #[inline]
+    /// Whether [`look_ahead`](Self::look_ahead) has been past the current request.
+    pub(crate) fn has_looked_ahead(&self) -> bool {
+        self.looked_to > self.start || self.backlog() == 0
+    }
+
+    /// Shows `look` the requests from the current one on, until it has had enough.
     pub(crate) fn look_ahead(&mut self, mut look: impl FnMut(&[&[u8]]) -> ControlFlow<()>) {
-        if self.looked_to > self.start {
-            return;
-        }
         self.looked_to = self.start;
         // An inline request is changed by parsing it, so that is left to `peek`.
         while let request @ [b'*', ..] = &mut self.bytes[self.looked_to..] {

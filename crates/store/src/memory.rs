@@ -13,19 +13,20 @@ use crate::lock::{Lock, ReadGuard, WriteGuard};
 use crate::prefetch::prefetch;
 use crate::shard::Shard;
 
-/// A shard tells the total of its growth in steps of this size, so that writers seldom meet there.
-const REPORT_BYTES: isize = 1024;
-
 pub(crate) struct Memory {
     shards: Box<[Lock<Shard>]>,
     bytes: CachePadded<AtomicIsize>,
+    /// A shard tells the total of its growth in steps of this size, so that writers seldom meet
+    /// there. The total is then right to within a fraction of the filters' size.
+    step: isize,
 }
 
 impl Memory {
     pub(crate) fn new(checkpointed: Position, filter_bytes: usize) -> Self {
         let filter = || Filter::new(filter_bytes / SHARDS, checkpointed == Position::ZERO);
         let shards = (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter())));
-        Self { shards: shards.collect(), bytes: CachePadded::default() }
+        let step = (filter_bytes / SHARDS / 4).max(256) as isize;
+        Self { shards: shards.collect(), bytes: CachePadded::default(), step }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -62,14 +63,14 @@ impl Memory {
     }
 
     fn guard<'a>(&'a self, shard: WriteGuard<'a, Shard>) -> ShardGuard<'a> {
-        ShardGuard { shard, total: &self.bytes }
+        ShardGuard { shard, memory: self }
     }
 }
 
 /// A shard locked for writing. Dropping it reports the shard's growth.
 pub(crate) struct ShardGuard<'a> {
     shard: WriteGuard<'a, Shard>,
-    total: &'a AtomicIsize,
+    memory: &'a Memory,
 }
 
 impl ShardGuard<'_> {
@@ -104,8 +105,8 @@ impl DerefMut for ShardGuard<'_> {
 
 impl Drop for ShardGuard<'_> {
     fn drop(&mut self) {
-        if self.shard.growth.abs() >= REPORT_BYTES {
-            self.total.fetch_add(std::mem::take(&mut self.shard.growth), Ordering::Relaxed);
+        if self.shard.growth.abs() >= self.memory.step {
+            self.memory.bytes.fetch_add(std::mem::take(&mut self.shard.growth), Ordering::Relaxed);
         }
     }
 }
