@@ -31,6 +31,8 @@ pub(super) struct Cluster {
     pub(super) network: Network,
     /// The nodes, then etcd if it is used.
     processes: Vec<Process>,
+    /// Nodes that have had good reason to log an error.
+    pub(super) damaged: [bool; NODES],
     /// Processes that ended without being told to.
     exits: Vec<String>,
 }
@@ -55,6 +57,7 @@ impl Cluster {
             members: Vec::new(),
             network: Network::default(),
             processes: Vec::new(),
+            damaged: [false; NODES],
             exits: Vec::new(),
         };
         let etcd = free_address()?;
@@ -160,13 +163,15 @@ impl Cluster {
         }
     }
 
-    /// Every process that ended by itself, and each node's first panic, which need not end it.
+    /// Every process that ended by itself, and each node's first panic or needless error. A node
+    /// repairs itself when its data is wrong, which would otherwise hide that it ever was.
     pub(super) fn crashes(mut self) -> Result<Vec<String>> {
         self.note_exits();
         let mut crashes = std::mem::take(&mut self.exits);
-        for process in &self.processes[..NODES] {
+        for (process, damaged) in self.processes.iter().zip(self.damaged) {
             let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
-            if let Some(start) = log.find("panicked at") {
+            let error = log.find(" ERROR ").or(log.find("data differs")).filter(|_| !damaged);
+            if let Some(start) = log.find("panicked at").or(error) {
                 crashes.push(format!("{}: {:.400}", process.log.display(), &log[start..]));
             }
         }

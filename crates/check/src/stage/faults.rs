@@ -203,6 +203,7 @@ impl Scene<'_> {
 
     fn damaged_disk(&mut self) -> Result<()> {
         let node = self.take_down()?;
+        self.cluster.damaged[node] = true;
         let damage = disk::damage(&self.cluster.disk(node), &mut self.rng)?;
         self.say(&format!("{damage} of"), &[node]);
         // Damage that nobody has met yet would make the next lost disk a second one. A full digest
