@@ -9,9 +9,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Command;
 
-/// Microseconds since recording began, on the one clock that all clients share.
+/// Microseconds since recording began, on a monotonic clock that all clients share; or, in a
+/// [`Window`], since 1970.
 pub(crate) type Micros = u64;
 pub(crate) const MILLISECOND: Micros = 1000;
+
+/// When something happened by the time of day, as closely as a client can tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub(crate) earliest: Micros,
+    pub(crate) latest: Micros,
+}
 
 /// One command, or one `MULTI`…`EXEC` block, on one album.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +40,8 @@ pub(crate) struct Operation {
     pub(crate) sent: Micros,
     /// No earlier than the reply came, or the client gave up.
     pub(crate) done: Micros,
+    /// The same two moments by the time of day. That can jump, and deadlines go by it.
+    pub(crate) time_of_day: Window,
     /// The node said that it was primary in this epoch, both just before and just after.
     pub(crate) primary_in: Option<u64>,
     pub(crate) outcome: Outcome,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use crate::command::{Command, Key, Span, Verb, member, score, trail_entry, value};
-use crate::history::{MILLISECOND, Micros};
+use crate::history::{MILLISECOND, Micros, Window};
 use crate::wire::Reply;
 
 /// How much too early a key may expire: the log's clock moves by batches, and after a failover
@@ -30,13 +30,6 @@ struct Value {
     /// To a hash field's value number, or a score.
     members: BTreeMap<u32, u64>,
     items: VecDeque<u64>,
-}
-
-/// When something happened, as closely as a client can tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Window {
-    pub(super) earliest: Micros,
-    pub(super) latest: Micros,
 }
 
 /// Cheap to clone, since the judge keeps several while it cannot tell which is the true one.

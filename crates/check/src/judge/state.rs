@@ -17,10 +17,10 @@
 
 use std::collections::HashMap;
 
-use super::model::{Album, Window};
+use super::model::Album;
 use super::{Promise, Violation};
 use crate::command::{Command, Verb};
-use crate::history::{Micros, Operation, Outcome};
+use crate::history::{Micros, Operation, Outcome, Window};
 
 /// Beyond this many worlds an album is reported as undecided, which is not a pass.
 const MAX_WORLDS: usize = 20_000;
@@ -125,7 +125,7 @@ impl Search<'_> {
     fn branch(&mut self, next: &Operation, with_writes: bool) -> Result<(), Violation> {
         let mut index = 0;
         while let Some(world) = self.worlds.get(index) {
-            let mut found = after_an_expiry(world, next.done);
+            let mut found = after_an_expiry(world, next.time_of_day.latest);
             if with_writes {
                 found.extend(self.after_a_floating_write(world, next.done));
             }
@@ -146,7 +146,7 @@ impl Search<'_> {
     fn after_a_floating_write(&self, world: &World, now: Micros) -> Vec<World> {
         let after = |write: &Operation| {
             let mut world = world.clone();
-            let when = Window { earliest: write.sent, latest: Micros::MAX };
+            let when = Window { latest: Micros::MAX, ..write.time_of_day };
             for &command in write.commands.iter().filter(|command| command.1.is_write()) {
                 world.album.run(command, when);
             }
@@ -208,12 +208,12 @@ fn after_an_expiry(world: &World, now: Micros) -> Vec<World> {
 impl World {
     /// Runs `operation`. An error has how many replies were right, and what was wrong.
     fn answer(&mut self, operation: &Operation, punctual: bool) -> Result<(), (usize, String)> {
-        let when = Window { earliest: operation.sent, latest: operation.done };
+        let when = operation.time_of_day;
         for (index, (&command, got)) in
             operation.commands.iter().zip(operation.replies()).enumerate()
         {
             let deadline = self.album.deadlines.get(&command.0);
-            if punctual && deadline.is_some_and(|due| due.latest < operation.sent) {
+            if punctual && deadline.is_some_and(|due| due.latest < when.earliest) {
                 return Err((index, format!("{:?} outlived its deadline", command.0)));
             }
             let expected = command.summarize(self.album.run(command, when));

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::command::{Command, Key, Span, Verb};
-use crate::history::{MILLISECOND, Micros};
+use crate::history::{MILLISECOND, Micros, Window};
 
 /// Builds a history of one album. Unless a test says otherwise, each operation has its own
 /// connection, goes to node 0, and is over before the next is sent.
@@ -24,6 +24,7 @@ impl Story {
             commands: commands.to_vec(),
             sent: self.now,
             done: self.now + 5,
+            time_of_day: Window { earliest: self.now, latest: self.now + 5 },
             outcome: Outcome::Answered { position, replies },
             ..Operation::default()
         });

@@ -1,8 +1,9 @@
 //! Sends operations down a connection in one pipeline, and notes what became of each.
 
 use std::io;
+use std::time::UNIX_EPOCH;
 
-use crate::history::{Micros, Operation, Outcome};
+use crate::history::{Micros, Operation, Outcome, Window};
 use crate::wire::{Connection, Reply};
 
 /// The errors that the contract says mean "nothing was written".
@@ -25,9 +26,10 @@ pub(super) fn exchange(
     if ask_role {
         connection.queue(&INFO);
     }
-    let sent = now();
+    let (sent, earliest) = (now(), time_of_day());
     for operation in operations.iter_mut() {
         (operation.sent, operation.done) = (sent, sent);
+        operation.time_of_day = Window { earliest, latest: earliest };
     }
     // If this fails, so will a read; but replies that came first still count.
     let flushed = connection.flush();
@@ -35,7 +37,7 @@ pub(super) fn exchange(
     let before = if ask_role { primary_epoch(&connection.receive()?) } else { None };
     for operation in operations.iter_mut() {
         let received = receive(connection, operation);
-        operation.done = now();
+        (operation.done, operation.time_of_day.latest) = (now(), time_of_day());
         if let Err(error) = &received
             && error.kind() == io::ErrorKind::InvalidData
         {
@@ -47,6 +49,10 @@ pub(super) fn exchange(
         operations.iter_mut().for_each(|operation| operation.primary_in = before);
     }
     flushed
+}
+
+fn time_of_day() -> Micros {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 
 fn primary_epoch(info: &Reply) -> Option<u64> {
