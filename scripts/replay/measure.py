@@ -16,7 +16,7 @@ from pathlib import Path
 
 ABREAST = os.environ.get("ABREAST", Path(__file__).parents[2] / "target/release/abreast")
 # Long enough for sixteen workers to be timed, with nothing but replay running.
-ALONE = "--no-checkpoints --records 3000000"
+ALONE = "--no-checkpoints --records 2000000"
 
 
 def row(*cells):

@@ -23,12 +23,12 @@ def rows(group):
 
 @contextlib.contextmanager
 def figure(name, title, x_label, y_label):
-    whole, axes = plt.subplots(figsize=(7, 3.8), layout="constrained")
+    whole, axes = plt.subplots(figsize=(8, 3.8), layout="constrained")
     yield axes
     axes.set(title=title, xlabel=x_label, ylabel=y_label)
     axes.spines[["top", "right"]].set_visible(False)
     axes.grid(alpha=0.25)
-    axes.legend(frameon=False)
+    axes.legend(frameon=False, loc="center left", bbox_to_anchor=(1, 0.5))
     whole.savefig(IMAGES / f"{name}.svg", metadata={"Date": None})
 
 
