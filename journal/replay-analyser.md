@@ -30,4 +30,5 @@ share the caches and memory. Next to try: a hash table with its tags in its slot
 **Checkpoints.** A checkpoint chose its number of threads when it began. Flat out, two threads then worked on one while three more queued,
 and replay stood still for 324 ms. It now adds threads as soon as the next is due. With the prefetching, that took the default run from
 0.74 to 1.22 million/s, and its longest stall to 132 ms. Flat out with 8 GiB, 16 workers held 1.65 million/s for 12 s. A longer run on the
-idle machine was lost to a time limit during its final digest, so flat compaction debt over minutes is not shown.
+idle machine was lost to a time limit during its final digest. On a busy one, 60 s gave 1.34 million/s, but compaction debt rose
+throughout and eviction fell behind, so that is not a rate that can be held.
