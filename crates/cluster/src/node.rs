@@ -77,6 +77,7 @@ impl Node {
             outlets,
             launcher: Launcher::start(),
             tail: Tail::new(Arc::clone(writer.log()), options.memory),
+            packer: Default::default(),
             replayer: Default::default(),
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             disk: Disk::new(writer),

@@ -12,7 +12,7 @@ use crate::digests::Digests;
 use crate::disk::Disk;
 use crate::driver::Driver;
 use crate::folder::Folder;
-use crate::link::Identity;
+use crate::link::{Identity, Packer};
 use crate::replayer::Replayer;
 use crate::service::Services;
 use crate::tail::Tail;
@@ -28,6 +28,7 @@ pub(crate) struct Shared {
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
     pub(crate) tail: Tail,
+    pub(crate) packer: Packer,
     pub(crate) replayer: Replayer,
     pub(crate) driver: Mutex<Driver>,
     /// Held while the store is replaced, and by whatever must not meet that halfway.

@@ -14,6 +14,9 @@ use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{chores, clock, disk};
 
+/// A backup syncs once it has this many bytes. A few on the wire can stand for very many.
+const GROUP_SIZE: usize = 8 << 20;
+
 /// Starts sending the batches that follow `after`.
 pub(crate) fn start(
     shared: &Arc<Shared>,
@@ -66,8 +69,7 @@ async fn send_batches(
             continue;
         };
         after = last.end().position;
-        let parts: Vec<&[u8]> = batches.iter().map(|batch| &batch.bytes()[..]).collect();
-        sender.send_data(&parts).await?;
+        sender.send_batches(&batches, &shared.packer).await?;
         // While catching up there is always more to send, and confirmations must get their turn.
         tokio::task::yield_now().await;
     }
@@ -121,11 +123,12 @@ async fn save_batches(
     mut link: Link,
 ) -> io::Result<Infallible> {
     loop {
-        let mut batches = Vec::new();
+        let (mut batches, mut size) = (Vec::new(), 0);
         let mut frame = Some(receive_frame(shared, stream, &mut link.receiver).await?);
         while let Some(bytes) = frame {
-            batches.extend(Batch::decode_all(bytes).map_err(io::Error::other)?);
-            frame = link.receiver.buffered_data()?;
+            size += bytes.len();
+            batches.push(Batch::decode(bytes).map_err(io::Error::other)?);
+            frame = if size < GROUP_SIZE { link.receiver.buffered_data()? } else { None };
         }
         let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
         for confirmation in disk::flush(shared, Some(from)) {

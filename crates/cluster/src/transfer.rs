@@ -103,7 +103,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
             let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
             let began = clock::now();
             file.read_exact(chunk)?;
-            link.sender.send_data(&[chunk]).await?;
+            link.sender.send_data(chunk).await?;
             let log_bytes = shared.tail.log.bytes_after(mark.position);
             let allotted = pace.allot(chunk.len() as u64, log_bytes);
             // With no lease there are no writes to spare, and they may be waiting for this.

@@ -3,10 +3,12 @@
 //! This is the only module that knows what the bytes travel on.
 
 mod handshake;
+mod packing;
 mod transport;
 
 use std::io;
 
+use abreast_log::Batch;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::handshake::Secret;
 pub(crate) use self::handshake::{Identity, Purpose};
+pub(crate) use self::packing::Packer;
 pub use self::transport::PeerTls;
 use self::transport::{Reading, Socket, Transport, Writing};
 
@@ -22,12 +25,10 @@ use self::transport::{Reading, Socket, Transport, Writing};
 const HEADER_SIZE: usize = 12;
 /// The largest frame that holds a message.
 const MAX_MESSAGE_SIZE: usize = 256 << 10;
-/// The largest frame of data: a few mebibytes of batches, and then the largest batch.
-const MAX_DATA_SIZE: usize = abreast_log::Batch::MAX_SIZE + (8 << 20);
+/// The largest frame of data.
+const MAX_DATA_SIZE: usize = Batch::MAX_SIZE;
 /// Data is read into buffers of this size, which the batches then share.
 const DATA_BUFFER_SIZE: usize = 2 << 20;
-/// Smaller data is not worth compressing.
-const MIN_COMPRESSED_SIZE: usize = 512;
 
 pub(crate) struct Link {
     pub(crate) receiver: Receiver,
@@ -53,31 +54,45 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub(crate) async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.buffer.resize(HEADER_SIZE, 0);
-        postcard::to_io(message, &mut self.buffer).map_err(io::Error::other)?;
-        self.flush(0).await
+        self.put_frame(&postcard::to_allocvec(message).map_err(io::Error::other)?, 0);
+        self.flush().await
     }
 
-    /// Sends `parts` as one frame.
-    pub(crate) async fn send_data(&mut self, parts: &[&[u8]]) -> io::Result<()> {
-        self.buffer.resize(HEADER_SIZE, 0);
-        parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
-        let size = self.buffer.len() - HEADER_SIZE;
-        if self.compress && size >= MIN_COMPRESSED_SIZE {
-            let packed = lz4_flex::compress(&self.buffer[HEADER_SIZE..]);
-            if packed.len() < size {
-                self.buffer.splice(HEADER_SIZE.., packed);
-                return self.flush(size).await;
-            }
+    /// Sends `data` as one frame.
+    pub(crate) async fn send_data(&mut self, data: &[u8]) -> io::Result<()> {
+        let packed = if self.compress { packing::pack(data) } else { None };
+        self.put_data(data, packed.as_deref());
+        self.flush().await
+    }
+
+    /// Sends a frame of data for each batch.
+    pub(crate) async fn send_batches(
+        &mut self,
+        batches: &[Batch],
+        packer: &Packer,
+    ) -> io::Result<()> {
+        for batch in batches {
+            let packed = if self.compress { packer.pack(batch) } else { None };
+            self.put_data(batch.bytes(), packed.as_deref());
         }
-        self.flush(0).await
+        self.flush().await
     }
 
-    async fn flush(&mut self, unpacked_size: usize) -> io::Result<()> {
-        let (mut header, payload) = self.buffer.split_at_mut(HEADER_SIZE);
-        header.put_u32_le(payload.len() as u32);
-        header.put_u32_le(unpacked_size as u32);
-        header.put_u32_le(xxh3_64(payload) as u32);
+    fn put_data(&mut self, data: &[u8], packed: Option<&[u8]>) {
+        match packed {
+            Some(packed) => self.put_frame(packed, data.len()),
+            None => self.put_frame(data, 0),
+        }
+    }
+
+    fn put_frame(&mut self, payload: &[u8], unpacked_size: usize) {
+        self.buffer.put_u32_le(payload.len() as u32);
+        self.buffer.put_u32_le(unpacked_size as u32);
+        self.buffer.put_u32_le(xxh3_64(payload) as u32);
+        self.buffer.put_slice(payload);
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
         self.stream.write_all(&self.buffer).await?;
         self.stream.flush().await?;
         self.buffer.clear();
@@ -94,17 +109,18 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        // Messages are never packed, which keeps strangers away from the decompressor.
         let frame = self.next_frame(MAX_MESSAGE_SIZE, 16 << 10).await?;
-        postcard::from_bytes(&frame).map_err(io::Error::other)
+        postcard::from_bytes(&frame.payload).map_err(io::Error::other)
     }
 
     pub(crate) async fn receive_data(&mut self) -> io::Result<Bytes> {
-        self.next_frame(MAX_DATA_SIZE, DATA_BUFFER_SIZE).await
+        self.next_frame(MAX_DATA_SIZE, DATA_BUFFER_SIZE).await?.unpack()
     }
 
     /// Another frame of data, if it has been read along with the last.
     pub(crate) fn buffered_data(&mut self) -> io::Result<Option<Bytes>> {
-        self.take_frame(MAX_DATA_SIZE)
+        self.take_frame(MAX_DATA_SIZE)?.map(Frame::unpack).transpose()
     }
 
     /// How much has come of frames that have not been taken yet.
@@ -112,7 +128,7 @@ impl Receiver {
         self.buffer.len()
     }
 
-    async fn next_frame(&mut self, max_size: usize, buffer_size: usize) -> io::Result<Bytes> {
+    async fn next_frame(&mut self, max_size: usize, buffer_size: usize) -> io::Result<Frame> {
         loop {
             if let Some(frame) = self.take_frame(max_size)? {
                 return Ok(frame);
@@ -128,7 +144,7 @@ impl Receiver {
         }
     }
 
-    fn take_frame(&mut self, max_size: usize) -> io::Result<Option<Bytes>> {
+    fn take_frame(&mut self, max_size: usize) -> io::Result<Option<Frame>> {
         let Some(mut header) = self.buffer.get(..HEADER_SIZE) else { return Ok(None) };
         let (size, unpacked_size) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
         let checksum = header.get_u32_le();
@@ -145,10 +161,22 @@ impl Receiver {
         if xxh3_64(&payload) as u32 != checksum {
             return Err(io::Error::other("a frame fails its checksum"));
         }
-        if unpacked_size == 0 {
-            return Ok(Some(payload));
+        Ok(Some(Frame { payload, unpacked_size }))
+    }
+}
+
+struct Frame {
+    payload: Bytes,
+    /// 0 if it is not packed.
+    unpacked_size: usize,
+}
+
+impl Frame {
+    fn unpack(self) -> io::Result<Bytes> {
+        match self.unpacked_size {
+            0 => Ok(self.payload),
+            size => packing::unpack(&self.payload, size),
         }
-        Ok(Some(lz4_flex::decompress(&payload, unpacked_size).map_err(io::Error::other)?.into()))
     }
 }
 

@@ -96,7 +96,7 @@ async fn no_frame_with_a_good_checksum_can_crash_a_decoder() {
             1 => receiver.receive::<Envelope>().await.is_ok(),
             2 => receiver.receive::<Request>().await.is_ok(),
             3 => receiver.receive::<StreamId>().await.is_ok(),
-            _ => receiver.receive_data().await.is_ok_and(|data| Batch::decode_all(data).is_ok()),
+            _ => receiver.receive_data().await.is_ok_and(|data| Batch::decode(data).is_ok()),
         });
     }
     assert!((10_000..190_000).contains(&understood), "{understood}");

@@ -1,3 +1,4 @@
+use abreast_log::{Mark, Point, Position, RecordBuilder, Write};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -39,9 +40,31 @@ async fn data_arrives_whether_or_not_it_compresses() {
     sender.compress = true;
     let noise: Vec<u8> = (0..5000).map(|_| rand::random()).collect();
     for data in [&[][..], &[7; 5000], &noise] {
-        sender.send_data(&[data, data]).await.unwrap();
-        assert_eq!(receiver.receive_data().await.unwrap(), [data, data].concat());
+        sender.send_data(data).await.unwrap();
+        assert_eq!(receiver.receive_data().await.unwrap(), data);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_was_packed_before_is_not_taken_for_another_at_its_position() {
+    let (mut sender, mut receiver) = pair().await;
+    sender.compress = true;
+    let packer = Packer::default();
+    for byte in 0..100 {
+        let mut record = RecordBuilder::default();
+        record.push(Write::Object { key: b"k", field: b"", value: Some(&[byte; 1000]) });
+        let end = Mark { position: Position(1), ..Mark::default() };
+        let batch = Batch::new([record.record()], end, Point::Plain);
+        sender.send_batches(&[batch.clone(), batch.clone()], &packer).await.unwrap();
+        assert_eq!(receiver.receive_data().await.unwrap(), batch.bytes());
+        assert_eq!(receiver.receive_data().await.unwrap(), batch.bytes());
+    }
+}
+
+#[test]
+fn data_cannot_unpack_to_more_than_its_frame_said() {
+    let packed = packing::pack(&[7; 5000]).unwrap();
+    assert!(packing::unpack(&packed, 4999).is_err());
 }
 
 #[tokio::test]
