@@ -24,14 +24,23 @@ fn batch_after(end: Mark, rng: &mut StdRng) -> Batch {
     Batch::new([record.record()], end, Point::Plain)
 }
 
+/// Where damage falls. Most of a file is zeroes that have been written ahead.
+#[derive(Clone, Copy)]
+enum Aim {
+    UsedPart,
+    Anywhere,
+}
+
 /// What disks and people do to files.
-fn damage(bytes: &mut Vec<u8>, rng: &mut StdRng) {
+fn damage(bytes: &mut Vec<u8>, aim: Aim, rng: &mut StdRng) {
     if bytes.len() < BLOCK {
         return bytes.push(rng.random());
     }
-    // Most of a file is zeroes that have been written ahead.
     let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
-    let span = (used + 2 * BLOCK).min(bytes.len());
+    let span = match aim {
+        Aim::UsedPart => (used + 2 * BLOCK).min(bytes.len()),
+        Aim::Anywhere => bytes.len(),
+    };
     let at = rng.random_range(0..span);
     let [block, other] = [(); 2].map(|()| rng.random_range(0..span / BLOCK) * BLOCK);
     match rng.random_range(0..8) {
@@ -46,13 +55,13 @@ fn damage(bytes: &mut Vec<u8>, rng: &mut StdRng) {
     }
 }
 
-fn damage_a_segment(dir: &Path, rng: &mut StdRng) {
+fn damage_a_segment(dir: &Path, aim: Aim, rng: &mut StdRng) {
     let mut paths: Vec<_> = fs::read_dir(dir).unwrap().map(|e| e.unwrap().path()).collect();
     paths.retain(|path| path.extension().is_some_and(|end| end == "log"));
     paths.sort();
     let path = paths.choose(rng).unwrap();
     let mut bytes = fs::read(path).unwrap();
-    damage(&mut bytes, rng);
+    damage(&mut bytes, aim, rng);
     fs::write(path, bytes).unwrap();
 }
 
@@ -67,8 +76,8 @@ fn read_back(log: &Log, written: &[Batch]) -> Result<(), DiskError> {
     Ok(())
 }
 
-#[test]
-fn a_damaged_log_gives_what_was_written_or_an_error() {
+/// Damages 400 logs, and returns how many were refused.
+fn damage_logs(aim: Aim) -> usize {
     let mut refused = 0;
     for seed in 0..400 {
         println!("seed {seed}");
@@ -79,7 +88,7 @@ fn a_damaged_log_gives_what_was_written_or_an_error() {
             written.push(batch_after(writer.end(), &mut rng));
             writer.append(&written[written.len() - 1..]).unwrap();
         }
-        (0..rng.random_range(1..4)).for_each(|_| damage_a_segment(dir.path(), &mut rng));
+        (0..rng.random_range(1..4)).for_each(|_| damage_a_segment(dir.path(), aim, &mut rng));
         let _ = read_back(writer.log(), &written);
         drop(writer);
         match Writer::open(dir.path(), SEGMENT_BYTES) {
@@ -95,7 +104,18 @@ fn a_damaged_log_gives_what_was_written_or_an_error() {
             Err(error) => panic!("{error}"),
         }
     }
+    refused
+}
+
+#[test]
+fn a_damaged_log_gives_what_was_written_or_an_error() {
+    let refused = damage_logs(Aim::UsedPart);
     assert!((50..350).contains(&refused), "{refused}");
+}
+
+#[test]
+fn so_does_one_that_is_damaged_far_beyond_its_end() {
+    assert!(damage_logs(Aim::Anywhere) > 0);
 }
 
 #[test]
