@@ -12,6 +12,6 @@ pub(crate) fn now() -> Time {
 }
 
 /// Milliseconds since 1970, for expiry and for people. No promise depends on it.
-pub(crate) fn wall_ms() -> u64 {
+pub fn wall_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

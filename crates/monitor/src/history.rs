@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use abreast_cluster::{Node, Status};
 use abreast_server::Report;
@@ -29,7 +29,7 @@ impl Sample {
     fn of(status: &Status) -> Self {
         let members = || status.members.iter();
         Self {
-            time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            time_ms: abreast_cluster::wall_ms(),
             committed: members().map(|member| member.committed.0).max().unwrap_or(0),
             lag_ms: members().filter_map(|m| Some((m.name.clone(), m.lag_ms?))).collect(),
         }

@@ -5,13 +5,12 @@
 //! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
 
 use std::ops::ControlFlow;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use abreast_cluster::{Service, Unavailable};
+use abreast_cluster::{Service, Unavailable, wall_ms};
 use abreast_commands::Command;
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Pace, Scope, Upcoming, Versioned};
+use abreast_store::{Pace, Scope, Store, Upcoming, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
@@ -87,9 +86,9 @@ pub(crate) fn execute(
         }
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
-                transact(job, service, sequencer, pace, reply)
+                transact(job, &service.store, sequencer, pace, reply)
             }
-            _ => read(job, service, pace, reply),
+            sequencer => read(job, &service.store, sequencer.as_deref(), pace, reply),
         };
         if !matches!(attempt, Ok(Outcome::Read(_) | Outcome::Tentative(_))) {
             reply.rewind(start);
@@ -106,24 +105,25 @@ pub(crate) fn execute(
 /// One that walks all the keys is not worth stopping every writer for.
 fn read(
     job: &mut impl Job,
-    service: &Service,
+    store: &Store,
+    sequencer: Option<&Sequencer>,
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome, Interrupted> {
-    let (start, mut snapshot) = (reply.mark(), service.store.snapshot(pace));
+    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace));
     // A slow read is judged by when it began.
-    let began_ms = (pace == Pace::Patient).then(now_ms);
+    let began_ms = (pace == Pace::Patient).then(wall_ms);
     job.run(&mut snapshot, reply)?;
-    if let Some(sequencer) = &service.sequencer
-        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
+    if let Some(sequencer) = sequencer
+        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= wall_ms())
         && !job.scope().is_everything()
     {
         drop(snapshot);
         reply.rewind(start);
-        return transact(job, service, sequencer, pace, reply);
+        return transact(job, store, sequencer, pace, reply);
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
-    let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
+    let overdue_ms = |deadline| began_ms.unwrap_or_else(wall_ms).saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
@@ -132,7 +132,7 @@ fn read(
 
 fn transact(
     job: &mut impl Job,
-    service: &Service,
+    store: &Store,
     sequencer: &Sequencer,
     pace: Pace,
     reply: &mut Reply<'_>,
@@ -145,10 +145,10 @@ fn transact(
     let mut attempt = |rehearse: bool| {
         if rehearse {
             reply.rewind(start);
-            job.run(&mut service.store.rehearse(sequencer, now_ms(), pace)?, reply)?;
+            job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)?;
             reply.rewind(start);
         }
-        let mut transaction = service.store.begin(sequencer, job.scope(), now_ms(), pace)?;
+        let mut transaction = store.begin(sequencer, job.scope(), wall_ms(), pace)?;
         job.run(&mut transaction, reply).map(|()| transaction)
     };
     // Most jobs find all that they need in memory.
@@ -164,7 +164,43 @@ fn transact(
     }
 }
 
-/// The wall clock, in milliseconds since 1970.
-pub(crate) fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+#[cfg(test)]
+mod tests {
+    use abreast_log::{Epoch, Point};
+    use abreast_resp::Protocol;
+    use abreast_store::Options;
+
+    use super::*;
+    use crate::jobs::Single;
+
+    fn single<'a>(args: &'a [&'a [u8]]) -> Single<'a> {
+        Single { command: Command::find(args[0]).unwrap(), args }
+    }
+
+    /// As after an outage, or while no backup's disk finishes a sync.
+    #[test]
+    fn no_node_shows_a_key_that_expired_while_nothing_committed() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options { memory: 64 << 20 }, |_| {}).unwrap();
+        let sequencer = Sequencer::new(store.readable(), Epoch(1));
+        // The fault tests allow a key to be seen for 3 s after its deadline.
+        let (mut set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), wall_ms() - 3001);
+        let mut transaction = store.begin(&sequencer, set.scope(), then, Pace::Patient).unwrap();
+        set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+        transaction.commit().unwrap();
+        sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+
+        let get = |key: &[u8], sequencer| {
+            let (args, mut out) = ([b"GET", key], Vec::new());
+            let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+            match read(&mut single(&args), &store, sequencer, Pace::Patient, reply).unwrap() {
+                Outcome::Refused(error) => error.to_owned(),
+                _ => String::from_utf8(out).unwrap(),
+            }
+        };
+        let (backup, primary) = (None, Some(&sequencer));
+        assert!(get(b"k", backup).starts_with("MASTERDOWN"));
+        assert_eq!(get(b"other", backup), "$-1\r\n");
+        assert_eq!(get(b"k", primary), "$-1\r\n");
+    }
 }
