@@ -135,6 +135,13 @@ fn a_switchover_loses_nothing_and_leaves_nothing_uncertain() {
 }
 
 #[test]
+fn a_sound_primary_is_not_rebuilt() {
+    let cluster = Cluster::start(3);
+    let refusal = cluster.admin("rebuild", &[&format!("n{}", cluster.primary())]).failure();
+    assert!(refusal.contains("switch over first"), "{refusal}");
+}
+
+#[test]
 fn members_come_and_go_while_the_cluster_runs() {
     let mut cluster = Cluster::start(3);
     cluster.connect_primary().ask("SET a 1");

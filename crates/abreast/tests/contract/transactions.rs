@@ -94,9 +94,11 @@ fn watch_notices_expiry() {
     assert!(!runs(&mut client));
 
     // A key that had already expired does not change by being swept away.
-    client.ask("SET k 1 PX 1");
-    sleep(Duration::from_millis(50));
-    client.ask("WATCH k");
+    wait_until("it is watched before the sweeper comes", || {
+        client.pipeline(&["UNWATCH", "SET k 1 PX 1"]);
+        sleep(Duration::from_millis(25));
+        client.pipeline(&["WATCH k", "EXISTS k", "DBSIZE"]) == "[OK 0 1]"
+    });
     wait_until("it is swept", || client.ask("DBSIZE") == "0");
     assert!(runs(&mut client));
 }

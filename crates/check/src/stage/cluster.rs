@@ -107,9 +107,8 @@ impl Cluster {
         if running.is_none() {
             let log = File::options().create(true).append(true).open(log)?;
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            let child = command.spawn().with_context(|| format!("starting {command:?}"))?;
-            self.network.introduce(node, child.id());
-            *running = Some(child);
+            let child = self.network.spawn(node, command);
+            *running = Some(child.with_context(|| format!("starting {command:?}"))?);
         }
         Ok(())
     }

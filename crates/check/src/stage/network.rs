@@ -9,6 +9,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -61,8 +62,12 @@ impl Network {
         Ok(address)
     }
 
-    pub(super) fn introduce(&self, node: usize, process: u32) {
-        self.links.processes.lock().insert(node, process);
+    /// Starts a node. Its first calls wait until it is known, or no cut would ever hold them.
+    pub(super) fn spawn(&self, node: usize, command: &mut Command) -> io::Result<Child> {
+        let mut processes = self.links.processes.lock();
+        let child = command.spawn()?;
+        processes.insert(node, child.id());
+        Ok(child)
     }
 
     pub(super) fn cut(&self, from: usize, to: usize) {

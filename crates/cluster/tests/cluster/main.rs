@@ -3,6 +3,7 @@
 mod harness;
 mod slow_link;
 mod strain;
+mod switchover;
 
 use std::fs;
 
@@ -10,7 +11,7 @@ use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Unavailabl
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
 use abreast_store::Change;
-use harness::{Cluster, eventually, get, name, put, unsuspecting};
+use harness::{Cluster, eventually, get, name, put};
 
 #[test]
 fn writes_reach_every_backup_and_the_log_is_trimmed() {
@@ -121,30 +122,6 @@ fn a_deposed_primary_acknowledges_nothing_more_and_goes_back_to_replaying() {
     cluster.check();
     assert!(get(&cluster.node(primary).service().unwrap(), b"uncertain").is_some());
     assert!(service.progress().borrow().readable < position);
-}
-
-#[test]
-fn a_switchover_leaves_no_write_uncertain() {
-    let mut cluster = Cluster::start_with(unsuspecting(), None);
-    for _ in 0..5 {
-        cluster.write(100);
-        let ((_, service), to) = (cluster.primary(), cluster.backup());
-        let (last, switched) = std::thread::scope(|scope| {
-            let writer = scope.spawn(|| {
-                let paced = (0..100_000)
-                    .inspect(|_| std::thread::sleep(std::time::Duration::from_micros(50)));
-                paced.map_while(|_| put(&service, b"busy", b"")).last()
-            });
-            let switched = cluster.runtime.block_on(cluster.node(to).switchover(Some(name(to))));
-            (writer.join().unwrap(), switched)
-        });
-        switched.unwrap();
-        assert!(cluster.is_saved(&service, last.unwrap_or_default()));
-        assert_eq!(cluster.primary().0, to);
-        cluster.settle();
-    }
-    cluster.check();
-    assert!(!cluster.node(0).status().failovers.is_empty());
 }
 
 #[test]

@@ -1,0 +1,55 @@
+//! A switchover leaves no write uncertain, unless something is taken for a failure meanwhile.
+
+use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use abreast_cluster::Tuning;
+
+use crate::harness::{Cluster, name, put, small, unsuspecting};
+
+fn switch_over_under_load(tuning: Tuning) {
+    let mut cluster = Cluster::start_with(tuning, None);
+    for _ in 0..5 {
+        cluster.write(100);
+        let ((_, service), to) = (cluster.primary(), cluster.backup());
+        let (last, switched) = thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let paced = (0..100_000).inspect(|_| thread::sleep(Duration::from_micros(50)));
+                paced.map_while(|_| put(&service, b"busy", b"")).last()
+            });
+            let switched = cluster.runtime.block_on(cluster.node(to).switchover(Some(name(to))));
+            (writer.join().unwrap(), switched)
+        });
+        switched.unwrap();
+        assert!(cluster.is_saved(&service, last.unwrap_or_default()));
+        assert_eq!(cluster.primary().0, to);
+        cluster.settle();
+    }
+    cluster.check();
+    assert!(!cluster.node(0).status().failovers.is_empty());
+}
+
+#[test]
+fn however_the_machine_stalls() {
+    switch_over_under_load(unsuspecting());
+}
+
+/// Long timeouts would hide a switchover that is itself slow. With the real ones, a failure is
+/// excused only if a bystander was also held up for half a lease.
+#[test]
+fn within_the_real_timeouts() {
+    let bystander = tempfile::tempfile().unwrap();
+    let story = thread::spawn(|| switch_over_under_load(small()));
+    let (mut last, mut longest_stall) = (Instant::now(), Duration::ZERO);
+    while !story.is_finished() {
+        thread::sleep(Duration::from_millis(10));
+        bystander.write_all_at(b"x", 0).and_then(|()| bystander.sync_data()).unwrap();
+        longest_stall = longest_stall.max(std::mem::replace(&mut last, Instant::now()).elapsed());
+    }
+    match story.join() {
+        Err(failure) if longest_stall < small().timing.lease / 2 => resume_unwind(failure),
+        _ => println!("the machine stalled for {longest_stall:?} at most"),
+    }
+}
