@@ -12,8 +12,8 @@ since on a busy machine each is a wait for a core.
 Each connection's thread runs one future, so it can sync or compress in line and still be cancelled and timed out. The backup's
 receiver syncs and confirms by itself, on the same connection.
 
-**Pace.** A fixed wait between seals would slow a lone client. The wait is in proportion to the rate instead, up to 0.75 ms at
-200,000 records a second, so below some 20,000 it is shorter than a sync.
+**Pace.** A fixed wait between seals would slow a lone client. The wait is in proportion to the rate instead, up to 2 ms at
+250,000 records a second. It began as 0.75 ms at 200,000, and the figures here were taken with that.
 
 **Measured** once, with four nodes in one process, writes of 180 bytes straight into the store, and a load average near 100 from other work:
 
@@ -36,7 +36,7 @@ receiver syncs and confirms by itself, on the same connection.
 - Threads for new streams were started under the lock. On a swamped machine that took up to 0.4 s, and held up heartbeats. Another thread starts them now.
 - `verify` gave up on a member whose replay stood still for 10 s, which a 60 MiB record on a swamped machine brought about. It waits 60 s now.
 - A switchover waited 0.9 s for its last writes. With the disk swamped by other work, a test saw one end with a write left uncertain
-  (not lost). It now waits as long as a sync may take, 3 s.
+  (not lost). It now waits as long as a sync may take, 2 s.
 
 **Who is wrong, when digests differ?** Backups share their bugs, so their vote against the primary shows nothing, and they stop serving until an
 operator decides. But a backup that agrees with the primary shows that commands and replay gave one state, so a third node that differs is rebuilt
@@ -72,4 +72,5 @@ or when the sender has no lease. The default of 64 MiB/s is a guess, about one m
 | the primary's is frozen for 6 s, two nodes, with 200 writes of 1 MiB | all of it: 98 writes waited and were saved, 102 got `-TRYAGAIN`, and reads went on |
 
 **The switchover test** assumed that nothing is taken for a failure while it runs, which a stall of the machine makes untrue. It now runs with timeouts of 30 s and the same
-assertions. Stopped for 1 to 3 s about every half second, it passed 48 times of 48.
+assertions. Stopped for 1 to 3 s about every half second, it passed 48 times of 48. That alone was less strict, so it
+[also runs with the real timeouts](outside-check.md#tests-that-were-changed-after-failing).

@@ -32,3 +32,21 @@ failed `Saved`, `Monotonic`, `Fresh`, `OneWriter` and `Linearizable`.
    histories pass when given that jump.
 6. *Trusting the final `verify`.* A backup whose digest differs rebuilds itself, which would hide it. An
    error in an undamaged node's log now fails the run. Only the last 11 runs had this check.
+
+## Tests that were changed after failing
+
+A test may be replaced only by one as strict. Somebody who wrote none of these changes read each.
+
+| change | verdict | done about it |
+| --- | --- | --- |
+| A key is late only when a command meets it (4) | **Right, but less strict.** The old rule asked for what is not promised: in the three of the seven cases that its report prints, no command touched the late key. But it noticed a stalled log through any read, the new one needs a read of that very key, and neither fix in the store had a test. | `no_node_shows_a_key_that_expired_while_nothing_committed` stages the stall every time, for a primary and a backup. It fails with either fix taken out. |
+| Deadlines by the time of day (5) | As strict. The margins are the same, 250 ms and 3 s, and every other promise still goes by the monotonic clock. The histories that were judged again had the jump put in by hand, so they show less than a new run. | |
+| The proxy asks the kernel who is calling (1) | **A little less strict.** It asks once, on accepting, so a node that called before its process id was noted got a link that no cut held. | The lookup now waits for a node that is being started. |
+| An address for each node (2) | As strict. A node that exits no longer ends the run, but still fails it. | |
+| Switching over before a rebuild of the primary (3) | As strict for the promises, but nothing checked the refusal any more. | `a_sound_primary_is_not_rebuilt` does. |
+| The switchover test has timeouts of 30 s | **Less strict.** A handover waits for its last writes as long as a sync may take, so one that stuck for 20 s would pass. The simulator and the contract's test kept the real timeouts, but with no real threads, or one write at a time. | It runs both ways. With the real timeouts, a failure is excused only if a bystander's sleep and sync took 250 ms meanwhile; with the long ones, never. |
+| The log's fuzzer aims at the used part of a file | Stricter on data, but it no longer touched the zeros far behind it. The earlier version was never committed, so only this one could be read. | The same 400 seeds also run unaimed. |
+| Four tests call `wait_acquainted` first | As strict on what is promised. No assertion changed, and the wait fails if it does not end. They no longer ask that a node knows of the others at the instant that it serves, which nothing promises. | |
+| `watch_notices_expiry` sleeps instead of polling | **Less strict.** Polling could now delete the key, so it had to go. But nothing showed that the key was gone, or that the sweeper had not come first, which leaves nothing to test. | It tries until it has watched a key that is both expired and not yet swept. |
+| The silent coordinator hangs on a FIFO | As strict. The lock that it hung on is gone. Its last write returns only if a reader really is stuck, so an early error does not pass. | |
+| The store's stress test has lulls, and a staged slow fill | Stricter. It was changed for passing with a guard removed. Its assertions and least counts are the same, and half of each second is as before. | |

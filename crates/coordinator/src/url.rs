@@ -10,7 +10,7 @@ use crate::EtcdTls;
 /// `file:///PATH`, or `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Url {
-    /// A file, for nodes that share one machine.
+    /// A folder, for nodes that share one machine.
     File(PathBuf),
     /// A key in etcd.
     Etcd {
