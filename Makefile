@@ -8,7 +8,7 @@ up: build
 build: tools
 	cargo build --release --locked
 
-test: build test-tools
+test: test-tools
 	cargo test --release --locked --workspace
 
 lint: tools
@@ -17,9 +17,11 @@ lint: tools
 
 # To compile RocksDB and etcd's client, and redis-cli to try the cluster with.
 tools:
+	@command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 	@scripts/install-packages.sh g++ libclang-dev protobuf-compiler redis-tools
 
 # The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
-test-tools:
+# Debian starts a service for each of the first two. The tests start their own, and need neither.
+test-tools: tools
 	@scripts/install-packages.sh etcd-server redis-server chromium
 	@scripts/install-test-clients.sh
