@@ -50,7 +50,7 @@ pub(crate) struct Args {
     /// The address that clients are told [default: --listen]
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
     advertise: Option<String>,
-    /// Threads that serve clients [default: half the cores]
+    /// Threads that serve clients [default: a quarter of the cores, and at least 4 if there are that many]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
     pub(crate) threads: Option<std::num::NonZeroUsize>,
     /// Threads that replay the log [default: a quarter of the cores]
@@ -139,7 +139,9 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,
-        threads: args.threads.map_or((machine::cores() / 2).max(2), usize::from),
+        threads: args
+            .threads
+            .map_or((machine::cores() / 4).max(4).min(machine::cores()), usize::from),
         memory: memory.as_u64(),
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),

@@ -25,8 +25,8 @@ use crate::{Error, Event, Shared};
 
 /// The files in a checkpoint, and so the most threads that can work on it.
 pub(crate) const PARTS: usize = 8;
-/// How many work on it, until the next one is due.
-const CALM_THREADS: usize = 2;
+/// The threads at work with one checkpoint due, and with two. With more, each part has its own.
+const THREADS_WHEN_DUE: [usize; 2] = [2, 3];
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// How many headers are copied before others get a turn at the shard.
@@ -97,13 +97,12 @@ fn write_files(
         parts.map(|part| write_part(store, engine.file(part)?, part, end)).collect()
     };
     std::thread::scope(|scope| {
-        let mut workers: Vec<_> = (0..CALM_THREADS).map(|_| scope.spawn(work)).collect();
-        // A burst of threads would take cores from clients, so it is kept for catching up.
+        let mut workers = vec![scope.spawn(work)];
+        // A burst of threads would take cores from clients, so they are added as the need shows.
         while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
-            if store.checkpoints_due.load(Ordering::Relaxed) > 1 {
-                workers.extend((CALM_THREADS..PARTS).map(|_| scope.spawn(work)));
-                break;
-            }
+            let due = store.checkpoints_due.load(Ordering::Relaxed);
+            let wanted = THREADS_WHEN_DUE.get(due - 1).copied().unwrap_or(PARTS);
+            workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
             std::thread::sleep(Duration::from_millis(2));
         }
         let (mut files, mut total) = (Vec::new(), Digest::default());
@@ -130,7 +129,8 @@ fn write_part(
         store.check_open()?;
         let shard = store.memory.write(index);
         let (from, to) = (shard.checkpointed, end.position);
-        let span = Span { from, to, wiped: shard.wiped_at(to) };
+        let urgent = store.checkpoints_due.load(Ordering::Relaxed) > 1;
+        let span = Span { from, to, wiped: shard.wiped_at(to), urgent };
         // A wipe reaches every shard, so the first speaks for them all.
         if index == shards.start && span.wiped > from {
             let hashes = first_hash(shards.start)..first_hash(shards.end);
@@ -154,6 +154,8 @@ struct Span {
     to: Position,
     /// The last wipe up to `to`, or 0.
     wiped: Position,
+    /// The next checkpoint is waiting already.
+    urgent: bool,
 }
 
 /// One shard's changes, copied out so that they are sorted and written without its lock.
@@ -188,7 +190,7 @@ impl Changes {
                         })
                     })
                     .flatten();
-                shard.give_way();
+                shard.give_way(span.urgent);
             }
             let listed = shard.with_collection(key, |collection| {
                 if collection.at(span.to).since > span.from.max(span.wiped) {
@@ -227,7 +229,7 @@ impl Changes {
                 again.extend(header.listed.then_some(header.tag));
             });
             shard.listed_headers.append(&mut again);
-            shard.give_way();
+            shard.give_way(span.urgent);
         }
     }
 

@@ -18,26 +18,34 @@ use crate::rows::Rows;
 use crate::shard::Shard;
 use crate::{Error, Shared};
 
+/// However small the budget, it may be overrun by this much before writers have to wait.
+const SLACK: u64 = 64 << 20;
 const POLL: Duration = Duration::from_millis(10);
 
 /// Evicts until the store closes.
 pub(crate) fn run(store: &Shared, engine: &Engine) -> Result<(), Error> {
+    let mut effective = true;
     loop {
         let mut evicted = 0;
         let mut budget = room(store, engine);
         for index in 0..SHARDS {
             while store.memory.bytes() <= budget {
+                store.set_overfull(false);
                 store.pause(POLL)?;
                 if store.memory.bytes() > store.budget / 4 {
                     budget = room(store, engine);
                 }
             }
+            // Writers wait only for what eviction can mend, or they might wait for ever.
+            store.set_overfull(effective && store.memory.bytes() > budget + budget / 8 + SLACK);
             let garbage = sweep(store.memory.write(index));
             store.evictions.fetch_add(garbage.len() as u64, Ordering::Relaxed);
             evicted += garbage.len();
         }
-        if evicted < SHARDS {
+        effective = evicted >= SHARDS;
+        if !effective {
             // What is left is in use or waits for a checkpoint, and spinning would not help.
+            store.set_overfull(false);
             store.pause(POLL * 10)?;
         }
     }
@@ -58,7 +66,7 @@ fn sweep(mut shard: ShardGuard<'_>) -> Vec<Rows> {
         let key = Key::new(key);
         let mut next = Some(Field::new());
         while let Some(from) = next {
-            shard.give_way();
+            shard.give_way(true);
             let checkpointed = shard.checkpointed;
             let evict = |page: &mut Page| garbage.extend(evict_page(page, checkpointed));
             next = shard

@@ -5,7 +5,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
 pub(crate) const SHARDS: usize = 4096;
-const SHARD_SHIFT: u32 = u64::BITS - SHARDS.ilog2();
+/// How many of a hash's top bits choose its shard.
+const SHARD_BITS: u32 = 24;
 
 /// No key has this hash. The engine keeps its own notes there.
 pub(crate) const RESERVED_HASH: u64 = u64::MAX;
@@ -34,14 +35,22 @@ impl<'a> Key<'a> {
     }
 }
 
+/// Shards follow the order of hashes, and the last is twice as wide as the first. If they were equal,
+/// their tables would all double in the same few seconds, and stall the node each time.
 #[inline]
 pub(crate) fn shard_of(hash: u64) -> usize {
-    (hash >> SHARD_SHIFT) as usize
+    // As fractions of one: x (4 - x) / 3, whose slope falls from 4/3 to 2/3.
+    let x = hash >> (u64::BITS - SHARD_BITS);
+    ((x * ((4 << SHARD_BITS) - x) / 3) >> (2 * SHARD_BITS - SHARDS.ilog2())) as usize
 }
 
 /// The least hash that belongs to `shard`, or to none if that is one past the last.
 pub(crate) fn first_hash(shard: usize) -> u64 {
-    if shard == SHARDS { RESERVED_HASH } else { (shard as u64) << SHARD_SHIFT }
+    if shard == 0 || shard == SHARDS {
+        return if shard == 0 { 0 } else { RESERVED_HASH };
+    }
+    let bits = (0..u64::BITS).rev().map(|bit| 1 << bit);
+    bits.fold(0, |last, bit| if shard_of(last | bit) < shard { last | bit } else { last }) + 1
 }
 
 /// The part of a hash that tells keys apart within a shard, nearly always.
@@ -63,5 +72,18 @@ impl Tag {
     /// The tag under which the same key's members, rather than its header, are filtered.
     pub(crate) fn for_members(self) -> Self {
         Self(!self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_divide_the_hashes_in_order() {
+        for shard in 0..SHARDS {
+            assert_eq!(shard_of(first_hash(shard)), shard);
+            assert_eq!(shard_of(first_hash(shard + 1) - 1), shard);
+        }
     }
 }

@@ -187,6 +187,8 @@ struct Shared {
     checkpointed: Mutex<Mark>,
     ingesting: Mutex<()>,
     checkpoints_due: AtomicUsize,
+    /// Memory is well over its budget, and the evictor is at work on it.
+    overfull: AtomicBool,
     disk_speed: CachePadded<disk_speed::DiskSpeed>,
     fills: CachePadded<AtomicU64>,
     evictions: CachePadded<AtomicU64>,
@@ -216,6 +218,7 @@ impl Store {
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
             checkpoints_due: 0.into(),
+            overfull: false.into(),
             disk_speed: CachePadded::default(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
@@ -330,10 +333,12 @@ impl Store {
         (0..key::SHARDS).for_each(|index| self.shared.memory.write(index).roll_back(position));
     }
 
-    /// Whether checkpoints are so far behind that writing more would overrun the memory bound.
+    /// Whether checkpoints or eviction are so far behind that writing more would overrun the memory
+    /// bound. It passes by itself.
     pub fn is_congested(&self) -> bool {
-        self.shared.checkpoints_due.load(Ordering::Relaxed) >= CONGESTED_AT
-            && self.shared.check_open().is_ok()
+        let shared = &self.shared;
+        let behind = shared.checkpoints_due.load(Ordering::Relaxed) >= CONGESTED_AT;
+        (behind || shared.overfull.load(Ordering::Relaxed)) && shared.check_open().is_ok()
     }
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
@@ -398,6 +403,13 @@ impl std::fmt::Debug for Store {
 impl Shared {
     fn check_open(&self) -> Result<(), Error> {
         if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// Every write reads the flag, so it is left alone unless it changes.
+    fn set_overfull(&self, overfull: bool) {
+        if self.overfull.load(Ordering::Relaxed) != overfull {
+            self.overfull.store(overfull, Ordering::Relaxed);
+        }
     }
 
     fn pause(&self, time: Duration) -> Result<(), Error> {

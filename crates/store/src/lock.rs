@@ -13,11 +13,14 @@ use std::time::{Duration, Instant};
 
 use crate::Pace;
 
-/// Longer than a sleep and a wake-up would cost.
-const SPIN: Duration = Duration::from_micros(100);
+/// Several usual holds. After this a waiter offers its core, in case the holder needs it.
+const SPIN: Duration = Duration::from_micros(30);
+/// Only after this does it sleep. Sleepers make every unlock a system call, with other hot shards
+/// still in hand, and a queue of them drains more slowly than it fills.
+const STAY_AWAKE: Duration = Duration::from_millis(1);
 /// How long a quick view waits for a holder that may be slow, since most turn out not to be.
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
-/// How long background work keeps a lock that is wanted. A sleep this short lasts several times longer.
+/// How long background work keeps a lock that is wanted.
 const TURN: Duration = Duration::from_micros(20);
 const POISONED: &str = "a thread panicked while changing a shard";
 
@@ -92,7 +95,8 @@ impl<T> Lock<T> {
             }
             match (started.elapsed(), pace == Pace::Quick && self.held_slowly.load(Relaxed)) {
                 (waited, true) if waited > WAIT_FOR_SLOW => break None,
-                (waited, false) if waited > SPIN => break Some(block()),
+                (waited, false) if waited > STAY_AWAKE => break Some(block()),
+                (waited, _) if waited > SPIN => std::thread::yield_now(),
                 _ => (0..8).for_each(|_| std::hint::spin_loop()),
             }
         };
@@ -122,12 +126,12 @@ impl<T> WriteGuard<'_, T> {
     }
 
     /// Lets whoever is waiting go first, once this holder has had a [`TURN`]. Background work calls
-    /// it often, and so takes well under half of a hot shard's time.
-    pub(crate) fn give_way(&mut self) {
+    /// it often.
+    pub(crate) fn give_way(&mut self, for_at_least: Duration) {
         let turn_began = *self.turn_began.get_or_insert_with(Instant::now);
         if self.is_wanted() && turn_began.elapsed() > TURN {
             self.value = None;
-            std::thread::sleep(TURN);
+            std::thread::sleep(for_at_least);
             self.value = self.lock.write(Pace::Patient).and_then(|mut guard| guard.value.take());
             self.turn_began = Some(Instant::now());
         }

@@ -3,6 +3,8 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicIsize, Ordering};
 
+use std::time::Duration;
+
 use abreast_log::Position;
 use crossbeam_utils::CachePadded;
 
@@ -78,9 +80,10 @@ impl ShardGuard<'_> {
         self.shard.is_wanted()
     }
 
-    /// Lets whoever is waiting for the shard go first.
-    pub(crate) fn give_way(&mut self) {
-        self.shard.give_way();
+    /// Lets whoever is waiting for the shard go first. Work that is not `urgent` takes about a
+    /// seventh of a hot shard's time, and urgent work a third.
+    pub(crate) fn give_way(&mut self, urgent: bool) {
+        self.shard.give_way(Duration::from_micros(if urgent { 1 } else { 120 }));
     }
 
     /// Warns quick views not to wait for this holder.

@@ -112,6 +112,14 @@ impl Shard {
         }
     }
 
+    /// Starts loading what a command on a key reads first, whose slots are probably in the cache.
+    #[inline]
+    pub(crate) fn prefetch_key(&self, tag: Tag) {
+        prefetch(&self.growth);
+        self.prefetch_header(tag, Link::Target);
+        self.prefetch_collection(tag, Link::Target);
+    }
+
     #[inline]
     pub(crate) fn prefetch_header(&self, tag: Tag, link: Link) {
         // Making the iterator loads the control bytes, and no branch waits for them.

@@ -39,24 +39,26 @@ impl Header {
     }
 }
 
+/// The fields that every write changes come last, so that cores can share the lines before them.
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Shard {
     pub(crate) headers: HashTable<Header>,
     pub(crate) collections: HashTable<(Tag, Box<Collection>)>,
     /// The engine holds this prefix, or is about to hold the next checkpoint's. Every object
     /// written after it is here, in each version that a reader may want.
     pub(crate) checkpointed: Position,
-    /// The headers and the collections that the next checkpoint has to visit.
-    pub(crate) listed_headers: Vec<Tag>,
-    pub(crate) listed_collections: Vec<Tag>,
-    /// The headers that the checkpoint under way has visited. The engine does not have them yet.
-    pub(crate) saving: Vec<Tag>,
     /// Where everything was deleted, oldest first. Headers from before a wipe stay until they are
     /// evicted, and readers ignore them.
     pub(crate) wipes: Vec<Position>,
     pub(crate) on_disk: Filter,
     /// Nothing that has been evicted was written after this.
     pub(crate) evicted_newest: Position,
+    /// The headers and the collections that the next checkpoint has to visit.
+    pub(crate) listed_headers: Vec<Tag>,
+    pub(crate) listed_collections: Vec<Tag>,
+    /// The headers that the checkpoint under way has visited. The engine does not have them yet.
+    pub(crate) saving: Vec<Tag>,
     /// The change in memory use that the store's total has yet to be told of.
     pub(crate) growth: isize,
 }
@@ -67,6 +69,16 @@ pub(crate) fn touch(used: &AtomicBool) {
     if !used.load(Ordering::Relaxed) {
         used.store(true, Ordering::Relaxed);
     }
+}
+
+/// Sets a flag, and says whether that changed it. Like [`touch`], it writes only if it must.
+#[inline]
+fn raise(flag: &mut bool) -> bool {
+    let changes = !*flag;
+    if changes {
+        *flag = true;
+    }
+    changes
 }
 
 impl Shard {
@@ -172,7 +184,7 @@ impl Shard {
         self.wipes.insert(self.wipes.partition_point(|wipe| *wipe < position), position);
         for (tag, collection) in &mut self.collections {
             measure(&mut self.growth, collection, |collection| collection.clear(position, prefix));
-            if !std::mem::replace(&mut collection.listed, true) {
+            if raise(&mut collection.listed) {
                 self.listed_collections.push(*tag);
             }
         }
@@ -210,8 +222,8 @@ impl Shard {
                 self.growth -= header.rows.bytes() as isize;
                 change(&mut header.rows);
                 self.growth += header.rows.bytes() as isize;
-                *header.used.get_mut() = true;
-                written.is_some() && !std::mem::replace(&mut header.listed, true)
+                touch(&header.used);
+                written.is_some() && raise(&mut header.listed)
             }
             // The slot is probably not in the cache. Reading it back would wait for that.
             Entry::Vacant(entry) => {
@@ -232,11 +244,11 @@ impl Shard {
     }
 
     fn write_collection(&mut self, key: Key<'_>, prefix: &Prefix, write: impl Fn(&mut Collection)) {
-        let was_listed = self.edit_collection(key, prefix, |collection| {
+        let lists = self.edit_collection(key, prefix, |collection| {
             write(collection);
-            std::mem::replace(&mut collection.listed, true)
+            raise(&mut collection.listed)
         });
-        if !was_listed {
+        if lists {
             self.listed_collections.push(key.tag());
         }
     }
@@ -255,7 +267,7 @@ impl Shard {
             // The engine still has what these wipes deleted.
             for &wipe in self.wipes.iter().filter(|wipe| **wipe > self.checkpointed) {
                 new.clear(wipe, prefix);
-                if !std::mem::replace(&mut new.listed, true) {
+                if raise(&mut new.listed) {
                     self.listed_collections.push(tag);
                 }
             }

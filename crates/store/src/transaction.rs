@@ -15,7 +15,7 @@ use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Wr
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 use smallvec::SmallVec;
 
-use crate::key::{Key, SHARDS};
+use crate::key::{Key, SHARDS, Tag, first_hash, shard_of};
 use crate::pages::{Field, Window};
 use crate::reader::{Locks, Pace, Reader};
 use crate::rows::Context;
@@ -28,14 +28,14 @@ const POLITE_ATTEMPTS: usize = 4;
 /// The keys that a transaction may touch.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
-    shards: SmallVec<[u16; 16]>,
+    hashes: SmallVec<[u64; 8]>,
     everything: bool,
 }
 
 impl Scope {
     /// Adds one key.
     pub fn add(&mut self, key: &[u8]) {
-        self.shards.push(Key::new(key).shard() as u16);
+        self.hashes.push(Key::new(key).hash);
     }
 
     /// Adds every key, and the totals. Such a transaction runs alone.
@@ -52,11 +52,11 @@ impl Scope {
         if self.everything && pace == Pace::Quick {
             return Err(Interrupted);
         } else if self.everything {
-            self.shards = (0..SHARDS as u16).collect();
+            self.hashes = (0..SHARDS).map(first_hash).collect();
         }
-        self.shards.sort_unstable();
-        self.shards.dedup();
-        let shards = || self.shards.iter().copied().map(usize::from);
+        self.hashes.sort_unstable();
+        self.hashes.dedup_by_key(|hash| shard_of(*hash));
+        let shards = || self.hashes.iter().copied().map(shard_of);
         let wait_for = |index| store.memory.write_at(index, pace).ok_or(Interrupted);
         let mut locks = Locks::new();
         // Whoever waits with a shard in hand makes others wait too. So the first attempts wait for
@@ -77,6 +77,10 @@ impl Scope {
         }
         for index in shards().filter(|_| awaited.is_some()) {
             locks.push((index, wait_for(index)?));
+        }
+        // A hot key was last written on another core. Ask for all such keys at once.
+        for ((_, shard), hash) in locks.iter().zip(&self.hashes) {
+            shard.prefetch_key(Tag::of(*hash));
         }
         if pace == Pace::Patient {
             locks.iter_mut().for_each(|(_, shard)| shard.warn_of_slowness());
