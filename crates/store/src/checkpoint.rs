@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Mark, Point, Position};
@@ -31,12 +31,16 @@ const THREADS_WHEN_DUE: [usize; 2] = [2, 3];
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// How many headers are copied before others get a turn at the shard.
 const HEADERS_A_TURN: usize = 128;
+/// A checkpoint is spread over most of the time until the next is expected, so that it takes a
+/// steady share of the machine and not bursts. But it takes no longer than this for each record.
+const LEISURE_A_RECORD: Duration = Duration::from_micros(3);
 const VERIFY_THREADS: u64 = 4;
 
 /// A checkpoint that the log has asked for.
 pub(crate) struct Request {
     pub(crate) prefix: Arc<Prefix>,
     pub(crate) point: Point,
+    pub(crate) made: Instant,
 }
 
 /// Takes checkpoints until the store closes.
@@ -46,9 +50,15 @@ pub(crate) fn run(
     requests: &Receiver<Request>,
 ) -> Result<(), Error> {
     std::thread::scope(|scope| {
-        for Request { prefix, point } in requests {
+        let mut last_made = Instant::now();
+        for Request { prefix, point, made } in requests {
             let mark = prefix.end;
-            let digest = take(store, engine, mark)?;
+            let records = mark.position.0 - store.checkpointed.lock().position.0;
+            let leisure = LEISURE_A_RECORD.mul_f64(records as f64);
+            let leisure =
+                (made - std::mem::replace(&mut last_made, made)).mul_f64(0.85).min(leisure);
+            let finish_by = if point == Point::Verify { made } else { made + leisure };
+            let digest = take(store, engine, mark, finish_by)?;
             (store.on_event)(Event::Checkpointed { mark, digest });
             if point == Point::Verify {
                 let parts = engine.everything(VERIFY_THREADS);
@@ -59,8 +69,8 @@ pub(crate) fn run(
     })
 }
 
-fn take(store: &Shared, engine: &Engine, mark: Mark) -> Result<Digest, Error> {
-    let (files, digest) = write_files(store, engine, mark)?;
+fn take(store: &Shared, engine: &Engine, mark: Mark, finish_by: Instant) -> Result<Digest, Error> {
+    let (files, digest) = write_files(store, engine, mark, &Schedule::new(finish_by))?;
     while engine.is_overloaded()? {
         store.pause(Duration::from_millis(20))?;
     }
@@ -89,12 +99,13 @@ fn write_files(
     store: &Shared,
     engine: &Engine,
     end: Mark,
+    schedule: &Schedule,
 ) -> Result<(Vec<PathBuf>, Digest), Error> {
     let next = AtomicUsize::new(0);
     let work = || -> Result<Vec<_>, Error> {
         let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         let parts = parts.take_while(|part| *part < PARTS);
-        parts.map(|part| write_part(store, engine.file(part)?, part, end)).collect()
+        parts.map(|part| write_part(store, engine.file(part)?, part, end, schedule)).collect()
     };
     std::thread::scope(|scope| {
         let mut workers = vec![scope.spawn(work)];
@@ -121,15 +132,19 @@ fn write_part(
     mut file: File<'_>,
     part: usize,
     end: Mark,
+    schedule: &Schedule,
 ) -> Result<(Option<PathBuf>, Digest), Error> {
     let shards = part * SHARDS / PARTS..(part + 1) * SHARDS / PARTS;
     let mut digest = Digest::default();
     let mut changes = Changes::default();
     for index in shards.clone() {
         store.check_open()?;
+        let urgent = store.checkpoints_due.load(Ordering::Relaxed) > 1;
+        if !urgent {
+            schedule.wait_for_next_shard();
+        }
         let shard = store.memory.write(index);
         let (from, to) = (shard.checkpointed, end.position);
-        let urgent = store.checkpoints_due.load(Ordering::Relaxed) > 1;
         let span = Span { from, to, wiped: shard.wiped_at(to), urgent };
         // A wipe reaches every shard, so the first speaks for them all.
         if index == shards.start && span.wiped > from {
@@ -143,6 +158,28 @@ fn write_part(
         file.add_mark(&end)?;
     }
     Ok((file.finish()?, digest))
+}
+
+/// Spreads a checkpoint's visits to the shards evenly over the time that it has.
+struct Schedule {
+    began: Instant,
+    step: Duration,
+    visited: AtomicU32,
+}
+
+impl Schedule {
+    fn new(finish_by: Instant) -> Self {
+        let began = Instant::now();
+        Self { began, step: (finish_by - began) / SHARDS as u32, visited: 0.into() }
+    }
+
+    fn wait_for_next_shard(&self) {
+        let due = self.began + self.step * self.visited.fetch_add(1, Ordering::Relaxed);
+        let early = due - Instant::now();
+        if early > Duration::from_millis(2) {
+            std::thread::sleep(early);
+        }
+    }
 }
 
 /// The part of the log that a checkpoint covers.

@@ -27,7 +27,7 @@ const MARK: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xffmark-1";
 const FILL_MEMBERS: usize = 64;
 const FILL_BYTES: usize = 16 << 10;
 /// Checkpoints that may pile up before they are compacted, and before new ones have to wait.
-const COMPACT_AFTER: usize = 8;
+const COMPACT_AFTER: usize = 12;
 const STALL_AFTER: usize = 32;
 
 /// Appends the engine's name for an object.
@@ -76,10 +76,9 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn open(dir: &Path, checkpoint_bytes: u64) -> Result<Self, Error> {
+    pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
         std::fs::create_dir_all(dir)?;
         let mut options = options();
-        options.set_max_bytes_for_level_base(checkpoint_bytes * COMPACT_AFTER as u64);
         // Compaction is never urgent and holds no lock that a client needs.
         let mut env = rocksdb::Env::new()?;
         env.lower_thread_pool_cpu_priority();
@@ -230,8 +229,10 @@ impl Engine {
         self.number(properties::ESTIMATE_TABLE_READERS_MEM)
     }
 
+    /// The size of the checkpoints that have not been merged yet.
     pub(crate) fn compaction_debt(&self) -> u64 {
-        self.number(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
+        let files = self.db.live_files().unwrap_or_default();
+        files.iter().filter(|file| file.level == 0).map(|file| file.size as u64).sum()
     }
 
     fn number(&self, property: &properties::PropName) -> u64 {
@@ -322,6 +323,11 @@ fn options() -> rocksdb::Options {
     // Few reads are for keys that do not exist, so the largest level needs no filter.
     options.set_optimize_filters_for_hits(true);
     options.set_compression_type(DBCompressionType::Lz4);
+    // Every checkpoint overlaps all the data, so levels would rewrite most of it each time.
+    let mut tiers = rocksdb::UniversalCompactOptions::default();
+    tiers.set_min_merge_width(4);
+    options.set_compaction_style(rocksdb::DBCompactionStyle::Universal);
+    options.set_universal_compaction_options(&tiers);
     options.set_level_zero_file_num_compaction_trigger((COMPACT_AFTER * checkpoint::PARTS) as i32);
     // Checkpoints wait in `is_overloaded` instead.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
@@ -330,7 +336,6 @@ fn options() -> rocksdb::Options {
     options.set_hard_pending_compaction_bytes_limit(0);
     options.set_target_file_size_base(128 << 20);
     options.set_max_background_jobs(6);
-    options.set_max_subcompactions(2);
     // Written out in small steps, a large file does not hold up the log's syncs.
     options.set_bytes_per_sync(1 << 20);
     options.set_keep_log_file_num(3);

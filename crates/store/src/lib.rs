@@ -40,7 +40,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer};
 use abreast_view::{Interrupted, View};
@@ -146,7 +146,7 @@ pub struct Stats {
     pub memory_budget: u64,
     /// The size of the engine's files.
     pub disk_bytes: u64,
-    /// What the engine reckons that it has yet to rewrite.
+    /// The size of the checkpoints that the engine has yet to merge.
     pub compaction_debt_bytes: u64,
     /// Checkpoints that are under way or waiting.
     pub checkpoints_due: usize,
@@ -207,7 +207,7 @@ impl Store {
         // A quarter is left for the log's and the clients' buffers, and the allocator's slack.
         let share = |sixteenths: u64| options.memory / 16 * sixteenths;
         let (budget, filter_bytes) = (share(11), share(1));
-        let engine = Arc::new(Engine::open(dir, options.checkpoint_bytes())?);
+        let engine = Arc::new(Engine::open(dir)?);
         let mark = engine.mark()?;
         let shared = Arc::new(Shared {
             memory: memory::Memory::new(mark.position, filter_bytes as usize),
@@ -322,7 +322,11 @@ impl Store {
         {
             self.shared.checkpoints_due.fetch_add(1, Ordering::Relaxed);
             // If the thread has ended, it has reported why.
-            let _ = checkpoints.send(checkpoint::Request { prefix, point: batch.point });
+            let _ = checkpoints.send(checkpoint::Request {
+                prefix,
+                point: batch.point,
+                made: Instant::now(),
+            });
         }
         (self.shared.on_event)(Event::Readable(batch.end));
     }
