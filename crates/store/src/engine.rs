@@ -350,7 +350,7 @@ mod tests {
     #[test]
     fn damage_that_a_compaction_meets_is_reported_as_damage() {
         let dir = tempfile::tempdir().unwrap();
-        let engine = Engine::open(dir.path(), 0).unwrap();
+        let engine = Engine::open(dir.path()).unwrap();
         for round in 0..2 {
             let mut file = engine.file(0).unwrap();
             for key in 0..5000_u64 {
