@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Mark, Point, Position};
@@ -21,19 +21,15 @@ use crate::key::{Key, SHARDS, first_hash};
 use crate::memory::ShardGuard;
 use crate::pages::{Field, Page};
 use crate::prefix::Prefix;
+use crate::schedule::Schedule;
 use crate::{Error, Event, Shared};
 
 /// The files in a checkpoint, and so the most threads that can work on it.
 pub(crate) const PARTS: usize = 8;
-/// The threads at work with one checkpoint due, and with two. With more, each part has its own.
-const THREADS_WHEN_DUE: [usize; 2] = [2, 3];
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// How many headers are copied before others get a turn at the shard.
 const HEADERS_A_TURN: usize = 128;
-/// A checkpoint is spread over most of the time until the next is expected, so that it takes a
-/// steady share of the machine and not bursts. But it takes no longer than this for each record.
-const LEISURE_A_RECORD: Duration = Duration::from_micros(3);
 const VERIFY_THREADS: u64 = 4;
 
 /// A checkpoint that the log has asked for.
@@ -54,11 +50,9 @@ pub(crate) fn run(
         for Request { prefix, point, made } in requests {
             let mark = prefix.end;
             let records = mark.position.0 - store.checkpointed.lock().position.0;
-            let leisure = LEISURE_A_RECORD.mul_f64(records as f64);
-            let leisure =
-                (made - std::mem::replace(&mut last_made, made)).mul_f64(0.85).min(leisure);
-            let finish_by = if point == Point::Verify { made } else { made + leisure };
-            let digest = take(store, engine, mark, finish_by)?;
+            let interval = made - std::mem::replace(&mut last_made, made);
+            let schedule = Schedule::new(records, interval, point == Point::Verify);
+            let digest = take(store, engine, mark, &schedule)?;
             (store.on_event)(Event::Checkpointed { mark, digest });
             if point == Point::Verify {
                 let parts = engine.everything(VERIFY_THREADS);
@@ -69,8 +63,8 @@ pub(crate) fn run(
     })
 }
 
-fn take(store: &Shared, engine: &Engine, mark: Mark, finish_by: Instant) -> Result<Digest, Error> {
-    let (files, digest) = write_files(store, engine, mark, &Schedule::new(finish_by))?;
+fn take(store: &Shared, engine: &Engine, mark: Mark, schedule: &Schedule) -> Result<Digest, Error> {
+    let (files, digest) = write_files(store, engine, mark, schedule)?;
     while engine.is_overloaded()? {
         store.pause(Duration::from_millis(20))?;
     }
@@ -109,10 +103,8 @@ fn write_files(
     };
     std::thread::scope(|scope| {
         let mut workers = vec![scope.spawn(work)];
-        // A burst of threads would take cores from clients, so they are added as the need shows.
         while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
-            let due = store.checkpoints_due.load(Ordering::Relaxed);
-            let wanted = THREADS_WHEN_DUE.get(due - 1).copied().unwrap_or(PARTS);
+            let wanted = schedule.threads(store.checkpoints_due.load(Ordering::Relaxed));
             workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
             std::thread::sleep(Duration::from_millis(2));
         }
@@ -158,28 +150,6 @@ fn write_part(
         file.add_mark(&end)?;
     }
     Ok((file.finish()?, digest))
-}
-
-/// Spreads a checkpoint's visits to the shards evenly over the time that it has.
-struct Schedule {
-    began: Instant,
-    step: Duration,
-    visited: AtomicU32,
-}
-
-impl Schedule {
-    fn new(finish_by: Instant) -> Self {
-        let began = Instant::now();
-        Self { began, step: (finish_by - began) / SHARDS as u32, visited: 0.into() }
-    }
-
-    fn wait_for_next_shard(&self) {
-        let due = self.began + self.step * self.visited.fetch_add(1, Ordering::Relaxed);
-        let early = due - Instant::now();
-        if early > Duration::from_millis(2) {
-            std::thread::sleep(early);
-        }
-    }
 }
 
 /// The part of the log that a checkpoint covers.

@@ -31,6 +31,7 @@ mod prefetch;
 mod prefix;
 mod reader;
 mod rows;
+mod schedule;
 mod shard;
 mod snapshot;
 mod transaction;
