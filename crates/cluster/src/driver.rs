@@ -16,6 +16,7 @@ use tokio::time::MissedTickBehavior;
 use crate::coordination::Call;
 use crate::leadership::Leadership;
 use crate::peers::{Note, Peers};
+use crate::relay::Routes;
 use crate::shared::Shared;
 use crate::status::Failovers;
 use crate::worker::Worker;
@@ -40,6 +41,7 @@ pub(crate) struct Driver {
     fresh: Option<Time>,
     /// The one stream to each peer.
     streams: HashMap<Name, (StreamId, Worker)>,
+    routes: Routes,
     /// Holds one call at most, since the state machine waits for each answer.
     coordinator: mpsc::UnboundedSender<Call>,
     /// Once set, outputs are dropped.
@@ -63,6 +65,7 @@ impl Driver {
             commander: None,
             fresh: None,
             streams: HashMap::new(),
+            routes: Routes::default(),
             coordinator,
             stopped: false,
         }
@@ -88,7 +91,8 @@ impl Driver {
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config))),
             Output::Configured(config) => self.peers.configure(shared, &config),
             Output::Ship { to, stream, after } => {
-                let worker = shipping::start(shared, self.peers.contact(to), stream, after);
+                let route = self.routes.add(clock::now(), to);
+                let worker = shipping::start(shared, self.peers.contact(to), stream, after, route);
                 self.streams.insert(to, (stream, worker));
             }
             Output::SendCheckpoint { to, stream } => {
@@ -200,6 +204,8 @@ impl Driver {
             self.machine.handle(clock::now(), input);
             self.dispatch(shared, None);
         }
+        let (hubs, confirmed) = (shared.options.tuning.hubs, |name| self.machine.confirmed(name));
+        self.routes.update(clock::now(), hubs.get(), self.end.position, confirmed);
         if self.leadership.as_ref().is_some_and(|l| clock::now() > l.sealed_at + MAX_UNSEALED) {
             self.seal(shared);
         }

@@ -15,7 +15,7 @@
 //! | thread | module | does |
 //! | --- | --- | --- |
 //! | sealer | `disk`, `leadership` | closes batches on the primary, and writes them |
-//! | one for each connection | `peers`, `shipping`, `transfer`, `requests` | messages, log, checkpoints, an operator's requests |
+//! | one for each connection | `peers`, `shipping`, `relay`, `transfer`, `requests` | messages, log, checkpoints, an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver` | time, and the coordinator; it never waits for a disk |
 //! | chores | `chores` | trims the log, and compares digests |
@@ -38,6 +38,7 @@ mod link;
 mod node;
 mod options;
 mod peers;
+mod relay;
 mod replayer;
 mod requests;
 mod service;

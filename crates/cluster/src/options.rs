@@ -1,5 +1,6 @@
 //! How a node is set up.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub struct Tuning {
     /// Bytes a second at which a serving primary sends a checkpoint. It goes faster if the log
     /// could not be kept for that long.
     pub rebuild_rate: u64,
+    /// How many backups get the log from the primary itself. They pass it on to the rest.
+    pub hubs: NonZeroUsize,
     /// The longest that a write waits for a checkpoint, and so for a comparison of digests.
     pub checkpoint_interval: Duration,
     /// How often all nodes digest and compare their whole state, which finds what rots at rest.
@@ -57,6 +60,7 @@ impl Default for Tuning {
             segment_bytes: 64 << 20,
             max_log_bytes: 4 << 30,
             rebuild_rate: 64 << 20,
+            hubs: NonZeroUsize::new(3).expect("it is not 0"),
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(6 * 60 * 60),
         }

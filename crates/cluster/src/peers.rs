@@ -20,12 +20,12 @@ use crate::link::{Link, Purpose};
 use crate::shared::Shared;
 use crate::status::Remarks;
 use crate::worker::Worker;
-use crate::{requests, shipping, transfer};
+use crate::{relay, requests, shipping, transfer};
 
 /// Messages that may wait for one peer. Later ones are dropped, as a network might.
 const OUTBOX_SIZE: usize = 1024;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
-/// Each has a thread. Members need three apiece at most, and strangers are soon hung up on.
+/// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
 const MAX_CALLERS: usize = 256;
 
 /// What travels on a control connection.
@@ -226,6 +226,7 @@ async fn answer(
             Purpose::Control => receive_notes(shared, from, link).await,
             Purpose::Log => shipping::receive(shared, from, link).await,
             Purpose::Checkpoint => transfer::receive(shared, link).await,
+            Purpose::Relay => relay::serve(shared, link).await,
             Purpose::Request => requests::answer(shared, link).await,
         }
     };

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use abreast_log::{Batch, DiskError, Position};
 use abreast_replication::{Input, Name, StreamId};
-use bytes::Bytes;
+use tokio::sync::watch;
 
-use crate::link::{Link, Purpose, Receiver, Sender};
+use crate::link::{Frame, Link, Purpose, Receiver, Sender};
 use crate::peers::Contact;
+use crate::relay::{self, Inlet, Route};
 use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{chores, clock, disk};
@@ -23,16 +24,17 @@ pub(crate) fn start(
     to: Contact,
     stream: StreamId,
     after: Position,
+    route: watch::Receiver<Route>,
 ) -> Worker {
     let generation = shared.tail.generation();
     shared.spawn("shipper", async move |shared| {
         let ship = async {
             let Link { mut sender, receiver } = to.call(shared, Purpose::Log).await?;
-            sender.send(&stream).await?;
+            sender.send(&(stream, after)).await?;
             tokio::select! {
                 biased;
                 failed = take_confirmations(shared, receiver) => failed,
-                failed = send_batches(shared, sender, after, generation) => failed,
+                failed = send_batches(shared, sender, after, generation, route) => failed,
             }
         };
         let Err(error) = ship.await;
@@ -55,9 +57,16 @@ async fn send_batches(
     mut sender: Sender,
     mut after: Position,
     generation: u64,
+    mut routes: watch::Receiver<Route>,
 ) -> io::Result<Infallible> {
     let mut changes = shared.tail.changes();
+    // The backup gets everything through `sent_whole` even if no hub helps.
+    let (mut hub, mut sent_whole) = (None, after);
     loop {
+        let route = *routes.borrow_and_update();
+        if std::mem::replace(&mut hub, route.hub) != route.hub {
+            after = sent_whole.max(route.confirmed);
+        }
         changes.mark_unchanged();
         let read = shared.tail.read(after);
         if shared.tail.generation() != generation {
@@ -65,11 +74,20 @@ async fn send_batches(
         }
         let batches = read.map_err(|error| give_up_reading(shared, after, error))?;
         let Some(last) = batches.last() else {
-            changes.changed().await.map_err(io::Error::other)?;
+            let changed = tokio::select! {
+                changed = changes.changed() => changed,
+                changed = routes.changed() => changed,
+            };
+            changed.map_err(io::Error::other)?;
             continue;
         };
         after = last.end().position;
-        sender.send_batches(&batches, &shared.packer).await?;
+        if let Some(hub) = hub {
+            relay::announce(&mut sender, hub, &batches).await?;
+        } else {
+            sender.send_batches(&batches, &shared.packer).await?;
+            sent_whole = after;
+        }
         // While catching up there is always more to send, and confirmations must get their turn.
         tokio::task::yield_now().await;
     }
@@ -94,11 +112,11 @@ pub(crate) async fn receive_frame(
     shared: &Arc<Shared>,
     stream: StreamId,
     receiver: &mut Receiver,
-) -> io::Result<Bytes> {
+) -> io::Result<Frame> {
     let interval = shared.options.tuning.timing.patience / 10;
     loop {
         let before = receiver.buffered_bytes();
-        if let Ok(frame) = tokio::time::timeout(interval, receiver.receive_data()).await {
+        if let Ok(frame) = tokio::time::timeout(interval, receiver.receive_frame()).await {
             return frame;
         }
         if receiver.buffered_bytes() > before {
@@ -109,8 +127,9 @@ pub(crate) async fn receive_frame(
 
 /// Takes a stream of batches for as long as the state machine wants it.
 pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
-    let stream: StreamId = link.receiver.receive().await?;
-    let Err(error) = save_batches(shared, from, stream, link).await;
+    let (stream, after) = link.receiver.receive().await?;
+    let inlet = Inlet::new(shared, stream, after, link.receiver);
+    let Err(error) = save_batches(shared, from, stream, inlet, link.sender).await;
     shared.handle(Input::StreamFailed(stream));
     Err(error)
 }
@@ -120,19 +139,20 @@ async fn save_batches(
     shared: &Arc<Shared>,
     from: Name,
     stream: StreamId,
-    mut link: Link,
+    mut inlet: Inlet<'_>,
+    mut sender: Sender,
 ) -> io::Result<Infallible> {
     loop {
         let (mut batches, mut size) = (Vec::new(), 0);
-        let mut frame = Some(receive_frame(shared, stream, &mut link.receiver).await?);
-        while let Some(bytes) = frame {
-            size += bytes.len();
-            batches.push(Batch::decode(bytes).map_err(io::Error::other)?);
-            frame = if size < GROUP_SIZE { link.receiver.buffered_data()? } else { None };
+        let mut next = Some(inlet.next().await?);
+        while let Some(batch) = next {
+            size += batch.bytes().len();
+            batches.push(batch);
+            next = if size < GROUP_SIZE { inlet.next_buffered()? } else { None };
         }
         let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
         for confirmation in disk::flush(shared, Some(from)) {
-            link.sender.send(&confirmation).await?;
+            sender.send(&confirmation).await?;
         }
         if !wanted {
             return Err(io::Error::other("the stream is no longer wanted"));

@@ -78,11 +78,13 @@ impl Tail {
 
     /// Some of the batches after `after`, or none if that is the end. It may wait for the disk.
     pub(crate) fn read(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
+        self.read_memory(after).map_or_else(|| self.log.read(after), Ok)
+    }
+
+    /// The same, unless memory does not reach back that far.
+    pub(crate) fn read_memory(&self, after: Position) -> Option<Vec<Batch>> {
         let state = self.state.lock();
-        if state.batches.front().is_none_or(|oldest| oldest.header().first() > after.next()) {
-            drop(state);
-            return self.log.read(after);
-        }
+        state.batches.front().filter(|oldest| oldest.header().first() <= after.next())?;
         let skip = state.batches.partition_point(|batch| batch.end().position <= after);
         let mut size = 0;
         let wanted = state.batches.range(skip..).take_while(|batch| {
@@ -90,6 +92,6 @@ impl Tail {
             size += batch.bytes().len();
             has_room
         });
-        Ok(wanted.cloned().collect())
+        Some(wanted.cloned().collect())
     }
 }

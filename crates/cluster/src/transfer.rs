@@ -171,7 +171,8 @@ async fn save_files(
         let mut file = File::create_new(dir.join(name))?;
         let mut written = 0;
         while written < size {
-            let chunk = shipping::receive_frame(shared, stream, &mut link.receiver).await?;
+            let chunk =
+                shipping::receive_frame(shared, stream, &mut link.receiver).await?.data()?;
             file.write_all(&chunk)?;
             shared.handle(Input::StreamProgress(stream));
             written += chunk.len() as u64;

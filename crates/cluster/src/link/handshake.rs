@@ -59,6 +59,8 @@ pub(crate) enum Purpose {
     Checkpoint,
     /// The caller passes on an operator's request.
     Request,
+    /// The caller fetches batches that its primary has announced.
+    Relay,
 }
 
 impl Purpose {
@@ -66,7 +68,7 @@ impl Purpose {
     fn patience(self) -> Duration {
         Duration::from_secs(match self {
             Self::Control => 2,
-            Self::Log | Self::Request => 5,
+            Self::Log | Self::Request | Self::Relay => 5,
             Self::Checkpoint => 60,
         })
     }

@@ -6,6 +6,7 @@ mod handshake;
 mod packing;
 mod transport;
 
+use std::cmp::Ordering;
 use std::io;
 
 use abreast_log::Batch;
@@ -21,7 +22,7 @@ pub(crate) use self::packing::Packer;
 pub use self::transport::PeerTls;
 use self::transport::{Reading, Socket, Transport, Writing};
 
-/// The payload's length as sent, its length before compression or 0, and its checksum.
+/// The payload's length as sent, its length as data or 0 for a message, and its checksum.
 const HEADER_SIZE: usize = 12;
 /// The largest frame that holds a message.
 const MAX_MESSAGE_SIZE: usize = 256 << 10;
@@ -61,7 +62,7 @@ impl Sender {
     /// Sends `data` as one frame.
     pub(crate) async fn send_data(&mut self, data: &[u8]) -> io::Result<()> {
         let packed = if self.compress { packing::pack(data) } else { None };
-        self.put_data(data, packed.as_deref());
+        self.put_frame(packed.as_deref().unwrap_or(data), data.len());
         self.flush().await
     }
 
@@ -73,21 +74,14 @@ impl Sender {
     ) -> io::Result<()> {
         for batch in batches {
             let packed = if self.compress { packer.pack(batch) } else { None };
-            self.put_data(batch.bytes(), packed.as_deref());
+            self.put_frame(packed.as_ref().unwrap_or(batch.bytes()), batch.bytes().len());
         }
         self.flush().await
     }
 
-    fn put_data(&mut self, data: &[u8], packed: Option<&[u8]>) {
-        match packed {
-            Some(packed) => self.put_frame(packed, data.len()),
-            None => self.put_frame(data, 0),
-        }
-    }
-
-    fn put_frame(&mut self, payload: &[u8], unpacked_size: usize) {
+    fn put_frame(&mut self, payload: &[u8], data_size: usize) {
         self.buffer.put_u32_le(payload.len() as u32);
-        self.buffer.put_u32_le(unpacked_size as u32);
+        self.buffer.put_u32_le(data_size as u32);
         self.buffer.put_u32_le(xxh3_64(payload) as u32);
         self.buffer.put_slice(payload);
     }
@@ -109,18 +103,18 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        // Messages are never packed, which keeps strangers away from the decompressor.
         let frame = self.next_frame(MAX_MESSAGE_SIZE, 16 << 10).await?;
-        postcard::from_bytes(&frame.payload).map_err(io::Error::other)
+        frame.message()?.ok_or_else(|| io::Error::other("data came in place of a message"))
     }
 
-    pub(crate) async fn receive_data(&mut self) -> io::Result<Bytes> {
-        self.next_frame(MAX_DATA_SIZE, DATA_BUFFER_SIZE).await?.unpack()
+    /// The next frame, which may be data.
+    pub(crate) async fn receive_frame(&mut self) -> io::Result<Frame> {
+        self.next_frame(MAX_DATA_SIZE, DATA_BUFFER_SIZE).await
     }
 
-    /// Another frame of data, if it has been read along with the last.
-    pub(crate) fn buffered_data(&mut self) -> io::Result<Option<Bytes>> {
-        self.take_frame(MAX_DATA_SIZE)?.map(Frame::unpack).transpose()
+    /// Another frame, if it has been read along with the last.
+    pub(crate) fn buffered_frame(&mut self) -> io::Result<Option<Frame>> {
+        self.take_frame(MAX_DATA_SIZE)
     }
 
     /// How much has come of frames that have not been taken yet.
@@ -146,9 +140,9 @@ impl Receiver {
 
     fn take_frame(&mut self, max_size: usize) -> io::Result<Option<Frame>> {
         let Some(mut header) = self.buffer.get(..HEADER_SIZE) else { return Ok(None) };
-        let (size, unpacked_size) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
+        let (size, data_size) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
         let checksum = header.get_u32_le();
-        if size.max(unpacked_size) > max_size {
+        if size.max(data_size) > max_size {
             return Err(io::Error::other("a frame is too large"));
         }
         if self.buffer.len() < HEADER_SIZE + size {
@@ -161,21 +155,29 @@ impl Receiver {
         if xxh3_64(&payload) as u32 != checksum {
             return Err(io::Error::other("a frame fails its checksum"));
         }
-        Ok(Some(Frame { payload, unpacked_size }))
+        Ok(Some(Frame { payload, data_size }))
     }
 }
 
-struct Frame {
+/// A message or data. Only members send data, so no stranger reaches the decompressor.
+pub(crate) struct Frame {
     payload: Bytes,
-    /// 0 if it is not packed.
-    unpacked_size: usize,
+    /// 0 for a message. Data is packed if the payload is shorter than this.
+    data_size: usize,
 }
 
 impl Frame {
-    fn unpack(self) -> io::Result<Bytes> {
-        match self.unpacked_size {
-            0 => Ok(self.payload),
-            size => packing::unpack(&self.payload, size),
+    /// None if it is data.
+    pub(crate) fn message<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        let decode = || postcard::from_bytes(&self.payload).map_err(io::Error::other);
+        (self.data_size == 0).then(decode).transpose()
+    }
+
+    pub(crate) fn data(self) -> io::Result<Bytes> {
+        match self.data_size.cmp(&self.payload.len()) {
+            Ordering::Less => Err(io::Error::other("a message came in place of data")),
+            Ordering::Equal => Ok(self.payload),
+            Ordering::Greater => packing::unpack(&self.payload, self.data_size),
         }
     }
 }

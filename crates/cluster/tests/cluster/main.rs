@@ -6,12 +6,14 @@ mod strain;
 mod switchover;
 
 use std::fs;
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
 
-use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Unavailable, Url};
+use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Tuning, Unavailable, Url};
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
 use abreast_store::Change;
-use harness::{Cluster, eventually, get, name, put};
+use harness::{Cluster, eventually, get, name, put, small};
 
 #[test]
 fn writes_reach_every_backup_and_the_log_is_trimmed() {
@@ -291,6 +293,25 @@ fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
     cluster.write(100);
     cluster.check();
     assert_eq!(get(&cluster.node(primary).service().unwrap(), b"planted"), None);
+}
+
+#[test]
+fn the_log_gets_round_a_lost_hub_and_a_lost_primary() {
+    let mut cluster = Cluster::start_with(Tuning { hubs: NonZeroUsize::MIN, ..small() }, None);
+    // Each node is lost in turn, so hubs and primaries are among them.
+    for index in 0..4 {
+        // Longer than the detour with which each stream begins.
+        let until = Instant::now() + Duration::from_millis(1500);
+        while Instant::now() < until {
+            cluster.write(10);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        cluster.kill(index);
+        cluster.write(500);
+        cluster.check();
+        cluster.launch(index);
+        cluster.settle();
+    }
 }
 
 #[test]

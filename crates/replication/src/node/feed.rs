@@ -11,7 +11,7 @@ use super::log::Work;
 use super::peers::Peer;
 use crate::message::{Message, Plan, Pong, Request, Want};
 use crate::weakening::Weakening;
-use crate::{Output, StoreHealth, StreamId, Time};
+use crate::{Name, Output, StoreHealth, StreamId, Time};
 
 /// A new one starts from nothing, which voids what the follower confirmed before.
 #[derive(Debug)]
@@ -43,6 +43,11 @@ impl Peer {
 }
 
 impl Node {
+    /// What `name` has confirmed on the stream that this node now sends it, if there is one.
+    pub fn confirmed(&self, name: Name) -> Position {
+        self.peer(name).map_or(Position::ZERO, Peer::confirmed)
+    }
+
     /// How far the log may be trimmed without sending a peer that is catching up back to a
     /// checkpoint. Only a disk that is running out of room is a reason to go beyond it.
     pub fn trim_limit(&self) -> Position {

@@ -88,15 +88,15 @@ async fn no_frame_with_a_good_checksum_can_crash_a_decoder() {
     let mut rng = StdRng::seed_from_u64(2);
     let mut understood = 0;
     for _ in 0..200_000 {
-        let unpacked_size = if rng.random_bool(0.2) { rng.random_range(0..200) } else { 0 };
-        let buffer = frame(&noise(&mut rng, 120), unpacked_size)[..].into();
+        let data_size = if rng.random_bool(0.2) { rng.random_range(0..200) } else { 0 };
+        let buffer = frame(&noise(&mut rng, 120), data_size)[..].into();
         let mut receiver = Receiver { stream: Box::new(tokio::io::empty()), buffer };
         understood += u32::from(match rng.random_range(0..5) {
             0 => receiver.receive::<Note>().await.is_ok(),
             1 => receiver.receive::<Envelope>().await.is_ok(),
             2 => receiver.receive::<Request>().await.is_ok(),
             3 => receiver.receive::<StreamId>().await.is_ok(),
-            _ => receiver.receive_data().await.is_ok_and(|data| Batch::decode(data).is_ok()),
+            _ => next_data(&mut receiver).await.is_ok_and(|data| Batch::decode(data).is_ok()),
         });
     }
     assert!((10_000..190_000).contains(&understood), "{understood}");
@@ -114,7 +114,7 @@ fn noise(rng: &mut StdRng, max_len: usize) -> Vec<u8> {
     (0..len).map(byte).collect()
 }
 
-fn frame(payload: &[u8], unpacked_size: u32) -> Vec<u8> {
-    let header = [payload.len() as u32, unpacked_size, xxh3_64(payload) as u32];
+fn frame(payload: &[u8], data_size: u32) -> Vec<u8> {
+    let header = [payload.len() as u32, data_size, xxh3_64(payload) as u32];
     [header.map(u32::to_le_bytes).as_flattened(), payload].concat()
 }

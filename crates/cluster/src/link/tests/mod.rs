@@ -25,6 +25,10 @@ async fn pair() -> (Sender, Receiver) {
     (caller.unwrap().sender, called.unwrap().receiver)
 }
 
+async fn next_data(receiver: &mut Receiver) -> io::Result<Bytes> {
+    receiver.receive_frame().await?.data()
+}
+
 #[tokio::test]
 async fn the_wrong_secret_cluster_or_name_is_refused_at_both_ends() {
     for (cluster, secret, to) in [(1, "guess", "b"), (2, "secret", "b"), (1, "secret", "c")] {
@@ -41,7 +45,7 @@ async fn data_arrives_whether_or_not_it_compresses() {
     let noise: Vec<u8> = (0..5000).map(|_| rand::random()).collect();
     for data in [&[][..], &[7; 5000], &noise] {
         sender.send_data(data).await.unwrap();
-        assert_eq!(receiver.receive_data().await.unwrap(), data);
+        assert_eq!(next_data(&mut receiver).await.unwrap(), data);
     }
 }
 
@@ -56,8 +60,8 @@ async fn a_batch_that_was_packed_before_is_not_taken_for_another_at_its_position
         let end = Mark { position: Position(1), ..Mark::default() };
         let batch = Batch::new([record.record()], end, Point::Plain);
         sender.send_batches(&[batch.clone(), batch.clone()], &packer).await.unwrap();
-        assert_eq!(receiver.receive_data().await.unwrap(), batch.bytes());
-        assert_eq!(receiver.receive_data().await.unwrap(), batch.bytes());
+        assert_eq!(next_data(&mut receiver).await.unwrap(), batch.bytes());
+        assert_eq!(next_data(&mut receiver).await.unwrap(), batch.bytes());
     }
 }
 
@@ -72,6 +76,6 @@ async fn an_oversized_or_damaged_frame_is_an_error() {
     for frame in [&[255; 12][..], &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7]] {
         let (mut sender, mut receiver) = pair().await;
         sender.stream.write_all(frame).await.unwrap();
-        assert!(receiver.receive_data().await.is_err());
+        assert!(next_data(&mut receiver).await.is_err());
     }
 }
