@@ -62,6 +62,10 @@ At 300,000 writes/s with reads for 12 s, in one sandbox; CPU seconds, user + sys
 At 400,000/s the machine is full: about 20 µs a write on the primary, 12 on each backup and 7 in the load generator, or 25 of 32 vCPUs before
 compaction and eviction begin. The profile is flat; no function has 6%.
 
+Over minutes, **data beyond memory** matters more than either: six minutes at 250,000/s with `--memory 8GiB` fell to about 100,000, at 59 µs a write
+on the primary and 37 on a backup. That run was not profiled, and its acknowledgements were slow even before memory filled, which is unexplained. The
+smaller checkpoints of that setting, and their pacing, are the first suspects. Start there.
+
 With cores to spare, the limit is the viral album's shard: each of its transactions holds it for some 7 µs, mostly waiting for cache lines, which caps the
 primary near 700,000. Tuning will not reach 1,000,000. Commands in a block depend on each other only through their keys, so a batch could be given
 its positions first and then run key by key, each on one thread, with the hot key in a tight loop and no locks at all.
