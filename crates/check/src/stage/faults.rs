@@ -162,8 +162,9 @@ impl Scene<'_> {
     /// The newest saved writes end up on one disk only, whose node is the last to come back.
     fn lose_a_copy(&mut self) -> Result<()> {
         let mut holders = [self.primary, self.backups[0]];
-        self.cut(self.primary, self.backups[1]);
-        self.cut(self.primary, self.backups[2]);
+        for other in 1..NODES - 1 {
+            self.cut(self.primary, self.backups[other]);
+        }
         self.rest(50..1500);
         self.kill(&holders)?;
         holders.shuffle(&mut self.rng);
