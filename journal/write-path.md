@@ -63,8 +63,9 @@ At 400,000/s the machine is full: about 20 µs a write on the primary, 12 on eac
 compaction and eviction begin. The profile is flat; no function has 6%.
 
 Over minutes, **data beyond memory** matters more than either: six minutes at 250,000/s with `--memory 8GiB` fell to about 100,000, at 59 µs a write
-on the primary and 37 on a backup. That run was not profiled, and its acknowledgements were slow even before memory filled, which is unexplained. The
-smaller checkpoints of that setting, and their pacing, are the first suspects. Start there.
+on the primary and 37 on a backup. That run was not profiled, and its acknowledgements were slow even before memory filled. In a minute at
+200,000/s, all in memory, their p99 jumped to 119–203 ms every 10 s, which is the time between checkpoints. So steps 3 and 4 did not finish
+the job, and pacing may have made it worse. The cause is not known. Start there.
 
 With cores to spare, the limit is the viral album's shard: each of its transactions holds it for some 7 µs, mostly waiting for cache lines, which caps the
 primary near 700,000. Tuning will not reach 1,000,000. Commands in a block depend on each other only through their keys, so a batch could be given
