@@ -22,8 +22,9 @@ single runs of 4 to 20 s unless said. Machines of the same kind differed by 20%,
 2. **Sleeping with the viral album in hand,** on the sequencer or on a second shard, and **waiting for memory** while holding it. A dependent
    cache miss took 315 ns here, and an independent one 15. Now a transaction waits for a shard with nothing held, the sequencer spins, and a
    connection prefetches the keys of its next few requests before it locks any. With link-time optimisation and seals up to 2 ms apart:
-   153,000 → 538,000 write-only, on four threads.
-3. **Checkpoints of the viral album** held its shard nine tenths of the time for a tenth of a second. They now let go after 20 µs.
+   153,000 write-only (12 threads, three backups) → 490,000 on 16 threads and 538,000 on four (one backup, another machine, so not like for like).
+3. **Checkpoints of the viral album** held its shard, by our reckoning from the code, nine tenths of the time for a tenth of a second. They now let go
+   after 20 µs. Neither that figure nor the gain was measured by itself.
 4. **Needless writes to shared cache lines** (flags set that were set already), and waiters that slept and so made each unlock a system call.
    With both gone, and shards of unequal sizes so that their tables do not all double at once: 487,000 → 576,000 on 4 threads, and 612,000 → 691,000 on 12.
 5. **Data larger than memory** (`--memory 512MiB`, one backup, busy machine). Each miss went to another thread, and RocksDB looked up a piece
@@ -50,8 +51,8 @@ At 300,000 writes/s with reads for 12 s, in one sandbox; CPU seconds, user + sys
 ## Wrong guesses
 
 - *More threads would be faster.* Two threads spend 7.6 µs on a write and its share of reads, and eight spend 17 to 23. A cache line takes 200 ns to
-  change cores here, a hot transaction needs about twenty, and the vCPUs slow one another. At 400,000/s, six threads kept p99 at 28 ms where twelve
-  fell over a second behind. The default is now a quarter of the cores.
+  change cores here, a hot transaction needs about twenty by our count, and the vCPUs slow one another. At 400,000/s, six threads kept p99 at 28 ms where twelve
+  fell over a second behind; that was one run each, and a later pair with seven and twelve differed much less. The default is now a quarter of the cores.
 - *The first slow run was the busy machine's fault.* The idle one was barely better.
 - *Lower priority for replay and checkpoints would protect the acknowledgements.* At 400,000/s it gave 369,000, against 324,000 to 377,000 without, and made the lag worse. Not kept.
 - *Spreading each checkpoint over time* removes a burst that the per-second figures showed clearly. It was only run on a slower sandbox, where 400,000 was out of reach
@@ -67,6 +68,7 @@ on the primary and 37 on a backup. That run was not profiled, and its acknowledg
 200,000/s, all in memory, their p99 jumped to 119–203 ms every 10 s, which is the time between checkpoints. So steps 3 and 4 did not finish
 the job, and pacing may have made it worse. The cause is not known. Start there.
 
-With cores to spare, the limit is the viral album's shard: each of its transactions holds it for some 7 µs, mostly waiting for cache lines, which caps the
-primary near 700,000. Tuning will not reach 1,000,000. Commands in a block depend on each other only through their keys, so a batch could be given
+With cores to spare, the limit is the viral album's shard: a transaction held its locks for 5.7 µs on average with eight threads and 3.5 with one, and the
+primary stops at 580,000 to 690,000. That the viral ones take some 7 µs, mostly waiting for cache lines, is inferred from this; they were not timed apart.
+Tuning is unlikely to reach 1,000,000. Commands in a block depend on each other only through their keys, so a batch could be given
 its positions first and then run key by key, each on one thread, with the hot key in a tight loop and no locks at all.

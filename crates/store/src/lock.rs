@@ -1,6 +1,6 @@
 //! A shard's lock: the standard one, and a way of waiting for it that survives a busy machine.
 //!
-//! A viral album's shard is locked a hundred thousand times a second, for a microsecond or two.
+//! A viral album's shard is locked a hundred thousand times a second, for several microseconds.
 //! A lock that is ever *handed* to a sleeping thread, as a fair one is, then stays taken until that
 //! thread gets a core; on a full machine that is milliseconds, everybody else goes to sleep behind
 //! it, and the queue never clears. So waiters spin for longer than a usual hold, and whoever is
