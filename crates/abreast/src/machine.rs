@@ -16,23 +16,6 @@ pub(crate) fn memory() -> u64 {
     container.and_then(|limit| limit.trim().parse().ok()).unwrap_or(installed).min(installed)
 }
 
-/// Huge pages, and freed memory kept for reuse, make the allocator faster. They also cost some
-/// hundreds of MiB, which a node with little `memory` cannot afford. Call it before any thread starts.
-#[allow(unsafe_code)]
-pub(crate) fn tune_allocator(memory: u64) {
-    const PLENTY: u64 = 2 << 30;
-    /// `mi_option_purge_delay`, which the bindings do not name.
-    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
-    if memory < PLENTY {
-        // A kernel that refuses has none to give.
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
-    // Longer than the time between checkpoints, each of which frees what the next will want.
-    let delay_ms = if memory < PLENTY { 10 } else { 30_000 };
-    // SAFETY: it stores one integer, and no other thread exists to read it meanwhile.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, delay_ms) };
-}
-
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.
 pub(crate) fn raise_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

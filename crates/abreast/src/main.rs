@@ -1,6 +1,7 @@
 //! The command line.
 
 mod admin;
+mod allocator;
 mod backup;
 mod config;
 mod logging;
@@ -15,9 +16,6 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A key-value store with Redis's interface, whose backups keep pace with the primary.
 #[derive(Debug, Parser)]
@@ -71,8 +69,13 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(args) => node::run(*args),
         Command::Admin(command) => admin::run(command),
         Command::Backup(command) => backup::run(command).map(|()| ExitCode::SUCCESS),
-        Command::Bench(Bench::Load(args)) => abreast_bench::load::run(*args),
-        Command::Bench(Bench::Replay(args)) => abreast_bench::replay::run(*args),
+        Command::Bench(bench) => {
+            allocator::tune(machine::memory() / 5)?;
+            match bench {
+                Bench::Load(args) => abreast_bench::load::run(*args),
+                Bench::Replay(args) => abreast_bench::replay::run(*args),
+            }
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use rustix::net::sockopt;
 
 use crate::logging::Logging;
 use crate::security::{Coordinator, Ports, Security};
-use crate::{machine, repair};
+use crate::{allocator, machine, repair};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -102,7 +102,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
-    machine::tune_allocator(memory.as_u64());
+    allocator::tune(memory.as_u64())?;
     let others = args.sentinel_listen.iter().chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
         args.security.permit_listening(address)?;

@@ -71,6 +71,9 @@ impl Upcoming {
         }
     }
 
+    /// Adds a member of a key, or the place where a scan will start. The key is added separately.
+    pub fn add_member(&mut self, _key: &[u8], _field: &[u8]) {}
+
     /// Whether more keys would be ignored.
     pub fn is_full(&self) -> bool {
         self.0.len() == Self::MOST

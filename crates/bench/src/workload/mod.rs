@@ -179,31 +179,47 @@ impl Workload {
 
 /// Things that exist, in no order. When it is full, a new one takes the place of a random one.
 /// They were made in albums drawn with the workload's skew, so a random pick has that skew too.
-struct Memory<T>(Vec<T>);
+struct Memory<T> {
+    /// All are full but the last. Growing one long list would stall a thread that is keeping time.
+    chunks: Vec<Vec<T>>,
+    len: usize,
+}
 
 impl<T: Copy> Memory<T> {
+    const CHUNK: usize = 1 << 12;
+
     fn new() -> Self {
-        // Untouched pages cost nothing, whereas growing would stall a thread that is keeping time.
-        Self(Vec::with_capacity(MEMORY))
+        Self { chunks: Vec::new(), len: 0 }
     }
 
     fn put(&mut self, thing: T, rng: &mut SmallRng) {
-        if self.0.len() < MEMORY {
-            self.0.push(thing);
-        } else {
-            self.0[rng.random_range(0..MEMORY)] = thing;
+        if self.len == MEMORY {
+            *self.at(rng.random_range(0..MEMORY)) = thing;
+            return;
         }
+        if self.len == self.chunks.len() * Self::CHUNK {
+            self.chunks.push(Vec::with_capacity(Self::CHUNK));
+        }
+        self.chunks[self.len / Self::CHUNK].push(thing);
+        self.len += 1;
     }
 
-    fn peek(&self, rng: &mut SmallRng) -> Option<T> {
-        self.any_index(rng).map(|index| self.0[index])
+    fn peek(&mut self, rng: &mut SmallRng) -> Option<T> {
+        self.any_index(rng).map(|index| *self.at(index))
     }
 
     fn take(&mut self, rng: &mut SmallRng) -> Option<T> {
-        self.any_index(rng).map(|index| self.0.swap_remove(index))
+        let index = self.any_index(rng)?;
+        self.len -= 1;
+        let last = self.chunks[self.len / Self::CHUNK].pop()?;
+        Some(if index == self.len { last } else { std::mem::replace(self.at(index), last) })
+    }
+
+    fn at(&mut self, index: usize) -> &mut T {
+        &mut self.chunks[index / Self::CHUNK][index % Self::CHUNK]
     }
 
     fn any_index(&self, rng: &mut SmallRng) -> Option<usize> {
-        (!self.0.is_empty()).then(|| rng.random_range(0..self.0.len()))
+        (self.len > 0).then(|| rng.random_range(0..self.len))
     }
 }
