@@ -7,6 +7,7 @@ use abreast_view::{Interrupted, View};
 
 use crate::args::Args;
 use crate::failure::{Failure, Outcome, TOO_LARGE, arity_text};
+use crate::layout::Hint;
 use crate::limits::MAX_REPLY_BYTES;
 use crate::table;
 
@@ -47,6 +48,7 @@ pub struct Command {
     /// Its number of arguments, the name included; or, negated, the least number.
     pub(crate) arity: i8,
     pub(crate) keys: Keys,
+    pub(crate) hint: Option<Hint>,
     pub(crate) summary: &'static str,
     /// Its cost, where that is not Redis's.
     pub(crate) cost: Option<&'static str>,
@@ -113,6 +115,15 @@ impl Command {
                 let counted = after_name.clone().skip(at).take(count.try_into().unwrap_or(0));
                 after_name.take(at - 1).chain(counted).for_each(each);
             }
+        }
+    }
+
+    /// Passes on a key and a field for the first members that it will probably touch, if its
+    /// collection is a large one, or for where it will start to scan. It must accept `args`.
+    #[inline]
+    pub fn likely_members(&self, args: &[&[u8]], mut each: impl FnMut(&[u8], &[u8])) {
+        if let Some(hint) = self.hint {
+            hint.fields(args, |field| each(args[1], field));
         }
     }
 

@@ -1,12 +1,14 @@
 //! Every command. Lookup, locking, `COMMAND` and the reference page all come from here.
 //!
-//! A row is a name, an arity (see [`Command::arity`]), the keys, a handler and a summary.
+//! A row is a name, an arity (see [`Command::arity`]), the keys, a handler and a summary. It may
+//! go on to say what the command costs, and where in a collection it starts (see [`Hint`]).
 
 use crate::command::{Access, Command, Handler, Keys};
 use crate::handlers::algebra::{self, DIFF, INTER, UNION};
 use crate::handlers::maps::{self, HASH, SET, ZSET};
 use crate::handlers::ranges::{self, LEX, RANK, SCORE};
 use crate::handlers::{expiry, hashes, keys, lists, scans, sets, sorted_sets, strings};
+use crate::layout::Hint::{self, Back, Front, Highest, Indexed, Lowest, Member, Ranked, Scored};
 
 /// Commands that belong together.
 pub(crate) struct Group {
@@ -76,40 +78,40 @@ const STRINGS: &[Command] = &[
 
 #[rustfmt::skip]
 const HASHES: &[Command] = &[
-    write("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields."),
-    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists."),
-    read("hget", 3, ONE, hashes::hget, "Reads a field."),
+    write("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields.").at(Member(2)),
+    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").at(Member(2)),
+    read("hget", 3, ONE, hashes::hget, "Reads a field.").at(Member(2)),
     read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
-    write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field."),
-    write("hincrbyfloat", 4, ONE, hashes::hincrbyfloat, "Adds to a decimal number in a field."),
+    write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field.").at(Member(2)),
+    write("hincrbyfloat", 4, ONE, hashes::hincrbyfloat, "Adds to a decimal number in a field.").at(Member(2)),
     read("hkeys", 2, ONE, hashes::hkeys, "Lists the fields."),
     read("hlen", 2, ONE, maps::len::<HASH>, "Counts the fields."),
-    read("hmget", -3, ONE, hashes::hmget, "Reads several fields."),
-    write("hmset", -4, ONE, hashes::hmset, "Sets fields, and answers OK."),
+    read("hmget", -3, ONE, hashes::hmget, "Reads several fields.").at(Member(2)),
+    write("hmset", -4, ONE, hashes::hmset, "Sets fields, and answers OK.").at(Member(2)),
     read("hrandfield", -2, ONE, maps::random::<HASH>, "Draws fields at random.").costs(DRAWS),
     read("hscan", -3, ONE, scans::hscan, "Reads some fields, from a cursor."),
-    write("hset", -4, ONE, hashes::hset, "Sets fields."),
-    write("hsetnx", 4, ONE, hashes::hsetnx, "Sets a field, if it does not exist."),
-    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value."),
+    write("hset", -4, ONE, hashes::hset, "Sets fields.").at(Member(2)),
+    write("hsetnx", 4, ONE, hashes::hsetnx, "Sets a field, if it does not exist.").at(Member(2)),
+    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value.").at(Member(2)),
     read("hvals", 2, ONE, hashes::hvals, "Lists the values."),
 ];
 
 #[rustfmt::skip]
 const SETS: &[Command] = &[
-    write("sadd", -3, ONE, sets::sadd, "Adds members."),
+    write("sadd", -3, ONE, sets::sadd, "Adds members.").at(Member(2)),
     read("scard", 2, ONE, maps::len::<SET>, "Counts the members."),
     read("sdiff", -2, ALL, algebra::sets::<DIFF>, "Lists what is in the first set and no other."),
     write("sdiffstore", -3, ALL, algebra::sstore::<DIFF>, "Stores a difference.").costs(STORES),
     read("sinter", -2, ALL, algebra::sets::<INTER>, "Lists what is in every set."),
     read("sintercard", -3, COUNTED, algebra::sintercard, "Counts what is in every set."),
     write("sinterstore", -3, ALL, algebra::sstore::<INTER>, "Stores an intersection.").costs(STORES),
-    read("sismember", 3, ONE, maps::has::<SET>, "Says whether something is a member."),
+    read("sismember", 3, ONE, maps::has::<SET>, "Says whether something is a member.").at(Member(2)),
     read("smembers", 2, ONE, sets::smembers, "Lists the members."),
-    read("smismember", -3, ONE, sets::smismember, "Says which of several are members."),
+    read("smismember", -3, ONE, sets::smismember, "Says which of several are members.").at(Member(2)),
     write("smove", 4, TWO, sets::smove, "Moves a member to another set."),
     write("spop", -2, ONE, sets::spop, "Removes members at random."),
     read("srandmember", -2, ONE, maps::random::<SET>, "Draws members at random.").costs(DRAWS),
-    write("srem", -3, ONE, maps::remove::<SET>, "Removes members."),
+    write("srem", -3, ONE, maps::remove::<SET>, "Removes members.").at(Member(2)),
     read("sscan", -3, ONE, scans::sscan, "Reads some members, from a cursor."),
     read("sunion", -2, ALL, algebra::sets::<UNION>, "Lists what is in any of the sets."),
     write("sunionstore", -3, ALL, algebra::sstore::<UNION>, "Stores a union.").costs(STORES),
@@ -117,59 +119,59 @@ const SETS: &[Command] = &[
 
 #[rustfmt::skip]
 const SORTED_SETS: &[Command] = &[
-    write("zadd", -4, ONE, sorted_sets::zadd, "Adds members or sets their scores. Takes NX, XX, GT, LT, CH and INCR."),
+    write("zadd", -4, ONE, sorted_sets::zadd, "Adds members or sets their scores. Takes NX, XX, GT, LT, CH and INCR.").at(Scored),
     read("zcard", 2, ONE, maps::len::<ZSET>, "Counts the members."),
     read("zcount", 4, ONE, ranges::count::<SCORE>, "Counts the members between two scores.").costs(COUNTS),
     read("zdiff", -3, COUNTED, algebra::zsets::<DIFF>, "Lists what is in the first set and no other."),
     write("zdiffstore", -4, ONE_AND_COUNTED, algebra::zstore::<DIFF>, "Stores a difference.").costs(STORES),
-    write("zincrby", 4, ONE, sorted_sets::zincrby, "Adds to a member's score."),
+    write("zincrby", 4, ONE, sorted_sets::zincrby, "Adds to a member's score.").at(Member(3)),
     read("zinter", -3, COUNTED, algebra::zsets::<INTER>, "Lists what is in every set."),
     read("zintercard", -3, COUNTED, algebra::zintercard, "Counts what is in every set."),
     write("zinterstore", -4, ONE_AND_COUNTED, algebra::zstore::<INTER>, "Stores an intersection.").costs(STORES),
     read("zlexcount", 4, ONE, ranges::count::<LEX>, "Counts the members between two strings.").costs(COUNTS),
     write("zmpop", -4, COUNTED, sorted_sets::zmpop, "Pops from the first set that has members."),
-    read("zmscore", -3, ONE, sorted_sets::zmscore, "Reads several scores."),
-    write("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members."),
-    write("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members."),
+    read("zmscore", -3, ONE, sorted_sets::zmscore, "Reads several scores.").at(Member(2)),
+    write("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members.").at(Highest),
+    write("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members.").at(Lowest),
     read("zrandmember", -2, ONE, maps::random::<ZSET>, "Draws members at random.").costs(DRAWS),
-    read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").costs(FROM_NEARER_END),
+    read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").costs(FROM_NEARER_END).at(Ranked),
     read("zrangebylex", -4, ONE, ranges::up::<LEX>, "Reads the members between two strings."),
     read("zrangebyscore", -4, ONE, ranges::up::<SCORE>, "Reads the members between two scores."),
     write("zrangestore", -5, TWO, ranges::zrangestore, "Stores a range.").costs(STORES),
-    read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").costs(FROM_NEARER_END),
-    write("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members."),
+    read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").costs(FROM_NEARER_END).at(Member(2)),
+    write("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members.").at(Member(2)),
     write("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings."),
     write("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks.").costs(FROM_NEARER_END),
     write("zremrangebyscore", 4, ONE, ranges::remove::<SCORE>, "Removes the members between two scores."),
-    read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").costs(FROM_NEARER_END),
+    read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").costs(FROM_NEARER_END).at(Highest),
     read("zrevrangebylex", -4, ONE, ranges::down::<LEX>, "Reads between two strings, highest first."),
     read("zrevrangebyscore", -4, ONE, ranges::down::<SCORE>, "Reads between two scores, highest first."),
-    read("zrevrank", -3, ONE, sorted_sets::zrevrank, "Gives a member's rank from the highest.").costs(FROM_NEARER_END),
+    read("zrevrank", -3, ONE, sorted_sets::zrevrank, "Gives a member's rank from the highest.").costs(FROM_NEARER_END).at(Member(2)),
     read("zscan", -3, ONE, scans::zscan, "Reads some members, from a cursor."),
-    read("zscore", 3, ONE, sorted_sets::zscore, "Reads a score."),
+    read("zscore", 3, ONE, sorted_sets::zscore, "Reads a score.").at(Member(2)),
     read("zunion", -3, COUNTED, algebra::zsets::<UNION>, "Lists what is in any of the sets."),
     write("zunionstore", -4, ONE_AND_COUNTED, algebra::zstore::<UNION>, "Stores a union.").costs(STORES),
 ];
 
 #[rustfmt::skip]
 const LISTS: &[Command] = &[
-    read("lindex", 3, ONE, lists::lindex, "Reads an element.").costs("The same at any index."),
+    read("lindex", 3, ONE, lists::lindex, "Reads an element.").costs("The same at any index.").at(Indexed),
     write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(SHIFTS),
     read("llen", 2, ONE, lists::llen, "Counts the elements."),
     write("lmove", 5, TWO, lists::lmove, "Moves an element from an end of one list to an end of another."),
     write("lmpop", -4, COUNTED, lists::lmpop, "Pops from the first list that has elements."),
-    write("lpop", -2, ONE, lists::lpop, "Removes the first elements."),
+    write("lpop", -2, ONE, lists::lpop, "Removes the first elements.").at(Front),
     read("lpos", -3, ONE, lists::lpos, "Finds where an element is."),
-    write("lpush", -3, ONE, lists::lpush, "Adds elements at the front."),
-    write("lpushx", -3, ONE, lists::lpushx, "Adds elements at the front, if the list exists."),
-    read("lrange", 4, ONE, lists::lrange, "Reads a range.").costs("The same from any index."),
+    write("lpush", -3, ONE, lists::lpush, "Adds elements at the front.").at(Front),
+    write("lpushx", -3, ONE, lists::lpushx, "Adds elements at the front, if the list exists.").at(Front),
+    read("lrange", 4, ONE, lists::lrange, "Reads a range.").costs("The same from any index.").at(Indexed),
     write("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(SHIFTS),
     write("lset", 4, ONE, lists::lset, "Replaces an element.").costs("The same at any index."),
     write("ltrim", 4, ONE, lists::ltrim, "Keeps only a range.").costs("The lesser of what goes and what stays."),
-    write("rpop", -2, ONE, lists::rpop, "Removes the last elements."),
+    write("rpop", -2, ONE, lists::rpop, "Removes the last elements.").at(Back),
     write("rpoplpush", 3, TWO, lists::lmove, "Moves the last element to the front of another list."),
-    write("rpush", -3, ONE, lists::rpush, "Adds elements at the back."),
-    write("rpushx", -3, ONE, lists::rpushx, "Adds elements at the back, if the list exists."),
+    write("rpush", -3, ONE, lists::rpush, "Adds elements at the back.").at(Back),
+    write("rpushx", -3, ONE, lists::rpushx, "Adds elements at the back, if the list exists.").at(Back),
 ];
 
 #[rustfmt::skip]
@@ -239,7 +241,7 @@ type Text = &'static str;
 
 const fn server(name: Text, arity: i8, summary: Text) -> Command {
     let (access, keys) = (Access::Server, Keys::None);
-    Command { name, access, arity, keys, summary, cost: None, handler: None }
+    Command { name, access, arity, keys, hint: None, summary, cost: None, handler: None }
 }
 
 const fn read(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
@@ -251,6 +253,10 @@ const fn write(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Tex
 }
 
 impl Command {
+    const fn at(self, hint: Hint) -> Self {
+        Self { hint: Some(hint), ..self }
+    }
+
     const fn costs(self, cost: Text) -> Self {
         Self { cost: Some(cost), ..self }
     }

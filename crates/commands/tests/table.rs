@@ -25,6 +25,15 @@ fn each_command_is_found_by_its_name_alone() {
 }
 
 #[test]
+fn a_hint_needs_no_more_arguments_than_the_arity_promises() {
+    for command in Command::all() {
+        for argc in (1..8).filter(|&argc| command.accepts(argc)) {
+            command.likely_members(&vec![&b"1"[..]; argc], |_, field| assert!(!field.is_empty()));
+        }
+    }
+}
+
+#[test]
 fn command_describes_the_table() {
     let mut local = Local::default();
     for (request, reply) in [

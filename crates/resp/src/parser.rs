@@ -55,7 +55,10 @@ pub enum ProtocolError {
 #[derive(Debug)]
 pub struct Parser {
     limits: Limits,
+    /// Those of the whole requests that are not yet forgotten, and then the current request's.
     args: Vec<Range<usize>>,
+    /// How many of `args` belong to whole requests.
+    whole_args: usize,
     /// The bytes of the current request that need no second look. Zero between requests.
     scanned: usize,
     /// The arguments that the current array still lacks.
@@ -65,7 +68,7 @@ pub struct Parser {
 impl Parser {
     /// A parser that stands before a request.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, args: Vec::new(), scanned: 0, missing: 0 }
+        Self { limits, args: Vec::new(), whole_args: 0, scanned: 0, missing: 0 }
     }
 
     /// Changes the limits, as when a client has authenticated.
@@ -78,25 +81,29 @@ impl Parser {
     /// cannot be parsed a second time.
     #[inline]
     pub fn parse(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
-        if self.scanned == 0 {
-            self.args.clear();
-            self.args.shrink_to(KEPT_ARGS);
-        }
         let outcome = match input.first() {
             None => Ok(None),
             Some(b'*') => self.parse_array(input),
             Some(_) => self.parse_inline(input),
         };
         if !matches!(outcome, Ok(None)) {
-            self.scanned = 0;
+            (self.scanned, self.whole_args) = (0, self.args.len());
         }
         outcome
     }
 
-    /// Where the arguments of the request just parsed lie in its input. A blank request has none.
+    /// The arguments of the whole requests since [`forget_args`](Self::forget_args), in order: where
+    /// each lies in its own request's input. A blank request has none.
     #[inline]
     pub fn args(&self) -> &[Range<usize>] {
-        &self.args
+        &self.args[..self.whole_args]
+    }
+
+    /// Empties [`args`](Self::args).
+    #[inline]
+    pub fn forget_args(&mut self) {
+        self.args.drain(..std::mem::take(&mut self.whole_args));
+        self.args.shrink_to(KEPT_ARGS);
     }
 
     #[inline]
@@ -148,7 +155,7 @@ impl Parser {
             return if allowed == limit { Err(ProtocolError::InlineTooBig) } else { Ok(None) };
         };
         inline::split(&mut input[..from + offset], &mut self.args)?;
-        if self.args.len() > self.limits.max_args {
+        if self.args.len() - self.whole_args > self.limits.max_args {
             return Err(ProtocolError::InlineTooBig);
         }
         Ok(Some(from + offset + 1))

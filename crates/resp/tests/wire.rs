@@ -19,6 +19,7 @@ fn parse_all(input: &[u8], step: usize) -> (Vec<Request>, Option<ProtocolError>)
                 Ok(Some(len)) => {
                     requests
                         .push(parser.args().iter().map(|a| buffer[a.clone()].to_vec()).collect());
+                    parser.forget_args();
                     buffer.drain(..len);
                 }
                 Err(error) => return (requests, Some(error)),

@@ -4,17 +4,13 @@
 //! have to read the disk, wait for a lock or work for long is interrupted instead, and is run again
 //! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
 
-use std::ops::ControlFlow;
-
 use abreast_cluster::{Service, Unavailable, wall_ms};
-use abreast_commands::Command;
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Pace, Scope, Store, Upcoming, Versioned};
+use abreast_store::{Pace, Scope, Store, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
-use crate::input::Input;
 
 /// A patient job is interrupted only by a checkpoint that it outlasts or a key that expires under
 /// it. If that happens this often, it will go on happening.
@@ -45,25 +41,6 @@ pub(crate) enum Outcome {
     Overloaded,
     /// It needs a thread of its own.
     TooSlow,
-}
-
-/// Has the store fetch the keys of the next few requests together. One at a time, waiting for
-/// memory would be most of what they cost, and much of it with a hot key locked.
-#[inline]
-pub(crate) fn warm_up(service: &Service, input: &mut Input) {
-    if input.has_looked_ahead() {
-        return;
-    }
-    let mut keys = Upcoming::default();
-    input.look_ahead(|args| {
-        if let [name, _, ..] = args
-            && let Some(command) = Command::find(name).filter(|c| c.accepts(args.len()))
-        {
-            command.keys(args, |key| keys.add(key));
-        }
-        if keys.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    });
-    service.store.warm(keys);
 }
 
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
@@ -166,6 +143,7 @@ fn transact(
 
 #[cfg(test)]
 mod tests {
+    use abreast_commands::Command;
     use abreast_log::{Epoch, Point};
     use abreast_resp::Protocol;
     use abreast_store::Options;

@@ -72,8 +72,9 @@ async fn sign_in(
     while client.role.is_none() {
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, client.protocol);
+        input.parse_next();
         let goes_on = match input.peek().transpose() {
-            Some(Ok(args)) => Some(answer(client, &args, &mut reply)),
+            Some(Ok(request)) => Some(request.with_args(|args| answer(client, args, &mut reply))),
             Some(Err(error)) => {
                 reply.error(format!("ERR {error}"));
                 Some(false)

@@ -1,7 +1,9 @@
-//! A connection's requests, on their way in.
+//! A connection's requests, on their way in. They are parsed a group at a time, so that the store
+//! can be told what is coming, and then answered one by one.
 
-use std::ops::ControlFlow;
+use std::ops::Range;
 
+use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
 use smallvec::SmallVec;
 
@@ -10,77 +12,111 @@ use crate::output::KEEP_BYTES;
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
 
-/// Larger requests are not looked at ahead of time.
-const SCOUT_LIMITS: Limits = Limits { max_request_bytes: KEEP_BYTES, max_args: 256 };
-
 /// One request's name and arguments.
-pub(crate) type Args<'a> = SmallVec<[&'a [u8]; 6]>;
+type Args<'a> = SmallVec<[&'a [u8]; 24]>;
+
+/// A whole request.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    /// The command that it names, whether or not the arguments suit it.
+    pub(crate) command: Option<&'static Command>,
+    pub(crate) bytes: &'a [u8],
+    /// Where its name and arguments lie in `bytes`.
+    pub(crate) places: &'a [Range<usize>],
+}
+
+impl<'a> Request<'a> {
+    #[inline]
+    pub(crate) fn with_args<T>(self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
+        let mut args = Args::new();
+        args.extend(self.places.iter().map(|place| &self.bytes[place.clone()]));
+        take(&args)
+    }
+}
+
+/// What is remembered of a request that has been parsed.
+#[derive(Debug)]
+struct Parsed {
+    command: Option<&'static Command>,
+    len: usize,
+    /// Which of the parser's arguments are its own.
+    args: Range<usize>,
+}
 
 #[derive(Debug)]
 pub(crate) struct Input {
     bytes: Vec<u8>,
-    /// Where the current request starts.
+    /// Where the current request starts. It stays current until it has been answered.
     start: usize,
-    /// Its length, once it is whole. It stays current until it has been answered.
-    whole: Option<usize>,
+    /// Where the group ends. Never before `start`.
+    parsed_to: usize,
     parser: Parser,
-    /// How far [`look_ahead`](Self::look_ahead) has come, and its own parser.
-    looked_to: usize,
-    scout: Parser,
+    group: Vec<Parsed>,
+    /// How many of `group` have been answered.
+    answered: usize,
+    /// What comes after the group, if that is not a request.
+    error: Option<ProtocolError>,
 }
 
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (parser, scout) = (Parser::new(limits), Parser::new(SCOUT_LIMITS));
-        Self { bytes: Vec::new(), start: 0, whole: None, parser, looked_to: 0, scout }
+        let (bytes, start, parsed_to, group, answered, error) = Default::default();
+        Self { bytes, start, parsed_to, parser: Parser::new(limits), group, answered, error }
     }
 
-    /// Applies from the next request on.
+    /// Applies to the requests that have not been parsed yet.
     pub(crate) fn set_limits(&mut self, limits: Limits) {
         self.parser.set_limits(limits);
     }
 
-    /// The current request, if all of it has arrived.
+    /// Adds the next request to the group, if all of it has arrived.
     #[inline]
-    pub(crate) fn peek(&mut self) -> Result<Option<Args<'_>>, ProtocolError> {
-        if self.whole.is_none() {
-            self.whole = self.parser.parse(&mut self.bytes[self.start..])?;
+    pub(crate) fn parse_next(&mut self) -> Option<Request<'_>> {
+        if self.error.is_some() {
+            return None;
         }
-        let request = &self.bytes[self.start..];
-        Ok(self.whole.map(|_| self.parser.args().iter().map(|at| &request[at.clone()]).collect()))
+        let bytes = &mut self.bytes[self.parsed_to..];
+        let len =
+            self.parser.parse(bytes).inspect_err(|error| self.error = Some(*error)).ok()??;
+        let args = self.group.last().map_or(0, |last| last.args.end)..self.parser.args().len();
+        let places = &self.parser.args()[args.clone()];
+        let command = places.first().and_then(|name| Command::find(&bytes[name.clone()]));
+        self.group.push(Parsed { command, len, args });
+        self.parsed_to += len;
+        Some(Request { command, bytes: &bytes[..len], places })
     }
 
-    /// Whether [`look_ahead`](Self::look_ahead) has been past the current request.
-    pub(crate) fn has_looked_ahead(&self) -> bool {
-        self.looked_to > self.start || self.backlog() == 0
+    /// Whether every request that has been parsed has been answered.
+    pub(crate) fn needs_parsing(&self) -> bool {
+        self.group.is_empty()
     }
 
-    /// Shows `look` the requests from the current one on, until it has had enough.
-    pub(crate) fn look_ahead(&mut self, mut look: impl FnMut(&[&[u8]]) -> ControlFlow<()>) {
-        self.looked_to = self.start;
-        // An inline request is changed by parsing it, so that is left to `peek`.
-        while let request @ [b'*', ..] = &mut self.bytes[self.looked_to..] {
-            let Ok(Some(len)) = self.scout.parse(request) else {
-                self.scout = Parser::new(SCOUT_LIMITS);
-                self.looked_to += 1;
-                return;
-            };
-            self.looked_to += len;
-            let args: Args<'_> = self.scout.args().iter().map(|at| &request[at.clone()]).collect();
-            if look(&args).is_break() {
-                return;
-            }
-        }
+    /// The current request, if it has been parsed.
+    #[inline]
+    pub(crate) fn peek(&self) -> Result<Option<Request<'_>>, ProtocolError> {
+        let Some(Parsed { command, len, args }) = self.group.get(self.answered) else {
+            return self.error.map_or(Ok(None), Err);
+        };
+        let (bytes, places) =
+            (&self.bytes[self.start..][..*len], &self.parser.args()[args.clone()]);
+        Ok(Some(Request { command: *command, bytes, places }))
     }
 
     /// Goes on to the next request.
+    #[inline]
     pub(crate) fn pop(&mut self) {
-        self.start += self.whole.take().expect("only a whole request is answered");
+        self.start += self.group[self.answered].len;
+        self.answered += 1;
+        if self.answered == self.group.len() {
+            self.answered = 0;
+            self.group.clear();
+            self.parser.forget_args();
+        }
     }
 
     /// The buffer to read more into.
     pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
-        self.looked_to = self.looked_to.saturating_sub(self.start);
+        self.parsed_to -= self.start;
         self.bytes.drain(..std::mem::take(&mut self.start));
         if self.bytes.is_empty() {
             self.bytes.shrink_to(KEEP_BYTES);

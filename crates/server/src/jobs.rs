@@ -10,7 +10,7 @@ use abreast_store::{Scope, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
 use crate::execute::Job;
-use crate::input::Args;
+use crate::input::Request;
 use crate::local::Client;
 use crate::output::KEEP_BYTES;
 
@@ -109,26 +109,24 @@ impl Job for Watch<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
     bytes: Vec<u8>,
-    args: Vec<Range<usize>>,
-    /// Each command, and which of `args` are its own.
-    commands: Vec<(&'static Command, Range<usize>)>,
+    places: Vec<Range<usize>>,
+    /// Each command, and which of `bytes` and of `places` are its own.
+    commands: Vec<(&'static Command, Range<usize>, Range<usize>)>,
     writes: bool,
 }
 
 impl Queue {
-    pub(crate) fn push(&mut self, command: &'static Command, args: &[&[u8]]) {
-        let first = self.args.len();
-        for arg in args {
-            self.args.push(self.bytes.len()..self.bytes.len() + arg.len());
-            self.bytes.extend_from_slice(arg);
-        }
-        self.commands.push((command, first..self.args.len()));
+    pub(crate) fn push(&mut self, command: &'static Command, request: Request<'_>) {
+        let (bytes, places) = (self.bytes.len(), self.places.len());
+        self.bytes.extend_from_slice(request.bytes);
+        self.places.extend_from_slice(request.places);
+        self.commands.push((command, bytes..self.bytes.len(), places..self.places.len()));
         self.writes |= command.access == Access::Write;
     }
 
     /// The memory that it takes.
     pub(crate) fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.args[..]) + size_of_val(&self.commands[..])
+        self.bytes.len() + size_of_val(&self.places[..]) + size_of_val(&self.commands[..])
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -140,14 +138,19 @@ impl Queue {
             *self = Self::default();
         }
         self.bytes.clear();
-        self.args.clear();
+        self.places.clear();
         self.commands.clear();
         self.writes = false;
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
-        self.commands.iter().map(|(command, args)| {
-            (*command, self.args[args.clone()].iter().map(|at| &self.bytes[at.clone()]).collect())
+    pub(crate) fn requests(&self) -> impl Iterator<Item = Request<'_>> {
+        self.iter().map(|(_, request)| request)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
+        self.commands.iter().map(|(command, bytes, places)| {
+            let (bytes, places) = (&self.bytes[bytes.clone()], &self.places[places.clone()]);
+            (*command, Request { command: Some(command), bytes, places })
         })
     }
 }
@@ -167,7 +170,9 @@ impl Job for Block<'_> {
     fn scope(&self) -> Scope {
         let mut scope = Scope::default();
         self.watched.keys().for_each(|key| scope.add(key));
-        self.queue.iter().for_each(|(command, args)| declare(&mut scope, command, &args));
+        for (command, request) in self.queue.iter() {
+            request.with_args(|args| declare(&mut scope, command, args));
+        }
         scope
     }
 
@@ -179,11 +184,14 @@ impl Job for Block<'_> {
             }
         }
         reply.array(self.queue.commands.len());
-        for (command, args) in self.queue.iter() {
-            match command.access {
-                Access::Server => self.client.answer(command, &args, reply),
-                Access::Read | Access::Write => command.run(view, &args, reply)?,
-            }
+        for (command, request) in self.queue.iter() {
+            request.with_args(|args| match command.access {
+                Access::Server => {
+                    self.client.answer(command, args, reply);
+                    Ok(())
+                }
+                Access::Read | Access::Write => command.run(view, args, reply),
+            })?;
         }
         Ok(())
     }

@@ -22,6 +22,7 @@ mod runner;
 mod sentinel;
 mod session;
 mod sweeper;
+mod warming;
 mod worker;
 
 use std::io::{self, Write};

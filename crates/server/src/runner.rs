@@ -41,6 +41,8 @@ pub(crate) enum Pause {
 pub(crate) struct Manner {
     /// [`Pace::Patient`] if this thread may block.
     pub(crate) patience: Pace,
+    /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
+    pub(crate) slow: bool,
     /// It came inside an `AT`, so its reply goes out with its position.
     pub(crate) wrapped: bool,
 }
@@ -68,7 +70,7 @@ impl Runner<'_> {
             Some(service) => execute(job, service, own_writes.is_some(), pace, &mut reply),
             None => Outcome::Refused(errors::LOADING),
         };
-        let mut outcome = if large { Outcome::TooSlow } else { attempt(Pace::Quick) };
+        let mut outcome = if large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
         // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
         let first_wait_for = own_writes.filter(|_| !writes);
         if matches!(outcome, Outcome::TooSlow)

@@ -12,13 +12,12 @@ use abreast_store::Pace;
 
 use crate::admin::{self, HeldBackup};
 use crate::buffers::Share;
-use crate::execute::warm_up;
-use crate::input::Input;
+use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::local::Client;
 use crate::output::Output;
 use crate::runner::{Manner, Pause, Runner};
-use crate::{REQUEST_LIMITS, auth, errors};
+use crate::{REQUEST_LIMITS, auth, errors, warming};
 
 /// A request with more arguments, or a block with more bytes, is too much work for a thread that
 /// has other clients.
@@ -85,15 +84,26 @@ impl Session {
     pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
         let started = (patience == Pace::Patient).then(Instant::now);
         let enough_output = self.output.end() + Share::LARGE;
+        // A thread is given only for a request that needs one.
+        let mut slow = patience == Pace::Patient;
         loop {
             if self.output.backlog() > self.client.server.buffers.allowance() {
                 return Pause::Output;
             }
-            if let Some(service) = &self.service {
-                warm_up(service, input);
+            if input.needs_parsing() {
+                let store = self.service.as_ref().map(|service| &*service.store);
+                warming::parse_group(
+                    input,
+                    store,
+                    (self.multi != Multi::No).then_some(&self.queue),
+                );
             }
             let handled = match input.peek() {
-                Ok(Some(args)) => self.handle(&args, Manner { patience, wrapped: false }),
+                Ok(Some(request)) => {
+                    let manner =
+                        Manner { patience, slow: std::mem::take(&mut slow), wrapped: false };
+                    request.with_args(|args| self.handle(request, args, manner))
+                }
                 Ok(None) => return Pause::Input,
                 Err(error) => {
                     self.reply().error(format!("ERR {error}"));
@@ -149,14 +159,14 @@ impl Session {
         Ok(())
     }
 
-    fn handle(&mut self, args: &[&[u8]], manner: Manner) -> Handled {
-        let Some(command) = self.look_up(args) else {
+    fn handle(&mut self, request: Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+        let Some(command) = self.admit(request.command, args) else {
             return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
         };
         if command.access != Access::Server {
             return match self.multi {
                 Multi::No => self.run_single(command, args, manner),
-                Multi::Open | Multi::Spoiled => self.enqueue(command, args),
+                Multi::Open | Multi::Spoiled => self.enqueue(command, request),
             };
         }
         match (command.name, self.multi != Multi::No) {
@@ -166,7 +176,7 @@ impl Session {
                 self.ok()
             }
             ("exec", true) => self.exec(manner),
-            ("at", _) => self.at(args, manner),
+            ("at", _) => self.at(request, args, manner),
             ("discard", true) => {
                 self.end_block();
                 self.ok()
@@ -186,7 +196,7 @@ impl Session {
                 self.multi = Multi::Spoiled;
                 self.error("ERR Command not allowed inside a transaction")
             }
-            (_, true) => self.enqueue(command, args),
+            (_, true) => self.enqueue(command, request),
             ("watch", false) => self.watch(&args[1..], manner),
             ("unwatch", false) => {
                 self.watched = Watched::new();
@@ -199,9 +209,13 @@ impl Session {
         }
     }
 
-    /// Finds the command and checks its arity, or else replies with why not.
-    fn look_up(&mut self, args: &[&[u8]]) -> Option<&'static Command> {
-        let found = Command::find(args.first()?);
+    /// Checks the command's arity and the client's role, or else replies with why not.
+    fn admit(
+        &mut self,
+        found: Option<&'static Command>,
+        args: &[&[u8]],
+    ) -> Option<&'static Command> {
+        args.first()?;
         let mut reply = self.output.reply(self.client.protocol);
         match found {
             None => unknown_command(args, &mut reply),
@@ -228,9 +242,9 @@ impl Session {
         Ok(())
     }
 
-    fn enqueue(&mut self, command: &'static Command, args: &[&[u8]]) -> Handled {
+    fn enqueue(&mut self, command: &'static Command, request: Request<'_>) -> Handled {
         if self.multi == Multi::Open {
-            self.queue.push(command, args);
+            self.queue.push(command, request);
         }
         let error = match self.queue.size() {
             size if size > REQUEST_LIMITS.max_request_bytes => errors::TOO_LARGE,
@@ -257,16 +271,17 @@ impl Session {
     }
 
     /// `AT min timeout-ms command [arg…]`.
-    fn at(&mut self, args: &[&[u8]], manner: Manner) -> Handled {
-        let inner = &args[3..];
+    fn at(&mut self, outer: Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+        let (inner, places) = (&args[3..], &outer.places[3..]);
+        let request = Request { command: Command::find(inner[0]), places, ..outer };
         let ends_block = self.multi != Multi::No && inner[0].eq_ignore_ascii_case(b"exec");
-        let writes = match Command::find(inner[0]).map(|command| (command.name, command.access)) {
+        let writes = match request.command.map(|command| (command.name, command.access)) {
             _ if ends_block => self.queue.writes(),
             _ if self.multi != Multi::No => {
                 self.multi = Multi::Spoiled;
                 return self.error("ERR inside MULTI, AT is only for EXEC");
             }
-            Some(("exec", _)) | None => return self.handle(inner, manner),
+            Some(("exec", _)) | None => return self.handle(request, inner, manner),
             Some((_, Access::Server)) => return self.error("ERR AT is only for data commands"),
             Some((_, access)) => access == Access::Write,
         };
@@ -280,7 +295,9 @@ impl Session {
                 }
                 errors::NOT_REACHED
             }
-            (Some(_), Some(_)) => return self.handle(inner, Manner { wrapped: true, ..manner }),
+            (Some(_), Some(_)) => {
+                return self.handle(request, inner, Manner { wrapped: true, ..manner });
+            }
             _ => errors::NOT_AN_INTEGER,
         };
         if ends_block {

@@ -79,6 +79,11 @@ impl Upcoming {
         self.0.len() == Self::MOST
     }
 
+    /// Whether the keys of one more transaction would probably not fit.
+    pub fn is_nearly_full(&self) -> bool {
+        self.0.len() >= Self::MOST * 3 / 4
+    }
+
     pub(crate) fn warm(mut self, memory: &Memory) {
         thread_local!(static RECENT: RefCell<[u32; 256]> = const { RefCell::new([0; 256]) });
         // A key that comes up often is in the cache already, and its shard is wanted by others.

@@ -22,7 +22,7 @@ const BY_SCORE: u8 = 0x80;
 
 type Field = SmallVec<[u8; 64]>;
 
-fn member_field(member: &[u8]) -> Field {
+pub(super) fn member_field(member: &[u8]) -> Field {
     let mut field = Field::from_slice(&(xxh3_64(member) as u32 % HASH_END).to_be_bytes());
     field.extend_from_slice(member);
     field

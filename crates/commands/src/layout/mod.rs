@@ -28,6 +28,7 @@
 
 mod collection;
 mod header;
+mod hints;
 mod list;
 mod map;
 mod packed;
@@ -38,6 +39,7 @@ mod sorted;
 
 pub(crate) use header::{Entry, Kind};
 pub use header::{deadline, reap};
+pub(crate) use hints::Hint;
 pub(crate) use list::List;
 pub(crate) use map::Map;
 pub(crate) use rows::Rows;

@@ -1,0 +1,90 @@
+//! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
+//! for memory would be most of what they cost, and much of it with a hot key locked.
+
+use abreast_commands::{Access, Command};
+use abreast_store::{Store, Upcoming};
+
+use crate::input::{Input, Request};
+use crate::jobs::Queue;
+
+/// A group ends here even inside a block, so that a connection's list of them stays small.
+const MAX_GROUP: usize = 64;
+/// Of a request with more arguments, the first keys would leave the cache before they were used.
+const MAX_ARGS: usize = 1024;
+
+/// Parses the next group of requests, and warms `store` for all of them. `open_block` has the
+/// commands since a `MULTI` in an earlier group, which may have come long ago.
+pub(crate) fn parse_group(
+    input: &mut Input,
+    store: Option<&Store>,
+    mut open_block: Option<&Queue>,
+) {
+    let mut warmer = Warmer { store, upcoming: Upcoming::default() };
+    let mut in_block = open_block.is_some();
+    for _ in 0..MAX_GROUP {
+        let Some(request) = input.parse_next() else { break };
+        match warmer.add(request) {
+            Some(Edge::Opens) => in_block = true,
+            Some(Edge::Ends) => {
+                in_block = false;
+                let queued = open_block.take().into_iter().flat_map(Queue::requests);
+                queued.take(MAX_GROUP).for_each(|request| _ = warmer.add(request));
+            }
+            None => {}
+        }
+        if !in_block && warmer.upcoming.is_nearly_full() {
+            break;
+        }
+    }
+    warmer.flush();
+}
+
+/// What a request does to a block.
+enum Edge {
+    Opens,
+    Ends,
+}
+
+struct Warmer<'a> {
+    store: Option<&'a Store>,
+    upcoming: Upcoming,
+}
+
+impl Warmer<'_> {
+    #[inline]
+    fn add(&mut self, request: Request<'_>) -> Option<Edge> {
+        let command = request.command.filter(|_| request.places.len() <= MAX_ARGS)?;
+        request.with_args(|args| self.add_command(command, args))
+    }
+
+    fn add_command(&mut self, command: &Command, args: &[&[u8]]) -> Option<Edge> {
+        match (command.access, command.name) {
+            _ if !command.accepts(args.len()) => return None,
+            (Access::Server, "multi") => return Some(Edge::Opens),
+            (Access::Server, "exec" | "discard") => return Some(Edge::Ends),
+            (Access::Server, "at") => {
+                let inner = Command::find(args[3]).filter(|inner| inner.name != "at")?;
+                return self.add_command(inner, &args[3..]);
+            }
+            _ => {}
+        }
+        command.keys(args, |key| self.with_room().add(key));
+        command.likely_members(args, |key, field| self.with_room().add_member(key, field));
+        None
+    }
+
+    #[inline]
+    fn with_room(&mut self) -> &mut Upcoming {
+        if self.upcoming.is_full() {
+            self.flush();
+        }
+        &mut self.upcoming
+    }
+
+    fn flush(&mut self) {
+        let upcoming = std::mem::take(&mut self.upcoming);
+        if let Some(store) = self.store {
+            store.warm(upcoming);
+        }
+    }
+}
