@@ -5,6 +5,7 @@
 //! past it. The strategies differ only in how they share out the work.
 
 mod graph;
+mod queue;
 mod serial;
 mod sharded;
 mod window;
@@ -145,7 +146,7 @@ impl Workers {
     fn spawn_one<Job: Send + 'static>(
         &mut self,
         name: &str,
-        jobs: Receiver<Job>,
+        jobs: impl IntoIterator<Item = Job> + Send + 'static,
         work: impl FnMut(Job) + Send + 'static,
     ) {
         let thread = std::thread::Builder::new().name(name.into());

@@ -17,13 +17,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_log::{Batch, Write};
 use abreast_store::Change;
-use crossbeam_channel::Sender;
 
+use crate::queue::Queue;
 use crate::window::Ticket;
 use crate::{Hook, Options, Scheduler, Workers};
 
 pub(crate) struct Sharded {
-    pieces: Sender<Piece>,
+    /// The window bounds it.
+    pieces: Arc<Queue<Piece>>,
     threads: usize,
 }
 
@@ -41,11 +42,20 @@ struct Piece {
 }
 
 pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
-    let Options { threads, before_write, .. } = options;
-    // The window bounds it.
-    let (pieces, queue) = crossbeam_channel::unbounded();
-    workers.spawn(threads, &queue, move |piece: Piece| piece.replay(before_write.as_ref()));
-    Sharded { pieces, threads: threads.max(1) }
+    let threads = options.threads.max(1);
+    let pieces = Arc::new(Queue::new(threads));
+    for worker in 0..threads {
+        let (pieces, hook) = (pieces.clone(), options.before_write.clone());
+        let jobs = std::iter::from_fn(move || pieces.pop(worker));
+        workers.spawn_one("replay", jobs, move |piece: Piece| piece.replay(hook.as_ref()));
+    }
+    Sharded { pieces, threads }
+}
+
+impl Drop for Sharded {
+    fn drop(&mut self) {
+        self.pieces.close();
+    }
 }
 
 impl Scheduler for Sharded {
@@ -53,8 +63,7 @@ impl Scheduler for Sharded {
         let of = (ticket.batch.bytes().len() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
         let whole = Arc::new(Whole { ticket, unfinished: of.into() });
         for index in 0..of {
-            let piece = Piece { whole: whole.clone(), index, of };
-            self.pieces.send(piece).expect("the replay threads are running");
+            self.pieces.push(Piece { whole: whole.clone(), index, of });
         }
     }
 }

@@ -1,8 +1,10 @@
-//! One key's members in memory.
+//! Keys' members in memory.
 
 use abreast_log::Position;
 use smallvec::{SmallVec, smallvec};
 
+use crate::index::Index;
+use crate::key::Key;
 use crate::pages::{Field, Pages};
 use crate::prefix::Prefix;
 use crate::rows::{Context, Row};
@@ -38,7 +40,7 @@ impl Collection {
 
     pub(crate) fn bytes(&self) -> usize {
         let pages = self.generations.iter().map(|generation| generation.pages.bytes());
-        size_of::<Self>() + pages.sum::<usize>()
+        pages.sum::<usize>() + if self.key.spilled() { self.key.capacity() } else { 0 }
     }
 
     fn index_at(&self, position: Position) -> usize {
@@ -69,7 +71,7 @@ impl Collection {
         let mut pages = Pages::new(true, since);
         if self.newest >= since {
             // Parallel replay has installed later writes first. They belong after the clear.
-            old.pages.sweep_all(|page| {
+            old.pages.sweep_all_untidy(|page| {
                 if page.newest >= since {
                     for row in page.rows.iter().filter(|row| row.position >= since) {
                         pages.insert(row, Context { batch: (row.position, row.position), prefix });
@@ -97,12 +99,99 @@ impl Collection {
     /// Undoes everything after `position`.
     pub(crate) fn roll_back(&mut self, position: Position) {
         self.generations.truncate(self.index_at(position) + 1);
-        self.at_mut(position).pages.sweep_all(|page| {
+        self.at_mut(position).pages.sweep_all_untidy(|page| {
             if page.newest > position {
                 page.rows.retain(|row, _| row.position <= position);
                 page.newest = position;
             }
         });
         self.newest = self.newest.min(position);
+    }
+}
+
+/// One shard's collections. Each keeps its number for as long as it is here.
+#[derive(Debug, Default)]
+pub(crate) struct Collections {
+    pub(crate) index: Index,
+    all: Vec<Option<Collection>>,
+    /// What the collections hold, beyond themselves.
+    bytes: usize,
+    /// Those that the next checkpoint has to visit.
+    pub(crate) listed: Vec<u32>,
+    free: Vec<u32>,
+}
+
+impl Collections {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes + self.index.bytes() + self.all.capacity() * size_of::<Collection>()
+    }
+
+    /// Some of them may be free.
+    pub(crate) fn numbers(&self) -> std::ops::Range<u32> {
+        0..self.all.len() as u32
+    }
+
+    /// A collection's place, found without reading it.
+    #[inline]
+    pub(crate) fn slot(&self, number: u32) -> &Option<Collection> {
+        &self.all[number as usize]
+    }
+
+    #[inline]
+    pub(crate) fn find(&self, key: Key<'_>) -> Option<(u32, &Collection)> {
+        self.index.candidates(key.tag()).find_map(|(_, number)| {
+            let found = self.slot(number as u32).as_ref().filter(|c| *c.key == *key.bytes);
+            Some((number as u32, found?))
+        })
+    }
+
+    pub(crate) fn insert(&mut self, key: Key<'_>, collection: Collection) -> u32 {
+        let number = self.free.pop().unwrap_or_else(|| {
+            if self.all.len() == self.all.capacity() {
+                self.all.reserve_exact(self.all.len() / 4 + 1);
+            }
+            self.all.push(None);
+            self.all.len() as u32 - 1
+        });
+        self.bytes += collection.bytes();
+        self.index.insert(key.tag(), number.into());
+        self.all[number as usize] = Some(collection);
+        number
+    }
+
+    pub(crate) fn remove(&mut self, number: u32) -> Collection {
+        let collection = self.all[number as usize].take().expect("it is here");
+        self.index.remove(self.index.place_of(Key::new(&collection.key).tag(), number.into()));
+        self.bytes -= collection.bytes();
+        self.free.push(number);
+        collection
+    }
+
+    /// Applies `change` to a collection, if there is one of that number.
+    #[inline]
+    pub(crate) fn edit<T>(
+        &mut self,
+        number: u32,
+        change: impl FnOnce(&mut Collection) -> T,
+    ) -> Option<T> {
+        let collection = self.all[number as usize].as_mut()?;
+        let before = collection.bytes();
+        let result = change(collection);
+        if collection.bytes() != before {
+            self.bytes = self.bytes - before + collection.bytes();
+        }
+        Some(result)
+    }
+
+    /// The same, for a change that the next checkpoint has to save.
+    #[inline]
+    pub(crate) fn write(&mut self, number: u32, change: impl FnOnce(&mut Collection)) {
+        let was_listed = self.edit(number, |collection| {
+            change(collection);
+            std::mem::replace(&mut collection.listed, true)
+        });
+        if was_listed == Some(false) {
+            self.listed.push(number);
+        }
     }
 }

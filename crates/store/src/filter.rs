@@ -29,6 +29,18 @@ impl Filter {
         (word as usize, (0..4).fold(0, |bits, i| bits | 1 << ((hash >> (40 + 6 * i)) & 63)))
     }
 
+    /// How many words [`provide`](Self::provide) should be given, if it has none yet.
+    pub(crate) fn words_wanted(&self) -> Option<usize> {
+        self.words.is_empty().then_some(self.size)
+    }
+
+    /// Takes zeroed words, which spares [`add`](Self::add) making them under the shard's lock.
+    pub(crate) fn provide(&mut self, words: Vec<u64>) {
+        if self.words.is_empty() {
+            self.words = words;
+        }
+    }
+
     pub(crate) fn add(&mut self, tag: Tag) {
         self.words.resize(self.size, 0);
         let (word, bits) = self.locate(tag);

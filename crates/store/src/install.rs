@@ -9,16 +9,17 @@ use abreast_log::{BatchHeader, Position, Write};
 use smallvec::SmallVec;
 
 use crate::Shared;
-use crate::key::{Key, SHARDS};
+use crate::key::{Key, SHARDS, Tag};
 use crate::memory::{Memory, ShardGuard};
-use crate::prefetch::Link;
 use crate::rows::{Context, Row};
 use crate::shard::Shard;
+use crate::trail::{self, Goal};
+use crate::tree;
 
 /// How many writes are installed in one shard before its readers get a turn.
-const WRITES_A_TURN: usize = 128;
-/// How many shards a worker holds at once, to [prefetch](crate::prefetch) for them together.
-const GROUP: usize = 16;
+const WRITES_A_TURN: usize = 64;
+/// How many shards a worker holds at once, to follow their [`trail`]s together.
+const GROUP: usize = 32;
 /// This many writes to one shard in one batch are hardly chance: they are to a busy key.
 const BUSY_WRITES: usize = 6;
 
@@ -59,6 +60,17 @@ impl<'a> Change<'a> {
     fn key(&self) -> Option<Key<'a>> {
         self.write.key().map(|bytes| Key { bytes, hash: self.hash })
     }
+
+    #[inline]
+    fn goal(&self) -> Goal {
+        match self.write {
+            Write::Object { key, field: [], value } => {
+                Goal::Replace(key.len() + value.map_or(0, <[u8]>::len))
+            }
+            Write::Object { field, .. } => Goal::Member(tree::head(field)),
+            Write::ClearMembers { .. } | Write::ClearAll => Goal::Member(0),
+        }
+    }
 }
 
 /// Neighbouring changes in one shard, and its index.
@@ -90,9 +102,9 @@ pub(crate) fn install(store: &Shared, batch: &BatchHeader, changes: &[Change<'_>
 fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -> Vec<Turn<'a>> {
     let mut put_off = Vec::new();
     let mut group = SmallVec::<[_; GROUP]>::new();
-    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
+    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index, true));
     for (at, &(index, turn)) in turns.iter().enumerate() {
-        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
+        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later, true));
         match memory.try_write(index) {
             // A busy key's shard is wanted by other workers, so it is held for no one else's sake.
             Some(shard) if turn.len() >= BUSY_WRITES => apply_group(&mut [(shard, turn)], context),
@@ -109,15 +121,9 @@ fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -
 }
 
 fn apply_group(group: &mut [(ShardGuard<'_>, &[Change<'_>])], context: Context<'_>) {
-    for link in Link::ALL {
-        for (shard, turn) in &*group {
-            for &Change { hash, write, .. } in turn.iter().take(BUSY_WRITES) {
-                if let Write::Object { key, field, .. } = write {
-                    shard.prefetch_write(Key { bytes: key, hash }, field, link);
-                }
-            }
-        }
-    }
+    trail::follow(group.iter().flat_map(|(shard, turn)| {
+        turn.iter().map(|change| (&**shard, Tag::of(change.hash), change.goal()))
+    }));
     for (shard, turn) in group {
         for change in *turn {
             let key = change.key().expect("a wipe is in no shard's turn");

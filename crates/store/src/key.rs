@@ -63,7 +63,11 @@ impl Tag {
         Self(hash as u32)
     }
 
-    /// The tag spread over 64 bits, as a hash table wants it.
+    pub(crate) fn bits(self) -> u32 {
+        self.0
+    }
+
+    /// The tag spread over 64 bits, as a filter wants it.
     #[inline]
     pub(crate) fn spread(self) -> u64 {
         u64::from(self.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)

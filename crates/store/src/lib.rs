@@ -14,14 +14,18 @@
 //! sockets, roles or what a value means, and it has no log of its own: after a start, its owner
 //! replays the log from [`Store::checkpointed`].
 
+mod changes;
 mod checkpoint;
+mod chunks;
 mod collection;
 mod digest;
 mod disk_speed;
 mod engine;
 mod evict;
 mod filter;
+mod headers;
 mod hot_keys;
+mod index;
 mod install;
 mod key;
 mod lock;
@@ -34,7 +38,10 @@ mod rows;
 mod schedule;
 mod shard;
 mod snapshot;
+mod trail;
 mod transaction;
+mod tree;
+mod upcoming;
 mod writes;
 
 use std::path::Path;
@@ -54,10 +61,10 @@ use serde::{Deserialize, Serialize};
 pub use checkpoint::inspect;
 pub use digest::Digest;
 pub use install::Change;
-pub use prefetch::Upcoming;
 pub use reader::Pace;
 pub use snapshot::Snapshot;
 pub use transaction::{Scope, Transaction};
+pub use upcoming::Upcoming;
 
 use crate::engine::Engine;
 use crate::reader::Reader;

@@ -12,6 +12,7 @@ use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
 use crate::Pace;
+use crate::prefetch::{prefetch, prefetch_for_writing};
 
 /// Several usual holds. After this a waiter offers its core, in case the holder needs it.
 const SPIN: Duration = Duration::from_micros(30);
@@ -20,8 +21,6 @@ const SPIN: Duration = Duration::from_micros(30);
 const STAY_AWAKE: Duration = Duration::from_millis(1);
 /// How long a quick view waits for a holder that may be slow, since most turn out not to be.
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
-/// How long background work keeps a lock that is wanted.
-const TURN: Duration = Duration::from_micros(20);
 const POISONED: &str = "a thread panicked while changing a shard";
 
 /// Starts a cache line, so that those who spin on the lock do not take that line from its holder.
@@ -52,6 +51,17 @@ impl<T> Lock<T> {
         Self { value: RwLock::new(Aligned(value)), waiting: 0.into(), held_slowly: false.into() }
     }
 
+    /// Prefetches the lock, which even a reader writes to, and what it guards.
+    #[inline]
+    pub(crate) fn prefetch(&self, writing: bool) {
+        let (start, size) = (&raw const self.value, size_of_val(&self.value));
+        // The standard library puts the lock first. If it did not, this would only be slower.
+        prefetch_for_writing(start, if writing { size } else { 1 });
+        if !writing {
+            prefetch(&self.value);
+        }
+    }
+
     /// Only a quick caller is ever refused: it does not wait long for a slow holder.
     #[inline]
     pub(crate) fn read(&self, pace: Pace) -> Option<ReadGuard<'_, T>> {
@@ -77,7 +87,7 @@ impl<T> Lock<T> {
     }
 
     fn guard<'a>(&'a self, value: RwLockWriteGuard<'a, Aligned<T>>) -> WriteGuard<'a, T> {
-        WriteGuard { lock: self, value: Some(value), slow: false, turn_began: None }
+        WriteGuard { lock: self, value, slow: false }
     }
 
     #[cold]
@@ -107,10 +117,8 @@ impl<T> Lock<T> {
 
 pub(crate) struct WriteGuard<'a, T> {
     lock: &'a Lock<T>,
-    /// None only inside [`give_way`](Self::give_way).
-    value: Option<RwLockWriteGuard<'a, Aligned<T>>>,
+    value: RwLockWriteGuard<'a, Aligned<T>>,
     slow: bool,
-    turn_began: Option<Instant>,
 }
 
 impl<T> WriteGuard<'_, T> {
@@ -124,18 +132,6 @@ impl<T> WriteGuard<'_, T> {
     pub(crate) fn is_wanted(&self) -> bool {
         self.lock.waiting.load(Relaxed) > 0
     }
-
-    /// Lets whoever is waiting go first, once this holder has had a [`TURN`]. Background work calls
-    /// it often.
-    pub(crate) fn give_way(&mut self, for_at_least: Duration) {
-        let turn_began = *self.turn_began.get_or_insert_with(Instant::now);
-        if self.is_wanted() && turn_began.elapsed() > TURN {
-            self.value = None;
-            std::thread::sleep(for_at_least);
-            self.value = self.lock.write(Pace::Patient).and_then(|mut guard| guard.value.take());
-            self.turn_began = Some(Instant::now());
-        }
-    }
 }
 
 impl<T> Deref for WriteGuard<'_, T> {
@@ -143,14 +139,14 @@ impl<T> Deref for WriteGuard<'_, T> {
 
     #[inline]
     fn deref(&self) -> &T {
-        self.value.as_ref().expect("the lock is held")
+        &self.value
     }
 }
 
 impl<T> DerefMut for WriteGuard<'_, T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        &mut self.value.as_mut().expect("the lock is held").0
+        &mut self.value.0
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicIsize, Ordering};
-
 use std::time::Duration;
 
 use abreast_log::Position;
@@ -12,7 +11,6 @@ use crate::Pace;
 use crate::filter::Filter;
 use crate::key::SHARDS;
 use crate::lock::{Lock, ReadGuard, WriteGuard};
-use crate::prefetch::prefetch;
 use crate::shard::Shard;
 
 pub(crate) struct Memory {
@@ -36,8 +34,8 @@ impl Memory {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, shard: usize) {
-        prefetch(&self.shards[shard]);
+    pub(crate) fn prefetch(&self, shard: usize, writing: bool) {
+        self.shards[shard].prefetch(writing);
     }
 
     /// Only a quick caller is ever refused.
@@ -54,6 +52,24 @@ impl Memory {
 
     pub(crate) fn write(&self, shard: usize) -> ShardGuard<'_> {
         self.write_at(shard, Pace::Patient).expect("a patient caller waits")
+    }
+
+    /// Locks a shard for a few tens of microseconds of background `work`. If that made anybody
+    /// wait, it then stays away for a while, or for less if it is `urgent`.
+    pub(crate) fn take_turn<T>(
+        &self,
+        shard: usize,
+        urgent: bool,
+        work: impl FnOnce(&mut Shard) -> T,
+    ) -> T {
+        let mut shard = self.write(shard);
+        let result = work(&mut shard);
+        let was_wanted = shard.is_wanted();
+        drop(shard);
+        if was_wanted {
+            std::thread::sleep(Duration::from_micros(if urgent { 1 } else { 50 }));
+        }
+        result
     }
 
     pub(crate) fn try_read(&self, shard: usize) -> Option<ReadGuard<'_, Shard>> {
@@ -80,12 +96,6 @@ impl ShardGuard<'_> {
         self.shard.is_wanted()
     }
 
-    /// Lets whoever is waiting for the shard go first. Work that is not `urgent` takes about a
-    /// seventh of a hot shard's time, and urgent work a third.
-    pub(crate) fn give_way(&mut self, urgent: bool) {
-        self.shard.give_way(Duration::from_micros(if urgent { 1 } else { 120 }));
-    }
-
     /// Warns quick views not to wait for this holder.
     pub(crate) fn warn_of_slowness(&mut self) {
         self.shard.warn_of_slowness();
@@ -108,8 +118,10 @@ impl DerefMut for ShardGuard<'_> {
 
 impl Drop for ShardGuard<'_> {
     fn drop(&mut self) {
-        if self.shard.growth.abs() >= self.memory.step {
-            self.memory.bytes.fetch_add(std::mem::take(&mut self.shard.growth), Ordering::Relaxed);
+        let growth = self.shard.bytes() as isize - self.shard.reported_bytes as isize;
+        if growth.abs() >= self.memory.step {
+            self.shard.reported_bytes = self.shard.bytes();
+            self.memory.bytes.fetch_add(growth, Ordering::Relaxed);
         }
     }
 }

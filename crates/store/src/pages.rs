@@ -3,25 +3,20 @@
 //! Pages divide all possible fields between them. A *complete* page can say that a field is
 //! absent; in any other page, a field with no version has to be looked for in the engine.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::sync::atomic::AtomicBool;
 
 use abreast_log::Position;
 use abreast_view::{Direction, FieldRange};
 use smallvec::SmallVec;
 
-use crate::rows::{Context, Row, Rows};
+use crate::rows::{Context, Row, Rows, compare};
+use crate::tree::{Node, Page, Sweep, Target};
 
 /// A page is searched from its start and shifted on every insert, so it is kept small.
-const PAGE_BYTES: usize = 1024;
-/// A page's share of the tree above it.
-const PAGE_OVERHEAD: usize = 128;
-/// How many pages background work may visit before it offers the shard's lock to others.
-const SWEEP_PAGES: usize = 12;
+const PAGE_BYTES: usize = 896;
 
 /// An owned field.
-pub(crate) type Field = SmallVec<[u8; 24]>;
+pub(crate) type Field = SmallVec<[u8; 32]>;
 
 /// The fields from `start` up to, and not including, `end`.
 #[derive(Clone, Debug, Default)]
@@ -50,8 +45,10 @@ impl Window {
         self.end.as_ref().is_some_and(|end| *end <= self.start)
     }
 
+    #[inline]
     pub(crate) fn contains(&self, field: &[u8]) -> bool {
-        *self.start <= *field && self.end.as_deref().is_none_or(|end| field < end)
+        compare(&self.start, field).is_le()
+            && self.end.as_deref().is_none_or(|end| compare(field, end).is_lt())
     }
 
     pub(crate) fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
@@ -67,54 +64,17 @@ pub(crate) fn after(field: &[u8]) -> Field {
 }
 
 #[derive(Debug)]
-pub(crate) struct Page {
-    pub(crate) rows: Rows,
-    /// Nothing in the page's range has been written after this. It may be evicted once this is
-    /// checkpointed.
-    pub(crate) newest: Position,
-    pub(crate) complete: bool,
-    /// It has rows that a checkpoint has yet to save or to drop.
-    pub(crate) untidy: bool,
-    /// Read or written since the evictor last passed.
-    pub(crate) used: AtomicBool,
-}
-
-impl Page {
-    fn bytes(&self) -> usize {
-        self.rows.bytes() + PAGE_OVERHEAD
-    }
-}
-
-/// The least field that a page covers. It sorts as the field does, but mostly by one number.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Start {
-    /// The field's first eight bytes, with zeros for any that it lacks.
-    head: u64,
-    field: Field,
-}
-
-impl Start {
-    #[inline]
-    fn new(field: &[u8]) -> Self {
-        let padded = || std::array::from_fn(|at| field.get(at).copied().unwrap_or(0));
-        let head = u64::from_be_bytes(field.first_chunk().copied().unwrap_or_else(padded));
-        Self { head, field: Field::from_slice(field) }
-    }
-}
-
-#[derive(Debug)]
 pub(crate) struct Pages {
-    /// Most collections have one page, and so need no tree.
-    first: Page,
-    rest: BTreeMap<Start, Page>,
+    /// Most collections have one page, and so need no branch.
+    pub(crate) root: Node,
     bytes: usize,
 }
 
 impl Pages {
     pub(crate) fn new(complete: bool, newest: Position) -> Self {
-        let first =
+        let page =
             Page { rows: Rows::new(&[]), newest, complete, untidy: false, used: true.into() };
-        Self { bytes: first.bytes(), first, rest: BTreeMap::new() }
+        Self { bytes: page.bytes(), root: Node::Page(page) }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -123,131 +83,189 @@ impl Pages {
 
     /// Whether they hold no row, and know of no absence either.
     pub(crate) fn know_nothing(&self) -> bool {
-        self.rest.is_empty() && self.first.rows.is_empty() && !self.first.complete
+        self.root.only_page().is_some_and(|page| page.rows.is_empty() && !page.complete)
     }
 
-    /// The last page that starts within `upper`, and where it starts.
-    fn last_within(&self, upper: Bound<&[u8]>) -> (&[u8], &Page) {
-        let found = self.rest.range((Unbounded, upper.map(Start::new))).next_back();
-        found.map_or((&[], &self.first), |(start, page)| (&start.field, page))
-    }
-
+    #[inline]
     pub(crate) fn page(&self, field: &[u8]) -> &Page {
-        self.last_within(Included(field)).1
+        self.root.find(Target::At(field)).0
     }
 
-    /// The page that a scan of `window` meets first, and the window that is left after it.
-    pub(crate) fn leading(&self, window: &Window, direction: Direction) -> (&Page, Option<Window>) {
-        let (page, rest) = match direction {
-            Direction::Forward => {
-                let next = self.rest.range((Excluded(Start::new(&window.start)), Unbounded)).next();
-                let rest = |start: &Field| Window { start: start.clone(), end: window.end.clone() };
-                (self.page(&window.start), next.map(|(start, _)| rest(&start.field)))
-            }
-            Direction::Backward => {
-                let (start, page) = self.last_within(window.bounds().1);
-                let end = Some(Field::from_slice(start));
-                (page, Some(Window { start: window.start.clone(), end }))
-            }
+    /// The page that a scan of `window` meets first, and a way to find what is left after it.
+    #[inline]
+    pub(crate) fn leading<'a>(
+        &'a self,
+        window: &'a Window,
+        direction: Direction,
+    ) -> (&'a Page, impl FnOnce() -> Option<Window>) {
+        let (page, next_start) = self.root.find(match direction {
+            Direction::Forward => Target::At(&window.start),
+            Direction::Backward => window.end.as_deref().map_or(Target::Last, Target::Before),
+        });
+        let rest = move || {
+            let (start, end) = match direction {
+                Direction::Forward => (next_start()?, window.end.as_deref()),
+                Direction::Backward => (&window.start[..], Some(page.rows.start())),
+            };
+            let rest = Window { start: Field::from_slice(start), end: end.map(Field::from_slice) };
+            Some(rest).filter(|rest| !rest.is_empty())
         };
-        (page, rest.filter(|rest| !rest.is_empty()))
+        (page, rest)
     }
 
-    /// Changes the page that covers `field`, and divides it if it grows too large.
-    fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page)) {
-        let page = covering(&mut self.first, &mut self.rest, field);
-        page.rows.prefetch();
-        self.bytes -= page.bytes();
-        change(page);
-        *page.used.get_mut() = true;
-        self.bytes += page.bytes();
-        if page.rows.bytes() > PAGE_BYTES
-            && let Some(middle) = page.rows.middle().map(Field::from_slice)
-        {
-            self.split_at(middle);
+    /// Changes the page that covers `field`, and divides it at the field that `change` returns.
+    #[inline]
+    fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page) -> Option<Field>) {
+        let mut growth = 0;
+        self.root.edit(field, |page| {
+            page.rows.prefetch();
+            let before = page.bytes();
+            let upper = change(page).map(|at| Page {
+                rows: page.rows.split_off(&at),
+                used: true.into(),
+                ..*page
+            });
+            *page.used.get_mut() = true;
+            growth = (page.bytes() + upper.as_ref().map_or(0, Page::bytes)).wrapping_sub(before);
+            upper
+        });
+        if growth != 0 {
+            self.bytes = self.bytes.wrapping_add(growth);
         }
     }
 
-    fn split_at(&mut self, field: Field) {
-        let lower = covering(&mut self.first, &mut self.rest, &field);
-        self.bytes -= lower.bytes();
-        let upper = Page { rows: lower.rows.split_off(&field), used: true.into(), ..*lower };
-        self.bytes += lower.bytes() + upper.bytes();
-        self.rest.insert(Start::new(&field), upper);
-    }
-
+    #[inline]
     pub(crate) fn insert(&mut self, row: Row<'_>, context: Context<'_>) {
         self.edit(row.field, |page| {
             page.rows.insert(row, context);
             page.newest = page.newest.max(row.position);
             page.untidy = true;
+            place_to_divide(page)
         });
     }
 
     /// Takes in `rows`, which are all that the engine has in `window`.
     pub(crate) fn fill<'a>(&mut self, window: &Window, rows: impl Iterator<Item = Row<'a>>) {
         for edge in [Some(&window.start), window.end.as_ref()].into_iter().flatten() {
-            let (start, page) = self.last_within(Included(edge));
-            if !page.complete && start != &**edge {
-                self.split_at(edge.clone());
-            }
+            let divides = |page: &Page| !page.complete && page.rows.start() != &**edge;
+            self.edit(edge, |page| divides(page).then(|| edge.clone()));
         }
         for row in rows {
             self.edit(row.field, |page| {
                 if !page.complete {
                     page.rows.insert_base(row);
                 }
+                place_to_divide(page)
             });
         }
-        let first = window.start.is_empty().then_some(&mut self.first);
-        let (lower, upper) = window.bounds();
-        let rest = self.rest.range_mut((lower.map(Start::new), upper.map(Start::new)));
-        let rest = rest.map(|(_, page)| page);
-        first.into_iter().chain(rest).for_each(|page| page.complete = true);
+        let mut remaining = Some(window.clone()).filter(|window| !window.is_empty());
+        while let Some(window) = remaining {
+            remaining = self.leading(&window, Direction::Forward).1();
+            self.edit(&window.start, |page| {
+                page.complete = true;
+                None
+            });
+        }
     }
 
-    /// Visits some pages in order, starting with the one that covers `from`, and joins those that
-    /// end up empty to their neighbours. Returns where to go on, unless it reached the end.
-    pub(crate) fn sweep(&mut self, from: &[u8], mut visit: impl FnMut(&mut Page)) -> Option<Field> {
-        let start = Start::new(self.last_within(Included(from)).0);
-        let first = start.field.is_empty().then_some((&start, &mut self.first));
-        let rest = self.rest.range_mut(&start..);
-        let mut pages = first.into_iter().chain(rest);
-        let mut previous: Option<&mut Page> = None;
-        let mut joined = Vec::new();
-        for (start, page) in pages.by_ref().take(SWEEP_PAGES) {
-            self.bytes -= page.bytes();
-            visit(page);
-            match &mut previous {
-                Some(previous) if page.rows.is_empty() && page.complete == previous.complete => {
-                    previous.newest = previous.newest.max(page.newest);
-                    joined.push(start.clone());
-                }
-                _ => {
-                    self.bytes += page.bytes();
-                    previous = Some(page);
-                }
-            }
-        }
-        let next = pages.next().map(|(start, _)| start.field.clone());
-        joined.iter().for_each(|start| drop(self.rest.remove(start)));
+    /// Visits some pages in order, starting with the one that covers `from`. Returns where to go
+    /// on, unless it reached the end.
+    pub(crate) fn sweep(&mut self, from: &[u8], visit: impl FnMut(&mut Page)) -> Option<Vec<u8>> {
+        self.run(from, Sweep { visit, only_untidy: false, visited: 0, bytes: self.bytes })
+    }
+
+    /// The same, but it passes over most tidy pages.
+    pub(crate) fn sweep_untidy(
+        &mut self,
+        from: &[u8],
+        visit: impl FnMut(&mut Page),
+    ) -> Option<Vec<u8>> {
+        self.run(from, Sweep { visit, only_untidy: true, visited: 0, bytes: self.bytes })
+    }
+
+    fn run(&mut self, from: &[u8], mut sweep: Sweep<impl FnMut(&mut Page)>) -> Option<Vec<u8>> {
+        let next = self.root.sweep(from, &mut sweep);
+        self.bytes = sweep.bytes;
         next
     }
 
-    /// Visits every page, in one go.
-    pub(crate) fn sweep_all(&mut self, mut visit: impl FnMut(&mut Page)) {
-        let mut next = Some(Field::new());
+    /// Visits every page that has been written since it was last checkpointed, in one go.
+    pub(crate) fn sweep_all_untidy(&mut self, mut visit: impl FnMut(&mut Page)) {
+        let mut next = Some(Vec::new());
         while let Some(from) = next {
-            next = self.sweep(&from, &mut visit);
+            next = self.sweep_untidy(&from, &mut visit);
         }
     }
 }
 
-fn covering<'a>(
-    first: &'a mut Page,
-    rest: &'a mut BTreeMap<Start, Page>,
-    field: &[u8],
-) -> &'a mut Page {
-    let found = rest.range_mut(..=Start::new(field)).next_back();
-    found.map_or(first, |(_, page)| page)
+#[inline]
+fn place_to_divide(page: &Page) -> Option<Field> {
+    if page.rows.len() > PAGE_BYTES { page.rows.middle().map(Field::from_slice) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use abreast_log::Mark;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::prefix::Prefixes;
+
+    fn scan(pages: &Pages, window: Window, direction: Direction) -> Vec<Vec<u8>> {
+        let (mut fields, mut remaining) = (Vec::new(), Some(window).filter(|w| !w.is_empty()));
+        while let Some(window) = remaining {
+            let (page, rest) = pages.leading(&window, direction);
+            let rows = page.rows.at(Position::MAX).filter(|row| window.contains(row.field));
+            fields.extend(rows.map(|row| row.field.to_vec()));
+            remaining = rest();
+        }
+        fields.sort();
+        fields
+    }
+
+    /// The store's own model test has too few members for a tree of several levels.
+    #[test]
+    fn a_deep_tree_matches_a_plain_map_as_it_grows_and_empties() {
+        let (mut rng, prefixes) = (SmallRng::seed_from_u64(1), Prefixes::new(Mark::default()));
+        // Many fields share their first eight bytes, and some are shorter than that.
+        let mut field = || {
+            let text = format!("{:08}{:03}", rng.random_range(0..150), rng.random_range(0..999));
+            text.as_bytes()[..rng.random_range(7..40).min(11)].to_vec()
+        };
+        let (mut pages, mut model) = (Pages::new(true, Position::ZERO), BTreeMap::new());
+        for round in 1..=12 {
+            for _ in 0..if round <= 6 { 2500 } else { 0 } {
+                let (field, position) = (field(), Position(round));
+                let context = Context { batch: (position, position), prefix: &prefixes.current() };
+                pages.insert(Row { field: &field, position, value: Some(&[0; 300]) }, context);
+                model.insert(field, position);
+            }
+            let doomed = [field(), field()];
+            let keeps = |field: &[u8]| {
+                round <= 6 || round < 12 && !(&doomed[0][..]..&doomed[1][..]).contains(&field)
+            };
+            let (mut next, mut bytes) = (Some(Vec::new()), 0);
+            while let Some(from) = next {
+                next = pages.sweep(&from, |page| page.rows.retain(|row, _| keeps(row.field)));
+            }
+            model.retain(|field, _| keeps(field));
+            pages.sweep_all_untidy(|page| bytes += page.bytes());
+            assert_eq!(pages.bytes(), bytes);
+
+            for (field, position) in &model {
+                let found = pages.page(field).rows.get(field, Position::MAX);
+                assert_eq!(found.map(|row| row.position), Some(*position));
+            }
+            for direction in [Direction::Forward, Direction::Backward].repeat(10) {
+                let window = Window::of_members((Included(&field()), Excluded(&field())));
+                let expected: Vec<_> =
+                    model.keys().filter(|f| window.contains(f)).cloned().collect();
+                assert_eq!(scan(&pages, window, direction), expected);
+            }
+        }
+        assert!(matches!(pages.root, Node::Page(_)));
+    }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Reader<'a> {
     position: Position,
     /// With these it reads the newest versions, and no other shards.
     pub(crate) locks: Option<Locks<'a>>,
+    /// The earliest deadline that it took to lie in the future.
+    pub(crate) valid_before_ms: u64,
     pace: Pace,
     bytes_read: usize,
 }
@@ -64,7 +66,14 @@ impl<'a> Reader<'a> {
     pub(crate) fn new(store: &'a Shared, locks: Option<Locks<'a>>, pace: Pace) -> Self {
         let prefix = store.prefixes.current();
         let position = if locks.is_some() { Position::MAX } else { prefix.end.position };
-        Self { store, prefix, position, locks, pace, bytes_read: 0 }
+        Self { store, prefix, position, locks, valid_before_ms: u64::MAX, pace, bytes_read: 0 }
+    }
+
+    pub(crate) fn has_passed(&mut self, deadline_ms: u64, now_ms: u64) -> bool {
+        if deadline_ms > now_ms {
+            self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
+        }
+        deadline_ms <= now_ms
     }
 
     #[inline]
@@ -150,7 +159,7 @@ impl<'a> Reader<'a> {
                 touch(&page.used);
                 let rows = page.rows.at(self.position).filter(|row| window.contains(row.field));
                 let go_on = visit_rows(rows, direction, visit).is_continue();
-                Ok((page.rows.bytes() * 2, rest.filter(|_| go_on)))
+                Ok((page.rows.len() * 2, go_on.then(rest).flatten()))
             })?;
             match step {
                 Ok((cost, rest)) => {

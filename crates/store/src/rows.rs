@@ -1,6 +1,6 @@
-//! Versions of objects, packed into one allocation.
+//! Versions of members, packed into one allocation.
 //!
-//! Most objects are a few dozen bytes, so a pointer and an allocation for each would cost more
+//! Most members are a few dozen bytes, so a pointer and an allocation for each would cost more
 //! than the data, in memory and in cache misses. A row is the field's length, the value's length
 //! plus one (0 is a tombstone), the position, the field and the value. Rows are sorted by field
 //! and then by position.
@@ -75,56 +75,64 @@ pub(crate) struct Context<'a> {
     pub(crate) prefix: &'a Prefix,
 }
 
-/// A label, and then rows. The label spares a header a second allocation for its key.
+/// The least field that may be among them, and then the rows.
 #[derive(Debug)]
-pub(crate) struct Rows(Box<[u8]>);
+pub(crate) struct Rows {
+    bytes: Vec<u8>,
+    start_len: u32,
+}
+
+/// The allocator's next size from `len` on, so that an insertion mostly finds room.
+fn room_for(len: usize) -> usize {
+    len.next_multiple_of((len.next_power_of_two() / 8).clamp(64, 4096))
+}
 
 impl Rows {
-    pub(crate) fn new(label: &[u8]) -> Self {
-        Self::assemble(label, None)
+    pub(crate) fn new(start: &[u8]) -> Self {
+        Self { bytes: start.to_vec(), start_len: start.len() as u32 }
     }
 
-    /// Packs `rows`, which must be in order.
-    pub(crate) fn assemble<'a>(label: &[u8], rows: impl IntoIterator<Item = Row<'a>>) -> Self {
-        with_scratch(|scratch| {
-            varint::put_bytes(scratch, label);
-            rows.into_iter().for_each(|row| row.encode(scratch));
-            Self(scratch.as_slice().into())
-        })
-    }
-
-    #[inline]
-    fn parts(&self) -> (&[u8], Iter<'_>) {
-        let mut rest = &*self.0;
-        let label = varint::take_bytes(&mut rest).expect("rows start with a label");
-        (label, Iter(rest))
+    fn from_parts(start: &[u8], rows: &[u8]) -> Self {
+        if rows.is_empty() {
+            return Self::new(start);
+        }
+        let mut bytes = Vec::with_capacity(room_for(start.len() + rows.len()));
+        bytes.extend_from_slice(start);
+        bytes.extend_from_slice(rows);
+        Self { bytes, start_len: start.len() as u32 }
     }
 
     #[inline]
     pub(crate) fn prefetch(&self) {
-        prefetch(&*self.0);
+        prefetch(&self.bytes[..]);
     }
 
-    pub(crate) fn label(&self) -> &[u8] {
-        self.parts().0
+    pub(crate) fn start(&self) -> &[u8] {
+        &self.bytes[..self.start_len as usize]
     }
 
+    #[inline]
     pub(crate) fn iter(&self) -> Iter<'_> {
-        self.parts().1
+        Iter(&self.bytes[self.start_len as usize..])
+    }
+
+    /// The size of the rows.
+    pub(crate) fn len(&self) -> usize {
+        self.iter().0.len()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.iter().0.is_empty()
+        self.len() == 0
     }
 
-    /// The heap memory used, with an allowance for the allocator's rounding.
+    /// The heap memory used.
     pub(crate) fn bytes(&self) -> usize {
-        self.0.len() + self.0.len() / 8 + 8
+        self.bytes.capacity()
     }
 
     /// Where the versions of `field` lie, or would.
     fn locate(&self, field: &[u8]) -> Range<usize> {
-        let offset = |rows: &Iter<'_>| self.0.len() - rows.0.len();
+        let offset = |rows: &Iter<'_>| self.bytes.len() - rows.0.len();
         let mut rows = self.iter();
         let mut found = offset(&rows)..offset(&rows);
         while let Some(row) = rows.next() {
@@ -139,7 +147,7 @@ impl Rows {
 
     /// The version of `field` that a reader at `position` sees.
     pub(crate) fn get(&self, field: &[u8], position: Position) -> Option<Row<'_>> {
-        Iter(&self.0[self.locate(field)]).take_while(|row| row.position <= position).last()
+        Iter(&self.bytes[self.locate(field)]).take_while(|row| row.position <= position).last()
     }
 
     /// The version of each field that a reader at `position` sees, tombstones included.
@@ -156,7 +164,7 @@ impl Rows {
         let place = self.locate(new.field);
         with_scratch(|scratch| {
             let mut new = Some(new);
-            for (old, replaced) in Iter(&self.0[place.clone()]).with_successors() {
+            for (old, replaced) in Iter(&self.bytes[place.clone()]).with_successors() {
                 if let Some(row) = new.take_if(|new| new.position < old.position) {
                     if old.position <= last {
                         return;
@@ -176,7 +184,7 @@ impl Rows {
     /// Adds a version read from the engine, unless one at least as old is here already.
     pub(crate) fn insert_base(&mut self, base: Row<'_>) {
         let place = self.locate(base.field);
-        if Iter(&self.0[place.clone()]).next().is_none_or(|old| old.position > base.position) {
+        if Iter(&self.bytes[place.clone()]).next().is_none_or(|old| old.position > base.position) {
             with_scratch(|scratch| {
                 base.encode(scratch);
                 self.splice(place.start..place.start, scratch);
@@ -185,26 +193,26 @@ impl Rows {
     }
 
     fn splice(&mut self, place: Range<usize>, with: &[u8]) {
-        if place.len() != with.len() {
-            let mut bytes = std::mem::take(&mut self.0).into_vec();
-            let (old_len, new_len) = (bytes.len(), bytes.len() - place.len() + with.len());
-            if new_len > old_len {
-                bytes.reserve_exact(new_len - old_len);
-                bytes.resize(new_len, 0);
-            }
-            bytes.copy_within(place.end..old_len, place.start + with.len());
-            bytes.truncate(new_len);
-            self.0 = bytes.into_boxed_slice();
+        let (old_len, new_len) = (self.bytes.len(), self.bytes.len() - place.len() + with.len());
+        if new_len > self.bytes.capacity() {
+            self.bytes.reserve_exact(room_for(new_len) - old_len);
         }
-        self.0[place.start..][..with.len()].copy_from_slice(with);
+        // What this adds is only for its length.
+        self.bytes.extend_from_slice(&with[..new_len.saturating_sub(old_len)]);
+        self.bytes.copy_within(place.end..old_len, place.start + with.len());
+        self.bytes.truncate(new_len);
+        self.bytes[place.start..][..with.len()].copy_from_slice(with);
     }
 
     /// Keeps the rows that `keep` wants. It is also told when each is replaced.
     pub(crate) fn retain(&mut self, keep: impl Fn(Row<'_>, Option<Position>) -> bool) {
         let rows = || self.iter().with_successors();
         if !rows().all(|(row, replaced)| keep(row, replaced)) {
-            let kept = rows().filter(|&(row, replaced)| keep(row, replaced));
-            *self = Self::assemble(self.label(), kept.map(|(row, _)| row));
+            *self = with_scratch(|scratch| {
+                let kept = rows().filter(|&(row, replaced)| keep(row, replaced));
+                kept.for_each(|(row, _)| row.encode(scratch));
+                Self::from_parts(self.start(), scratch)
+            });
         }
     }
 
@@ -218,7 +226,7 @@ impl Rows {
         let mut rows = self.iter();
         let first = rows.next()?.field;
         let mut middle = None;
-        while middle.is_none() || rows.0.len() >= self.0.len() / 2 {
+        while middle.is_none() || rows.0.len() >= self.len() / 2 {
             let Some(row) = rows.next() else { break };
             middle = Some(row.field).filter(|field| *field != first);
         }
@@ -228,15 +236,15 @@ impl Rows {
     /// Moves out the rows from `field` on.
     pub(crate) fn split_off(&mut self, field: &[u8]) -> Self {
         let at = self.locate(field).start;
-        let upper = Self::assemble(&[], Iter(&self.0[at..]));
-        self.0 = self.0[..at].into();
+        let upper = Self::from_parts(field, &self.bytes[at..]);
+        *self = Self::from_parts(self.start(), &self.bytes[self.start_len as usize..at]);
         upper
     }
 }
 
 /// Orders byte strings. Fields mostly differ within eight bytes, and this then spares a call.
 #[inline]
-fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
+pub(crate) fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
     match (a.first_chunk(), b.first_chunk()) {
         (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
         _ if a.is_empty() || b.is_empty() => a.len().cmp(&b.len()),

@@ -11,17 +11,16 @@ use crate::reader::Reader;
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
 pub struct Snapshot<'a> {
     reader: Reader<'a>,
-    valid_before_ms: u64,
 }
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
-        Self { reader, valid_before_ms: u64::MAX }
+        Self { reader }
     }
 
     /// The earliest deadline that it was asked about and took to lie in the future.
     pub fn valid_before_ms(&self) -> Option<u64> {
-        Some(self.valid_before_ms).filter(|&deadline| deadline != u64::MAX)
+        Some(self.reader.valid_before_ms).filter(|&deadline| deadline != u64::MAX)
     }
 
     /// The end of the prefix that it shows.
@@ -44,10 +43,7 @@ impl View for Snapshot<'_> {
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        if deadline_ms > self.now_ms() {
-            self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
-        }
-        deadline_ms <= self.now_ms()
+        self.reader.has_passed(deadline_ms, self.now_ms())
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {

@@ -15,7 +15,7 @@ use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Wr
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 use smallvec::SmallVec;
 
-use crate::key::{Key, SHARDS, Tag, first_hash, shard_of};
+use crate::key::{Key, SHARDS, first_hash, shard_of};
 use crate::pages::{Field, Window};
 use crate::reader::{Locks, Pace, Reader};
 use crate::rows::Context;
@@ -78,10 +78,6 @@ impl Scope {
         for index in shards().filter(|_| awaited.is_some()) {
             locks.push((index, wait_for(index)?));
         }
-        // A hot key was last written on another core. Ask for all such keys at once.
-        for ((_, shard), hash) in locks.iter().zip(&self.hashes) {
-            shard.prefetch_key(Tag::of(*hash));
-        }
         if pace == Pace::Patient {
             locks.iter_mut().for_each(|(_, shard)| shard.warn_of_slowness());
         }
@@ -97,8 +93,6 @@ pub struct Transaction<'a> {
     /// What the writes do to the totals or, after a wipe, the totals themselves.
     change: Totals,
     now_ms: u64,
-    /// The earliest deadline that it took to lie in the future.
-    valid_before_ms: u64,
 }
 
 impl<'a> Transaction<'a> {
@@ -122,7 +116,7 @@ impl<'a> Transaction<'a> {
         };
         let (writes, change) = Default::default();
         let now_ms = now_ms.max(log_time_ms);
-        Ok(Self { reader, sequencer, writes, change, now_ms, valid_before_ms: u64::MAX })
+        Ok(Self { reader, sequencer, writes, change, now_ms })
     }
 
     /// Logs the writes and returns their position or, if there are none, the position that was
@@ -134,7 +128,7 @@ impl<'a> Transaction<'a> {
     pub fn commit(mut self) -> Result<Position, Refusal> {
         let mut locks = self.reader.locks.take().expect("a rehearsal is not committed");
         if self.writes.is_empty() {
-            return self.sequencer.observe(self.valid_before_ms);
+            return self.sequencer.observe(self.reader.valid_before_ms);
         }
         let mut record = RecordBuilder::with_capacity(1024);
         let mut change = self.change;
@@ -144,7 +138,7 @@ impl<'a> Transaction<'a> {
             change = change + Totals { keys: -keys, expiring: -expiring };
         }
         self.writes.keys.iter().flat_map(KeyWrites::iter).for_each(|write| record.push(write));
-        let (time_ms, valid_before_ms) = (self.now_ms, self.valid_before_ms);
+        let (time_ms, valid_before_ms) = (self.now_ms, self.reader.valid_before_ms);
         let slot = self.sequencer.append(Draft {
             record: record.record(),
             change,
@@ -176,10 +170,7 @@ impl View for Transaction<'_> {
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        if deadline_ms > self.now_ms {
-            self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
-        }
-        deadline_ms <= self.now_ms
+        self.reader.has_passed(deadline_ms, self.now_ms)
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {

@@ -1,0 +1,231 @@
+//! What a checkpoint copies out of one shard, so that it is sorted and written without the lock.
+
+use std::ops::Range;
+
+use abreast_log::{Position, varint};
+use abreast_view::HEADER;
+
+use crate::collection::{Collection, Collections, Generation};
+use crate::digest::Digest;
+use crate::engine::{self, File};
+use crate::key::Key;
+use crate::prefetch::prefetch;
+use crate::prefix::Prefix;
+use crate::tree::Page;
+use crate::{Error, Shared};
+
+/// How many collections are begun under one taking of the lock.
+const COLLECTIONS_A_TURN: usize = 16;
+/// A turn goes on to another collection only if it has read less than this.
+const BYTES_A_TURN: usize = 12 << 10;
+/// More than most turns copy. Room is made beforehand, since growing the buffer may take long.
+const ROOM: usize = 128 << 10;
+
+/// The part of the log that a checkpoint covers.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    /// The last checkpoint.
+    pub(crate) from: Position,
+    /// This one.
+    pub(crate) to: Position,
+    /// The last wipe up to `to`, or 0.
+    pub(crate) wiped: Position,
+    /// The next checkpoint is waiting already.
+    pub(crate) urgent: bool,
+}
+
+impl Span {
+    /// Whether the checkpoint has to save a version that holds from `position` until `replaced`.
+    fn saves(self, position: Position, replaced: Position) -> bool {
+        position > self.from && position <= self.to && replaced > self.to
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    bytes: Vec<u8>,
+    /// Each run's key's hash, and where in `bytes` the run lies. A run is a key, and then either
+    /// its header or some of its members in order, each as a field and a value.
+    runs: Vec<(u64, Range<usize>)>,
+    clears: Vec<Range<Vec<u8>>>,
+    /// The size of the pages read in this turn.
+    bytes_read: usize,
+}
+
+impl Changes {
+    pub(crate) fn clear(&mut self, names: Range<Vec<u8>>) {
+        self.clears.push(names);
+    }
+
+    /// Copies what changed in `span`, and on the way drops members' versions that nobody can read.
+    pub(crate) fn copy(&mut self, store: &Shared, shard: usize, span: Span) {
+        let (memory, prefix) = (&store.memory, store.prefixes.current());
+        // The collections stay marked, so that writers do not list them again meanwhile.
+        let (chunks, listed) = memory.take_turn(shard, span.urgent, |shard| {
+            let chunks: Vec<_> = shard.headers.chunks.newer_than(span.from).collect();
+            let next = Vec::with_capacity(shard.collections.listed.len());
+            (chunks, std::mem::replace(&mut shard.collections.listed, next))
+        });
+        for number in chunks {
+            self.bytes.reserve(ROOM);
+            memory.take_turn(shard, span.urgent, |shard| {
+                for (_, version) in shard.headers.chunks.get(number).versions(number) {
+                    let links = version.links;
+                    if span.saves(links.position, links.replaced) && links.position >= span.wiped {
+                        self.begin_run(version.key);
+                        self.push(HEADER, version.value);
+                    }
+                }
+            });
+        }
+        let mut visit = Visit { listed: &listed, resume: None, unread: Vec::new() };
+        while !visit.listed.is_empty() {
+            self.bytes.reserve(ROOM);
+            memory.take_turn(shard, span.urgent, |shard| {
+                self.copy_collections(&mut shard.collections, &mut visit, span, &prefix);
+            });
+            // Freeing a large collection takes a while, and nobody should wait for it.
+            visit.unread.clear();
+        }
+    }
+
+    fn copy_collections(
+        &mut self,
+        collections: &mut Collections,
+        visit: &mut Visit<'_>,
+        span: Span,
+        prefix: &Prefix,
+    ) {
+        let group = &visit.listed[..visit.listed.len().min(COLLECTIONS_A_TURN)];
+        if visit.resume.is_none() {
+            let slots = group.iter().map(|number| collections.slot(*number));
+            slots.clone().for_each(prefetch);
+            slots.flatten().for_each(|found| found.at(span.to).pages.root.prefetch_for_sweep());
+        }
+        self.bytes_read = 0;
+        for &number in group {
+            let copy = |found: &mut Collection| self.copy_collection(found, visit, span, prefix);
+            let stays_listed = collections.edit(number, copy).expect("a listed one is not evicted");
+            if visit.resume.is_some() {
+                return;
+            }
+            collections.listed.extend(stays_listed.then_some(number));
+            visit.listed = &visit.listed[1..];
+            if self.bytes_read > BYTES_A_TURN {
+                return;
+            }
+        }
+    }
+
+    /// Copies some more of a collection. At its end, says whether the next checkpoint has to visit.
+    fn copy_collection(
+        &mut self,
+        collection: &mut Collection,
+        visit: &mut Visit<'_>,
+        span: Span,
+        prefix: &Prefix,
+    ) -> bool {
+        let from = visit.resume.take().unwrap_or_else(|| {
+            self.begin_run(&collection.key);
+            Vec::new()
+        });
+        let pages = &mut collection.at_mut(span.to).pages;
+        visit.resume = pages.sweep_untidy(&from, |page| self.copy_page(page, &from, span, prefix));
+        if visit.resume.is_none() {
+            let untidy = pages.root.is_untidy();
+            if collection.at(span.to).since > span.from.max(span.wiped) {
+                self.clear(engine::member_names(Key::new(&collection.key)));
+            }
+            visit.unread.extend(collection.take_unread(prefix));
+            collection.listed =
+                untidy || collection.newest > span.to || collection.generations.len() > 1;
+        }
+        collection.listed
+    }
+
+    /// Between two turns, the page may have come to start before `from`, in what has been copied.
+    fn copy_page(&mut self, page: &mut Page, from: &[u8], span: Span, prefix: &Prefix) {
+        if !page.untidy {
+            return;
+        }
+        self.bytes_read += page.rows.len();
+        // Mostly a page has only gained members, and one pass over it shows that.
+        let mut plain = true;
+        for (row, replaced) in page.rows.iter().with_successors() {
+            plain &= replaced.is_none() && row.value.is_some();
+            if span.saves(row.position, replaced.unwrap_or(Position::MAX))
+                && (from.is_empty() || row.field >= from)
+            {
+                self.push(row.field, row.value);
+            }
+        }
+        if plain {
+            page.untidy = page.newest > span.to;
+            return;
+        }
+        // Once the engine has a deletion, no reader is older than it, and memory can forget it.
+        page.rows.retain(|row, replaced| {
+            let saved_deletion = row.value.is_none() && row.position <= span.from;
+            let unreadable = replaced.is_some_and(|at| at <= span.from);
+            !saved_deletion && !unreadable && prefix.may_read(row.position, replaced)
+        });
+        page.untidy = page.newest > span.to
+            || page.rows.has_old_versions()
+            || page.rows.iter().any(|row| row.value.is_none());
+    }
+
+    fn begin_run(&mut self, key: &[u8]) {
+        let start = self.bytes.len();
+        varint::put_bytes(&mut self.bytes, key);
+        self.runs.push((Key::new(key).hash, start..self.bytes.len()));
+    }
+
+    fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
+        varint::put_bytes(&mut self.bytes, field);
+        varint::put(&mut self.bytes, value.map_or(0, |value| value.len() as u64 + 1));
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+        self.runs.last_mut().expect("a run has begun").1.end = self.bytes.len();
+    }
+
+    pub(crate) fn drain_into(
+        &mut self,
+        file: &mut File<'_>,
+        digest: &mut Digest,
+    ) -> Result<(), Error> {
+        for names in self.clears.drain(..) {
+            digest.add_clear(&names.start);
+            file.delete_range(&names)?;
+        }
+        // Keys with one hash sort as their runs' bytes do, and a header's field is the shortest.
+        let bytes = |run: &Range<usize>| &self.bytes[run.clone()];
+        self.runs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| bytes(&a.1).cmp(bytes(&b.1))));
+        let mut name = Vec::new();
+        for (hash, run) in self.runs.drain(..) {
+            let mut rest = bytes(&run);
+            let key = Key { bytes: varint::take_bytes(&mut rest).expect("it has a key"), hash };
+            while let Some((field, value)) = take_object(&mut rest) {
+                name.clear();
+                engine::put_name(&mut name, key, field);
+                digest.add_object(&name, value);
+                file.add(&name, value)?;
+            }
+        }
+        self.bytes.clear();
+        Ok(())
+    }
+}
+
+fn take_object<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+    let field = varint::take_bytes(bytes)?;
+    let len = (varint::take(bytes)? as usize).checked_sub(1);
+    Some((field, len.and_then(|len| bytes.split_off(..len))))
+}
+
+/// How far a checkpoint has come through a shard's collections.
+struct Visit<'a> {
+    /// The numbers of those that are left.
+    listed: &'a [u32],
+    /// Where to go on in the first, if it has been begun.
+    resume: Option<Vec<u8>>,
+    unread: Vec<Generation>,
+}

@@ -1,0 +1,305 @@
+//! Versions of headers, laid end to end in the order in which they came.
+//!
+//! A write appends, so it allocates nothing and touches no cold memory. A checkpoint reads the
+//! newest chunks from end to end, and the evictor gives up the oldest whole.
+//!
+//! A version is its position, the position that replaced it, the addresses of the versions before
+//! and after it, the key's length, the value's length plus one (0 is a tombstone), the key and the
+//! value. The first four have fixed sizes, and are changed in place.
+
+use abreast_log::{Position, varint};
+
+use crate::index::VALUE_BITS;
+use crate::prefetch::{prefetch, prefetch_for_writing};
+
+const OFFSET_BITS: u32 = 16;
+/// A chunk is about an eighth of what its shard holds, so that the empty ends of 4,096 of them
+/// are a small share of any budget. A version that would take much of one has its own.
+const MIN_CHUNK: usize = 256;
+const MAX_CHUNK: usize = 1 << OFFSET_BITS;
+
+const POSITION: usize = 0;
+const REPLACED: usize = 8;
+const OLDER: usize = 16;
+const NEWER: usize = OLDER + LINK;
+const LENGTHS: usize = NEWER + LINK;
+const LINK: usize = 5;
+const NO_LINK: u64 = (1 << (8 * LINK)) - 1;
+/// About how much of a version has to be read to find its key.
+const FRONT: usize = 64;
+
+/// A chunk's number, and an offset in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Address(pub(crate) u64);
+
+impl Address {
+    fn new(chunk: usize, offset: usize) -> Self {
+        Self((chunk as u64) << OFFSET_BITS | offset as u64)
+    }
+
+    fn chunk(self) -> usize {
+        (self.0 >> OFFSET_BITS) as usize
+    }
+
+    fn offset(self) -> usize {
+        self.0 as usize % MAX_CHUNK
+    }
+}
+
+/// One version of one key's header.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Version<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) value: Option<&'a [u8]>,
+    pub(crate) links: Links,
+}
+
+/// A version's place among its key's others.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Links {
+    pub(crate) position: Position,
+    /// The position of the next version, or [`Position::MAX`].
+    pub(crate) replaced: Position,
+    pub(crate) older: Option<Address>,
+    pub(crate) newer: Option<Address>,
+}
+
+impl Links {
+    /// Of a version that holds at no position, and that nothing links to.
+    pub(crate) const VOID: Self =
+        Self { position: Position::ZERO, replaced: Position::ZERO, older: None, newer: None };
+
+    fn is_replaced(self) -> bool {
+        self.replaced != Position::MAX
+    }
+
+    #[inline]
+    fn encode(self) -> [u8; LENGTHS] {
+        let link = |to: Option<Address>| to.map_or(NO_LINK, |address| address.0).to_le_bytes();
+        let mut bytes = [0; LENGTHS];
+        bytes[POSITION..REPLACED].copy_from_slice(&self.position.0.to_le_bytes());
+        bytes[REPLACED..OLDER].copy_from_slice(&self.replaced.0.to_le_bytes());
+        bytes[OLDER..NEWER].copy_from_slice(&link(self.older)[..LINK]);
+        bytes[NEWER..].copy_from_slice(&link(self.newer)[..LINK]);
+        bytes
+    }
+
+    #[inline]
+    fn decode(bytes: &[u8; LENGTHS]) -> Self {
+        let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
+        let link = |at| Some(word(at + LINK - 8) >> (64 - 8 * LINK)).filter(|to| *to != NO_LINK);
+        Self {
+            position: Position(word(POSITION)),
+            replaced: Position(word(REPLACED)),
+            older: link(OLDER).map(Address),
+            newer: link(NEWER).map(Address),
+        }
+    }
+}
+
+impl<'a> Version<'a> {
+    /// The version at the start of `bytes`, which is moved past it.
+    #[inline(always)]
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (links, mut rest) = bytes.split_first_chunk()?;
+        let key_len = varint::take(&mut rest)? as usize;
+        let value_len = (varint::take(&mut rest)? as usize).checked_sub(1);
+        let (key, rest) = rest.split_at(key_len);
+        let (value, rest) = rest.split_at(value_len.unwrap_or(0));
+        *bytes = rest;
+        Some(Self { key, value: value_len.map(|_| value), links: Links::decode(links) })
+    }
+
+    /// No less than its encoded size, and hardly more.
+    fn size(&self) -> usize {
+        let payload = self.key.len() + self.value.map_or(0, <[u8]>::len);
+        LENGTHS + payload + if payload < 127 { 2 } else { 10 }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Chunk {
+    /// It never grows past its first capacity. Empty if the chunk's number is free.
+    bytes: Vec<u8>,
+    /// No version here has a later position.
+    newest: Position,
+    /// The size of the versions that have been replaced.
+    replaced_bytes: u32,
+    /// Rises from one chunk to the next, and may wrap around.
+    serial: u32,
+}
+
+impl Chunk {
+    pub(crate) fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Its versions, given its `number`.
+    pub(crate) fn versions(&self, number: usize) -> impl Iterator<Item = (Address, Version<'_>)> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let address = Address::new(number, self.bytes.len() - rest.len());
+            Some((address, Version::take(&mut rest)?))
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Chunks {
+    /// By number.
+    all: Vec<Chunk>,
+    /// The number of the one that is appended to.
+    open: Option<u32>,
+    last_serial: u32,
+    bytes: usize,
+    free: Vec<u32>,
+}
+
+impl Chunks {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn get(&self, number: usize) -> &Chunk {
+        &self.all[number]
+    }
+
+    #[inline(always)]
+    pub(crate) fn read(&self, at: Address) -> Version<'_> {
+        Version::take(&mut &self.all[at.chunk()].bytes[at.offset()..]).expect("a link is sound")
+    }
+
+    #[inline]
+    pub(crate) fn append(&mut self, version: Version<'_>) -> Address {
+        let size = version.size();
+        let fits = |chunk: &Chunk| chunk.capacity() - chunk.bytes.len() >= size;
+        let open = self.open.map(|number| number as usize).filter(|at| fits(&self.all[*at]));
+        let number = open.unwrap_or_else(|| self.begin_chunk(size));
+        let Chunk { bytes, newest, replaced_bytes, .. } = &mut self.all[number];
+        let address = Address::new(number, bytes.len());
+        bytes.extend_from_slice(&version.links.encode());
+        varint::put(bytes, version.key.len() as u64);
+        varint::put(bytes, version.value.map_or(0, |value| value.len() as u64 + 1));
+        bytes.extend_from_slice(version.key);
+        bytes.extend_from_slice(version.value.unwrap_or_default());
+        *newest = version.links.position.max(*newest);
+        *replaced_bytes += if version.links.is_replaced() { size as u32 } else { 0 };
+        address
+    }
+
+    /// Makes a chunk with room for a version of `size`.
+    #[cold]
+    fn begin_chunk(&mut self, size: usize) -> usize {
+        let usual = (self.bytes / 12).next_power_of_two().clamp(MIN_CHUNK, MAX_CHUNK);
+        let is_shared = size <= usual / 4;
+        let bytes = Vec::with_capacity(if is_shared { usual } else { size });
+        let number = self.free.pop().map_or(self.all.len(), |number| number as usize);
+        // That many would be over a hundred gigabytes in one shard of 4,096.
+        assert!(number >> (VALUE_BITS - OFFSET_BITS) == 0, "a shard has run out of addresses");
+        self.all.resize_with(self.all.len().max(number + 1), Chunk::default);
+        self.bytes += bytes.capacity() + size_of::<Chunk>();
+        self.put_back(number, Chunk { bytes, ..Chunk::default() });
+        self.open = if is_shared { Some(number as u32) } else { self.open };
+        number
+    }
+
+    /// Changes the links of the version `at`.
+    #[inline]
+    pub(crate) fn relink(&mut self, at: Address, change: impl FnOnce(&mut Links)) {
+        let version = self.read(at);
+        let (size, mut links) = (version.size() as u32, version.links);
+        let was_replaced = links.is_replaced();
+        change(&mut links);
+        let chunk = &mut self.all[at.chunk()];
+        chunk.bytes[at.offset()..][..LENGTHS].copy_from_slice(&links.encode());
+        match (was_replaced, links.is_replaced()) {
+            (false, true) => chunk.replaced_bytes += size,
+            (true, false) => chunk.replaced_bytes -= size,
+            _ => {}
+        }
+    }
+
+    /// Gives the version `at` a later position, and another value of the same length.
+    #[inline]
+    pub(crate) fn overwrite(&mut self, at: Address, position: Position, value: &[u8]) {
+        let chunk = &mut self.all[at.chunk()];
+        let mut rest = &chunk.bytes[at.offset()..];
+        Version::take(&mut rest);
+        let end = chunk.bytes.len() - rest.len();
+        chunk.bytes[end - value.len()..end].copy_from_slice(value);
+        chunk.bytes[at.offset()..][POSITION..REPLACED].copy_from_slice(&position.0.to_le_bytes());
+        if position > chunk.newest {
+            chunk.newest = position;
+        }
+    }
+
+    /// The chunks that may have versions after `position`.
+    pub(crate) fn newer_than(&self, position: Position) -> impl Iterator<Item = usize> {
+        (0..self.all.len()).filter(move |number| self.all[*number].newest > position)
+    }
+
+    fn settled_at(&self, position: Position) -> impl Iterator<Item = (usize, &Chunk)> {
+        let all = self.all.iter().enumerate();
+        all.filter(move |(_, chunk)| chunk.newest <= position && !chunk.bytes.is_empty())
+    }
+
+    /// The oldest chunk with no version after `position`.
+    pub(crate) fn oldest(&self, position: Position) -> Option<usize> {
+        let age = |chunk: &Chunk| self.last_serial.wrapping_sub(chunk.serial);
+        self.settled_at(position).max_by_key(|(_, chunk)| age(chunk)).map(|(number, _)| number)
+    }
+
+    /// The chunks with no version after `position`, of which a third or more has been replaced.
+    pub(crate) fn wasteful(&self, position: Position) -> impl Iterator<Item = usize> {
+        let is_wasteful = |chunk: &Chunk| chunk.replaced_bytes as usize * 3 >= chunk.bytes.len();
+        self.settled_at(position).filter_map(move |(at, chunk)| is_wasteful(chunk).then_some(at))
+    }
+
+    /// Takes a chunk out, unless it has a version after `position`. Its number stays taken until
+    /// it is [put back](Self::put_back) or [released](Self::release).
+    pub(crate) fn take(&mut self, number: usize, position: Position) -> Option<Chunk> {
+        let chunk = Some(&mut self.all[number]).filter(|chunk| chunk.newest <= position)?;
+        self.open.take_if(|open| *open as usize == number);
+        Some(std::mem::take(chunk))
+    }
+
+    /// Puts a chunk in, as the youngest.
+    pub(crate) fn put_back(&mut self, number: usize, chunk: Chunk) {
+        self.last_serial = self.last_serial.wrapping_add(1);
+        self.all[number] = Chunk { serial: self.last_serial, ..chunk };
+    }
+
+    pub(crate) fn release(&mut self, number: usize, chunk: &Chunk) {
+        self.bytes -= chunk.capacity() + size_of::<Chunk>();
+        self.free.push(number as u32);
+    }
+
+    /// Prefetches what [`prefetch_version`](Self::prefetch_version) reads.
+    #[inline]
+    pub(crate) fn prefetch_chunk(&self, at: Address) {
+        prefetch(&self.all[at.chunk()]);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_version(&self, at: Address) {
+        let bytes = &self.all[at.chunk()].bytes[at.offset()..];
+        prefetch(&bytes[..bytes.len().min(FRONT)]);
+    }
+
+    /// Prefetches what [`prefetch_end`](Self::prefetch_end) reads.
+    #[inline]
+    pub(crate) fn prefetch_open(&self) {
+        if let Some(open) = self.open {
+            prefetch_for_writing(&raw const self.all[open as usize], size_of::<Chunk>());
+        }
+    }
+
+    /// Prefetches where a version with `payload` bytes of key and value will go.
+    #[inline]
+    pub(crate) fn prefetch_end(&self, payload: usize) {
+        if let Some(open) = self.open {
+            let end = self.all[open as usize].bytes.as_ptr_range().end;
+            prefetch_for_writing(end, LENGTHS + 2 + payload);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! One shard's headers: an [`Index`] of each key's newest version, and the versions in [`Chunks`].
+//!
+//! A key's versions are linked both ways, in order of position. Nobody reads or writes before the
+//! shard's checkpoint, so a version that was replaced by then is dead, and may be dropped without
+//! unlinking it. That leaves links that lead nowhere, and two rules keep them from being followed:
+//!
+//! - `older` is followed only from a version that is after the checkpoint.
+//! - A version after the checkpoint is never moved, so `newer` holds for as long as it is needed.
+
+use abreast_log::Position;
+
+use crate::chunks::{Address, Chunk, Chunks, Links, Version};
+use crate::index::{Index, Place};
+use crate::key::Key;
+
+#[derive(Debug, Default)]
+pub(crate) struct Headers {
+    pub(crate) index: Index,
+    pub(crate) chunks: Chunks,
+}
+
+/// Where among a key's versions a position falls.
+struct Gap {
+    /// The key's place in the index, if it has any version.
+    place: Option<Place>,
+    /// The last version at or before the position, and the first after it, with their positions.
+    older: Option<(Address, Position)>,
+    newer: Option<(Address, Position)>,
+}
+
+impl Headers {
+    pub(crate) fn bytes(&self) -> usize {
+        self.index.bytes() + self.chunks.bytes()
+    }
+
+    #[inline(always)]
+    fn find(&self, key: Key<'_>) -> Option<(Place, Address, Version<'_>)> {
+        self.index.candidates(key.tag()).find_map(|(place, at)| {
+            let version = self.chunks.read(Address(at));
+            (version.key == key.bytes).then_some((place, Address(at), version))
+        })
+    }
+
+    /// The version that a reader at `position` sees, if it is here.
+    #[inline]
+    pub(crate) fn get(&self, key: Key<'_>, position: Position) -> Option<Version<'_>> {
+        let (place, _, mut version) = self.find(key)?;
+        self.index.touch(place);
+        while version.links.position > position {
+            version = self.chunks.read(version.links.older?);
+        }
+        Some(version)
+    }
+
+    #[inline]
+    fn gap(&self, key: Key<'_>, position: Position) -> Gap {
+        let found = self.find(key);
+        let mut gap = Gap { place: found.map(|(place, ..)| place), older: None, newer: None };
+        let mut next = found.map(|(_, at, version)| (at, version.links));
+        while let Some((at, links)) = next {
+            if links.position <= position {
+                gap.older = Some((at, links.position));
+                break;
+            }
+            gap.newer = Some((at, links.position));
+            next = links.older.map(|at| (at, self.chunks.read(at).links));
+        }
+        gap
+    }
+
+    /// Adds a version, in whatever order versions arrive. Nobody reads inside its `batch`, so of
+    /// that batch's versions only the last stays.
+    #[inline]
+    pub(crate) fn insert(
+        &mut self,
+        key: Key<'_>,
+        (position, value): (Position, Option<&[u8]>),
+        (first, last): (Position, Position),
+    ) {
+        let mut gap = self.gap(key, position);
+        if gap.newer.is_some_and(|(_, newer)| newer <= last) {
+            return;
+        }
+        if let Some((at, _)) = gap.older.filter(|(_, older)| *older >= first) {
+            let outdone = self.chunks.read(at);
+            if outdone.value.map(<[u8]>::len) == value.map(<[u8]>::len) {
+                return self.chunks.overwrite(at, position, value.unwrap_or_default());
+            }
+            gap.older = outdone.links.older.map(|at| (at, self.chunks.read(at).links.position));
+            self.chunks.relink(at, |links| *links = Links::VOID);
+        }
+        self.link(key, (position, value), &gap);
+    }
+
+    /// Adds the engine's version, as of the checkpoint, unless one that old is here already.
+    pub(crate) fn insert_base(&mut self, key: Key<'_>, base: (Position, Option<&[u8]>)) {
+        let gap = self.gap(key, base.0);
+        if gap.older.is_none() {
+            self.link(key, base, &gap);
+        }
+    }
+
+    #[inline]
+    fn link(&mut self, key: Key<'_>, (position, value): (Position, Option<&[u8]>), gap: &Gap) {
+        let (older, newer) = (gap.older.map(|(at, _)| at), gap.newer.map(|(at, _)| at));
+        let replaced = gap.newer.map_or(Position::MAX, |(_, position)| position);
+        let links = Links { position, replaced, older, newer };
+        let at = self.chunks.append(Version { key: key.bytes, value, links });
+        if let Some(older) = older {
+            self.chunks.relink(older, |links| (links.replaced, links.newer) = (position, Some(at)));
+        }
+        match (newer, gap.place) {
+            (Some(newer), _) => self.chunks.relink(newer, |links| links.older = Some(at)),
+            (None, Some(place)) => self.index.set(place, at.0),
+            (None, None) => self.index.insert(key.tag(), at.0),
+        }
+    }
+
+    /// The newest version of each key that has been written after `position`.
+    pub(crate) fn written_after(&self, position: Position) -> impl Iterator<Item = Version<'_>> {
+        let versions =
+            self.chunks.newer_than(position).flat_map(|n| self.chunks.get(n).versions(n));
+        let versions = versions.map(|(_, version)| version);
+        versions.filter(move |v| v.links.position > position && v.links.newer.is_none())
+    }
+
+    /// Undoes everything after `position`.
+    pub(crate) fn roll_back(&mut self, position: Position) {
+        let keys: Vec<_> = self.written_after(position).map(|v| v.key.to_vec()).collect();
+        for key in keys.iter().map(|key| Key::new(key)) {
+            let Gap { place, older, newer } = self.gap(key, position);
+            let mut undone = newer.map(|(at, _)| at);
+            while let Some(at) = undone {
+                self.chunks
+                    .relink(at, |links| undone = std::mem::replace(links, Links::VOID).newer);
+            }
+            let place = place.expect("it was just found");
+            let Some((at, _)) = older else {
+                self.index.remove(place);
+                continue;
+            };
+            self.chunks.relink(at, |links| (links.replaced, links.newer) = (Position::MAX, None));
+            self.index.set(place, at.0);
+        }
+    }
+
+    /// Empties a chunk, unless it has a version after `checkpointed`, and returns it to be freed.
+    /// What is still wanted moves to the open chunk. With `evict`, a key is wanted only if it has
+    /// been read since the last time, and `evict` is shown the others.
+    pub(crate) fn clean(
+        &mut self,
+        number: usize,
+        checkpointed: Position,
+        mut evict: Option<&mut dyn FnMut(Key<'_>, Version<'_>)>,
+    ) -> Option<Chunk> {
+        let chunk = self.chunks.take(number, checkpointed)?;
+        let (mut wanted, mut count) = (Vec::new(), 0);
+        for (at, version) in chunk.versions(number).inspect(|_| count += 1) {
+            if version.links.replaced > checkpointed {
+                let key = Key::new(version.key);
+                self.index.prefetch(key.tag());
+                wanted.push((at, key, version));
+            }
+        }
+        wanted.retain(|&(at, key, version)| {
+            let (Some(evict), None) = (&mut evict, version.links.newer) else { return true };
+            let place = self.index.place_of(key.tag(), at.0);
+            let used = self.index.take_used(place);
+            if !used {
+                self.index.remove(place);
+                evict(key, version);
+            }
+            used
+        });
+        if wanted.len() == count {
+            self.chunks.put_back(number, chunk);
+            return None;
+        }
+        for (from, key, version) in wanted {
+            let links = Links { older: None, ..version.links };
+            let to = self.chunks.append(Version { links, ..version });
+            match links.newer {
+                Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
+                None => self.index.set(self.index.place_of(key.tag(), from.0), to.0),
+            }
+        }
+        self.chunks.release(number, &chunk);
+        Some(chunk)
+    }
+}

@@ -1,0 +1,132 @@
+//! Waiting for many cache misses at once.
+//!
+//! Finding an object is a chain of loads, each of which misses the cache and needs the one before.
+//! One such miss took 315 ns where we measured, and twenty together took no longer. Replay knows
+//! many objects in advance, as does a connection that has read a pipeline. So they take a group
+//! down their *trails* together, a step at a time, before working on any.
+
+use smallvec::SmallVec;
+
+use crate::chunks::Address;
+use crate::collection::Collection;
+use crate::key::Tag;
+use crate::prefetch::prefetch;
+use crate::shard::Shard;
+use crate::tree::{Branch, Node};
+
+/// What a trail leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// A header, to be read.
+    Read,
+    /// A header, to be read and then written.
+    Update,
+    /// A header, to be replaced by a version with this many bytes of key and value.
+    Replace(usize),
+    /// The page of a field with this [`head`](crate::tree::head).
+    Member(u64),
+}
+
+/// About the size of most keys and values that are updated.
+const USUAL_PAYLOAD: usize = 96;
+
+/// What has been asked for, and is to be read next.
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    HeaderSlot,
+    Chunk(Address),
+    Version(Address),
+    CollectionSlot,
+    Collection(&'a Option<Collection>),
+    Heads(&'a Branch),
+    Node(&'a Node),
+}
+
+struct Trail<'a> {
+    shard: &'a Shard,
+    tag: Tag,
+    goal: Goal,
+    step: Step<'a>,
+}
+
+/// Brings all that the `goals` lead to into the cache, or at least asks for it.
+pub(crate) fn follow<'a>(goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>) {
+    let mut trails = SmallVec::<[Trail<'_>; 64]>::new();
+    goals.for_each(|(shard, tag, goal)| trails.push(Trail::begin(shard, tag, goal)));
+    while !trails.is_empty() {
+        trails.retain(|trail| trail.next_step().map(|step| trail.step = step).is_some());
+    }
+}
+
+impl<'a> Trail<'a> {
+    #[inline]
+    fn begin(shard: &'a Shard, tag: Tag, goal: Goal) -> Self {
+        if let Goal::Member(_) = goal {
+            shard.collections.index.prefetch(tag);
+            return Self { shard, tag, goal, step: Step::CollectionSlot };
+        }
+        shard.headers.index.prefetch(tag);
+        if goal != Goal::Read {
+            shard.headers.chunks.prefetch_open();
+        }
+        Self { shard, tag, goal, step: Step::HeaderSlot }
+    }
+
+    #[inline]
+    fn next_step(&self) -> Option<Step<'a>> {
+        let Shard { headers, collections, on_disk, .. } = self.shard;
+        match (self.step, self.goal) {
+            (Step::HeaderSlot, goal) => {
+                match goal {
+                    Goal::Update => headers.chunks.prefetch_end(USUAL_PAYLOAD),
+                    Goal::Replace(payload) => headers.chunks.prefetch_end(payload),
+                    Goal::Read | Goal::Member(_) => {}
+                }
+                let Some((_, at)) = headers.index.candidates(self.tag).next() else {
+                    if !matches!(goal, Goal::Replace(_)) {
+                        on_disk.prefetch(self.tag);
+                    }
+                    return None;
+                };
+                headers.chunks.prefetch_chunk(Address(at));
+                Some(Step::Chunk(Address(at)))
+            }
+            (Step::Chunk(at), goal) => {
+                headers.chunks.prefetch_version(at);
+                (!matches!(goal, Goal::Replace(_))).then_some(Step::Version(at))
+            }
+            (Step::Version(at), _) => {
+                prefetch(headers.chunks.read(at).value?);
+                None
+            }
+            (Step::CollectionSlot, _) => {
+                let slot =
+                    collections.slot(collections.index.candidates(self.tag).next()?.1 as u32);
+                prefetch(slot);
+                Some(Step::Collection(slot))
+            }
+            (Step::Collection(slot), _) => enter(&slot.as_ref()?.generations.last()?.pages.root),
+            (Step::Heads(branch), Goal::Member(head)) => {
+                let child = branch.likely_child(head);
+                prefetch(child);
+                Some(Step::Node(child))
+            }
+            (Step::Heads(_), _) => None,
+            (Step::Node(node), _) => enter(node),
+        }
+    }
+}
+
+#[inline]
+fn enter(node: &Node) -> Option<Step<'_>> {
+    match node {
+        Node::Page(page) => {
+            page.rows.prefetch();
+            None
+        }
+        Node::Branch(branch) => {
+            branch.prefetch_heads();
+            Some(Step::Heads(branch))
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! A B+ tree of [`Page`]s.
+//!
+//! The standard library's would do for correctness. This one can be walked a step at a time, so
+//! that many lookups wait for memory together, and it knows which branches a checkpoint can skip.
+
+use std::sync::atomic::AtomicBool;
+
+use abreast_log::Position;
+
+use crate::prefetch::prefetch;
+use crate::rows::Rows;
+
+/// The most children in a branch. Their heads then take eight cache lines.
+const FAN_OUT: usize = 64;
+/// How many pages a sweep visits, at least, before it pauses.
+const SWEEP_PAGES: usize = 16;
+
+/// The rows of all the fields from its [`start`](Rows::start) up to the next page's.
+#[derive(Debug)]
+pub(crate) struct Page {
+    pub(crate) rows: Rows,
+    /// Nothing in the page's range has been written after this. It may be evicted once this is
+    /// checkpointed.
+    pub(crate) newest: Position,
+    pub(crate) complete: bool,
+    /// It has rows that a checkpoint has yet to save or to drop.
+    pub(crate) untidy: bool,
+    /// Read or written since the evictor last passed.
+    pub(crate) used: AtomicBool,
+}
+
+impl Page {
+    pub(crate) fn bytes(&self) -> usize {
+        // Branches are about two thirds full.
+        self.rows.bytes() + (size_of::<Node>() + size_of::<u64>()) * 3 / 2
+    }
+}
+
+/// A field's first eight bytes, with zeros for any that it lacks. Fields that differ in their
+/// heads sort as their heads do.
+#[inline]
+pub(crate) fn head(field: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|at| field.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(field.first_chunk().copied().unwrap_or_else(padded))
+}
+
+/// Names a page.
+#[derive(Clone, Copy)]
+pub(crate) enum Target<'a> {
+    /// The one that covers this field.
+    At(&'a [u8]),
+    /// The one that covers what comes just before this field.
+    Before(&'a [u8]),
+    Last,
+}
+
+#[derive(Debug)]
+pub(crate) enum Node {
+    Page(Page),
+    Branch(Branch),
+}
+
+#[derive(Debug)]
+pub(crate) struct Branch {
+    /// Of each child's start.
+    heads: Vec<u64>,
+    /// Never empty, and all of one height.
+    children: Vec<Node>,
+    /// Some page below may be untidy.
+    untidy: bool,
+}
+
+/// A visit to some pages in order.
+pub(crate) struct Sweep<F> {
+    pub(crate) visit: F,
+    pub(crate) only_untidy: bool,
+    pub(crate) visited: usize,
+    /// The tree's size, which is kept up to date.
+    pub(crate) bytes: usize,
+}
+
+impl Node {
+    fn start(&self) -> &[u8] {
+        match self {
+            Self::Page(page) => page.rows.start(),
+            Self::Branch(branch) => branch.children[0].start(),
+        }
+    }
+
+    pub(crate) fn is_untidy(&self) -> bool {
+        let (Self::Page(Page { untidy, .. }) | Self::Branch(Branch { untidy, .. })) = self;
+        *untidy
+    }
+
+    /// Its page, if it has only one.
+    pub(crate) fn only_page(&self) -> Option<&Page> {
+        match self {
+            Self::Page(page) => Some(page),
+            Self::Branch(Branch { children, .. }) if children.len() == 1 => children[0].only_page(),
+            Self::Branch(_) => None,
+        }
+    }
+
+    fn last_page(&mut self) -> &mut Page {
+        match self {
+            Self::Page(page) => page,
+            Self::Branch(branch) => branch.children.last_mut().expect("it has one").last_page(),
+        }
+    }
+
+    /// A page, and a way to find where the next one starts, which costs a cache miss.
+    #[inline]
+    pub(crate) fn find<'a>(
+        &'a self,
+        target: Target<'_>,
+    ) -> (&'a Page, impl FnOnce() -> Option<&'a [u8]> + use<'a>) {
+        let (mut node, mut next) = (self, None);
+        loop {
+            match node {
+                Self::Page(page) => return (page, move || next.map(Self::start)),
+                Self::Branch(branch) => {
+                    let index = branch.index_of(target);
+                    (node, next) =
+                        (&branch.children[index], branch.children.get(index + 1).or(next));
+                }
+            }
+        }
+    }
+
+    /// Applies `change` to the page that covers `field`. It may return a page to go after that one.
+    #[inline]
+    pub(crate) fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page) -> Option<Page>) {
+        if let Some(upper) = self.edit_below(field, change) {
+            let (heads, untidy) = (vec![0, head(upper.start())], true);
+            let root = Self::Branch(Branch { heads, children: Vec::new(), untidy });
+            let lower = std::mem::replace(self, root);
+            if let Self::Branch(root) = self {
+                root.children = vec![lower, upper];
+            }
+        }
+    }
+
+    /// Returns a node to go after this one, if it has divided.
+    fn edit_below(
+        &mut self,
+        field: &[u8],
+        change: impl FnOnce(&mut Page) -> Option<Page>,
+    ) -> Option<Self> {
+        let branch = match self {
+            Self::Page(page) => return change(page).map(Self::Page),
+            Self::Branch(branch) => branch,
+        };
+        let index = branch.index_of(Target::At(field));
+        let upper = branch.children[index].edit_below(field, change);
+        // Other cores keep their copies of a branch that is not written to.
+        if !branch.untidy && branch.children[index].is_untidy() {
+            branch.untidy = true;
+        }
+        branch.insert(index + 1, upper?).map(Self::Branch)
+    }
+
+    /// Visits pages from the one that covers `from`, and joins those that end up empty to their
+    /// neighbours. Returns where to go on, unless it reached the end.
+    pub(crate) fn sweep<F: FnMut(&mut Page)>(
+        &mut self,
+        from: &[u8],
+        sweep: &mut Sweep<F>,
+    ) -> Option<Vec<u8>> {
+        let next = self.sweep_below(Some(from), sweep);
+        while let Self::Branch(Branch { children, .. }) = self
+            && children.len() == 1
+        {
+            *self = children.remove(0);
+        }
+        next
+    }
+
+    fn sweep_below<F: FnMut(&mut Page)>(
+        &mut self,
+        mut from: Option<&[u8]>,
+        sweep: &mut Sweep<F>,
+    ) -> Option<Vec<u8>> {
+        let branch = match self {
+            Self::Page(page) => {
+                sweep.bytes -= page.bytes();
+                (sweep.visit)(page);
+                sweep.bytes += page.bytes();
+                sweep.visited += 1;
+                return None;
+            }
+            Self::Branch(branch) => branch,
+        };
+        let first = from.map_or(0, |from| branch.index_of(Target::At(from)));
+        let only_untidy = sweep.only_untidy;
+        let is_wanted = |child: &Self| !only_untidy || child.is_untidy();
+        if only_untidy {
+            let pages = branch.children[first..].iter().filter(|child| child.is_untidy());
+            pages.take(SWEEP_PAGES).for_each(Self::prefetch_for_sweep);
+        }
+        let mut next = None;
+        for child in &mut branch.children[first..] {
+            let from = from.take();
+            if is_wanted(child) {
+                let pauses = sweep.visited >= SWEEP_PAGES;
+                next = if pauses {
+                    Some(child.start().into())
+                } else {
+                    child.sweep_below(from, sweep)
+                };
+            }
+            if next.is_some() {
+                break;
+            }
+        }
+        sweep.bytes -= branch.join_empty_children();
+        branch.untidy = branch.children.iter().any(Self::is_untidy);
+        next
+    }
+
+    pub(crate) fn prefetch_for_sweep(&self) {
+        match self {
+            Self::Page(page) => page.rows.prefetch(),
+            Self::Branch(branch) => prefetch(&branch.children[..]),
+        }
+    }
+}
+
+impl Branch {
+    #[inline]
+    fn index_of(&self, target: Target<'_>) -> usize {
+        let (field, inclusive) = match target {
+            Target::At(field) => (field, true),
+            Target::Before(field) => (field, false),
+            Target::Last => return self.children.len() - 1,
+        };
+        let head = head(field);
+        let last = self.index_of_head(head);
+        if self.heads[last] != head {
+            return last;
+        }
+        let first_tied = self.heads[1..].partition_point(|other| *other < head) + 1;
+        let precedes = |child: &Node| child.start() < field || inclusive && child.start() == field;
+        first_tied - 1 + self.children[first_tied..=last].partition_point(precedes)
+    }
+
+    #[inline]
+    fn index_of_head(&self, head: u64) -> usize {
+        self.heads[1..].partition_point(|other| *other <= head)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_heads(&self) {
+        prefetch(&self.heads[..]);
+    }
+
+    /// The child that a field with this head is most likely under.
+    #[inline]
+    pub(crate) fn likely_child(&self, head: u64) -> &Node {
+        &self.children[self.index_of_head(head)]
+    }
+
+    /// Adds a child. If that is one too many, it returns its upper half.
+    #[cold]
+    fn insert(&mut self, index: usize, child: Node) -> Option<Self> {
+        self.heads.insert(index, head(child.start()));
+        self.children.insert(index, child);
+        (self.children.len() == FAN_OUT).then(|| Self {
+            heads: self.heads.split_off(FAN_OUT / 2),
+            children: self.children.split_off(FAN_OUT / 2),
+            untidy: self.untidy,
+        })
+    }
+
+    /// Returns the bytes that this frees.
+    fn join_empty_children(&mut self) -> usize {
+        let mut freed = 0;
+        for index in (1..self.children.len()).rev() {
+            let (earlier, later) = self.children.split_at_mut(index);
+            let Some(empty) = later[0].only_page().filter(|page| page.rows.is_empty()) else {
+                continue;
+            };
+            let previous = earlier[index - 1].last_page();
+            if previous.complete == empty.complete {
+                previous.newest = previous.newest.max(empty.newest);
+                freed += empty.bytes();
+                self.heads.remove(index);
+                self.children.remove(index);
+            }
+        }
+        freed
+    }
+}
