@@ -68,7 +68,9 @@ impl Warmer<'_> {
             }
             _ => {}
         }
-        command.keys(args, |key| self.with_room().add(key));
+        let add =
+            if command.access == Access::Write { Upcoming::add_written } else { Upcoming::add };
+        command.keys(args, |key| add(self.with_room(), key));
         command.likely_members(args, |key, field| self.with_room().add_member(key, field));
         None
     }

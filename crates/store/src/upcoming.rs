@@ -46,15 +46,23 @@ impl Upcoming {
         self.goals.len() == Self::MOST
     }
 
+    /// Whether the keys of one more transaction would probably not fit.
+    pub fn is_nearly_full(&self) -> bool {
+        self.goals.len() >= Self::MOST * 3 / 4
+    }
+
     pub(crate) fn warm(mut self, memory: &Memory) {
         thread_local!(static RECENT: RefCell<Recent> = const { RefCell::new(Recent([0; 512])) });
         // A key that comes up often is in the cache already, and its shard is wanted by others.
         // Its members may be anywhere, so they are fetched, but with that shard held for no others.
         let mut of_busy_keys = SmallVec::<[_; 8]>::new();
+        let (mut last_key, mut is_busy) = (0, false);
         RECENT.with_borrow_mut(|recent| {
             self.goals.retain(|&mut (hash, goal)| {
                 let Goal::Member(head) = goal else { return !recent.note(hash) };
-                let is_busy = recent.note(!hash);
+                if std::mem::replace(&mut last_key, hash) != hash {
+                    is_busy = recent.note(!hash);
+                }
                 if is_busy && !recent.note(hash ^ head.rotate_left(32)) {
                     of_busy_keys.push((hash, goal));
                 }
