@@ -3,32 +3,39 @@
 //! It is written only by ingesting sorted files, so its own log and memtables are never used. An
 //! object's name there is its key's hash, its key's length, its key and its field. Hash order is
 //! shard order, so a checkpoint sorts one shard at a time, and a hash is a cursor for `SCAN`.
+//!
+//! The hashes are divided into *parts*, each a column family with one file from every checkpoint.
+//! So a read looks at no other part's files, and a merge needs room for only a share of the data.
+
+mod incoming;
+mod options;
 
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 
 use abreast_log::{Mark, varint};
 use abreast_view::Direction;
-use rocksdb::{
-    BlockBasedOptions, DB, DBCompressionType, DBRawIterator, IngestExternalFileOptions,
-    ReadOptions, SliceTransform, SstFileWriter, WriteBatch, properties,
-};
+use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properties};
 
+pub(crate) use incoming::File;
+
+use crate::Error;
+use crate::checkpoint::PARTS;
 use crate::digest::Digest;
-use crate::key::{Key, RESERVED_HASH};
+use crate::key::{Key, SHARDS, first_hash, shard_of};
 use crate::pages::{Field, Window, after};
-use crate::{Error, checkpoint};
 
 const HASH_BYTES: usize = 8;
 /// The name of the checkpoint's [`Mark`]. It sorts after every object, and ends in the version of
 /// this format.
-const MARK: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xffmark-1";
+const MARK: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xffmark-2";
 /// A fill reads on past what was asked for, since the seek is most of its cost.
 const FILL_MEMBERS: usize = 64;
 const FILL_BYTES: usize = 16 << 10;
-/// Checkpoints that may pile up before they are compacted, and before new ones have to wait.
-const COMPACT_AFTER: usize = 12;
-const STALL_AFTER: usize = 32;
+/// The column families, in the order of their hashes.
+const FAMILIES: [&str; PARTS] = ["default", "1", "2", "3", "4", "5", "6", "7"];
+/// With this many unmerged files in one part, new checkpoints have to wait.
+const STALL_AFTER: u64 = 32;
 
 /// Appends the engine's name for an object.
 pub(crate) fn put_name(out: &mut Vec<u8>, key: Key<'_>, field: &[u8]) {
@@ -57,6 +64,14 @@ pub(crate) fn hash_names(hashes: Range<u64>) -> Range<Vec<u8>> {
     hashes.start.to_be_bytes().to_vec()..hashes.end.to_be_bytes().to_vec()
 }
 
+fn part_of(hash: u64) -> usize {
+    shard_of(hash) * PARTS / SHARDS
+}
+
+fn hashes_of(part: usize) -> Range<u64> {
+    first_hash(part * SHARDS / PARTS)..first_hash((part + 1) * SHARDS / PARTS)
+}
+
 fn parse_name(name: &[u8]) -> Result<(Key<'_>, &[u8]), Error> {
     let (hash, mut rest) = name.split_first_chunk().ok_or(Error::Format)?;
     let bytes = varint::take_bytes(&mut rest).ok_or(Error::Format)?;
@@ -72,29 +87,43 @@ pub(crate) struct Members {
 pub(crate) struct Engine {
     db: DB,
     options: rocksdb::Options,
+    /// Kept, since making them anew is a noticeable share of a read.
+    point_read: ReadOptions,
     dir: PathBuf,
 }
 
 impl Engine {
     pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
         std::fs::create_dir_all(dir)?;
-        let mut options = options();
-        // Compaction is never urgent and holds no lock that a client needs.
+        let mut options = options::common()?;
+        // Compaction is never urgent.
         let mut env = rocksdb::Env::new()?;
         env.lower_thread_pool_cpu_priority();
         options.set_env(&env);
-        Ok(Self { db: DB::open(&options, dir)?, options, dir: dir.to_owned() })
+        let db = DB::open_cf_descriptors(&options, dir, options::families()?)?;
+        let engine = Self::new(db, options, dir);
+        engine.finish_ingesting()?;
+        Ok(engine)
     }
 
     /// Opens an engine without writing anything to its folder.
     pub(crate) fn open_read_only(dir: &Path) -> Result<Self, Error> {
-        let options = options();
-        Ok(Self { db: DB::open_for_read_only(&options, dir, false)?, options, dir: dir.to_owned() })
+        let options = options::common()?;
+        let db = DB::open_cf_descriptors_read_only(&options, dir, options::families()?, false)?;
+        Ok(Self::new(db, options, dir))
+    }
+
+    fn new(db: DB, options: rocksdb::Options, dir: &Path) -> Self {
+        Self { db, options, point_read: ReadOptions::default(), dir: dir.to_owned() }
+    }
+
+    fn family(&self, part: usize) -> &ColumnFamily {
+        self.db.cf_handle(FAMILIES[part]).expect("every part was opened")
     }
 
     /// The end of the prefix that the engine holds.
     pub(crate) fn mark(&self) -> Result<Mark, Error> {
-        match self.db.get(MARK)? {
+        match self.db.get_cf(self.family(PARTS - 1), MARK)? {
             Some(json) => serde_json::from_slice(&json).map_err(|_| Error::Format),
             None if self.db.live_files()?.is_empty() => Ok(Mark::default()),
             None => Err(Error::Format),
@@ -102,7 +131,14 @@ impl Engine {
     }
 
     pub(crate) fn header(&self, key: Key<'_>) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.db.get(name(key, &[]))?)
+        self.get(key, &[])
+    }
+
+    /// One object. The filters mostly show that it does not exist without reading any file.
+    pub(crate) fn get(&self, key: Key<'_>, field: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let family = self.family(part_of(key.hash));
+        let value = self.db.get_pinned_cf_opt(family, name(key, field), &self.point_read)?;
+        Ok(value.map(|value| value.to_vec()))
     }
 
     /// Reads some members of `key`, from the end of `wanted` that a scan in `direction` starts at.
@@ -126,7 +162,7 @@ impl Engine {
         let mut options = ReadOptions::default();
         options.set_prefix_same_as_start(true);
         options.set_iterate_range(names.clone());
-        let mut cursor = self.db.raw_iterator_opt(options);
+        let mut cursor = self.db.raw_iterator_cf_opt(self.family(part_of(key.hash)), options);
         match direction {
             Direction::Forward => cursor.seek(&names.start),
             Direction::Backward => cursor.seek_for_prev(&names.end),
@@ -158,75 +194,53 @@ impl Engine {
         hashes: Range<u64>,
         mut visit: impl FnMut(Key<'_>, bool) -> ControlFlow<()>,
     ) -> Result<(), Error> {
-        let mut cursor = self.db.raw_iterator_opt(bulk_read(hashes));
-        cursor.seek_to_first();
-        let mut current = Vec::new();
-        while let Some(name) = cursor.key() {
-            current.clear();
-            current.extend_from_slice(name);
-            let (key, field) = parse_name(&current)?;
-            let header = &current[..current.len() - field.len()];
-            cursor.next();
-            let more = cursor.key().is_some_and(|next| next.starts_with(header));
-            if more {
-                cursor.seek(member_names(key).end);
-            }
-            if visit(key, more || !field.is_empty()).is_break() {
+        for part in part_of(hashes.start)..=part_of(hashes.end) {
+            if visit_keys(self.cursor(part, hashes.clone()), &mut visit)?.is_break() {
                 break;
             }
         }
-        Ok(cursor.status()?)
+        Ok(())
+    }
+
+    /// For reading much of one part.
+    fn cursor(&self, part: usize, hashes: Range<u64>) -> DBRawIterator<'_> {
+        let mut options = ReadOptions::default();
+        options.set_total_order_seek(true);
+        options.set_iterate_range(hash_names(hashes));
+        self.db.raw_iterator_cf_opt(self.family(part), options)
     }
 
     /// Cursors that between them cover every object, as of now. Nothing may be ingested during
     /// the call; whatever is ingested afterwards, they do not see.
-    pub(crate) fn everything(&self, parts: u64) -> Vec<Part<'_>> {
-        let edge = |part| if part == parts { RESERVED_HASH } else { u64::MAX / parts * part };
-        let cursor = |part| self.db.raw_iterator_opt(bulk_read(edge(part)..edge(part + 1)));
-        (0..parts).map(|part| Part(cursor(part))).collect()
-    }
-
-    /// Starts the file for one part of a checkpoint.
-    pub(crate) fn file(&self, part: usize) -> Result<File<'_>, Error> {
-        let path = self.dir.join(format!("incoming-{part}.tmp"));
-        // One left by a crash may be linked into the database already, so it must not be reused.
-        match std::fs::remove_file(&path) {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),
-            _ => {}
-        }
-        Ok(File { writer: SstFileWriter::create(&self.options), path, open: false })
-    }
-
-    /// Adds all of `files` or, if there is a crash, none.
-    pub(crate) fn ingest(&self, files: Vec<PathBuf>) -> Result<(), Error> {
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        Ok(self.db.ingest_external_file_opts(&options, files)?)
+    pub(crate) fn everything(&self, shares: u64) -> Vec<Part<'_>> {
+        let cursor = |part| self.cursor(part, hashes_of(part));
+        let share = |first| Part((first..PARTS).step_by(shares as usize).map(cursor).collect());
+        (0..shares as usize).map(share).collect()
     }
 
     /// Makes a copy, by hard links, in the new folder `dir`.
     pub(crate) fn export(&self, dir: &Path) -> Result<(), Error> {
+        self.check_whole()?;
         Ok(rocksdb::checkpoint::Checkpoint::new(&self.db)?.create_checkpoint(dir)?)
     }
 
     /// Whether compaction is so far behind that reads would suffer from another checkpoint.
     pub(crate) fn is_overloaded(&self) -> Result<bool, Error> {
-        if self.number(properties::BACKGROUND_ERRORS) > 0 {
+        if self.numbers(properties::BACKGROUND_ERRORS).any(|errors| errors > 0) {
             // RocksDB tells the cause, which may be damage, only to a write that it refuses.
             self.db.write_without_wal(WriteBatch::default())?;
             return Err(Error::Compaction);
         }
-        let files = self.number(&properties::num_files_at_level(0));
-        Ok(files as usize > STALL_AFTER * checkpoint::PARTS)
+        Ok(self.numbers(&properties::num_files_at_level(0)).any(|files| files > STALL_AFTER))
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
-        self.number(properties::LIVE_SST_FILES_SIZE)
+        self.numbers(properties::LIVE_SST_FILES_SIZE).sum()
     }
 
     /// The memory that indexes and filters take.
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.number(properties::ESTIMATE_TABLE_READERS_MEM)
+        self.numbers(properties::ESTIMATE_TABLE_READERS_MEM).sum()
     }
 
     /// The size of the checkpoints that have not been merged yet.
@@ -235,112 +249,62 @@ impl Engine {
         files.iter().filter(|file| file.level == 0).map(|file| file.size as u64).sum()
     }
 
-    fn number(&self, property: &properties::PropName) -> u64 {
-        self.db.property_int_value(property).ok().flatten().unwrap_or(0)
+    /// The value of `property` in each part.
+    fn numbers(&self, property: &properties::PropName) -> impl Iterator<Item = u64> {
+        let value = move |part| self.db.property_int_value_cf(self.family(part), property);
+        (0..PARTS).filter_map(move |part| value(part).ok().flatten())
     }
+}
+
+fn visit_keys(
+    mut cursor: DBRawIterator<'_>,
+    visit: &mut impl FnMut(Key<'_>, bool) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, Error> {
+    cursor.seek_to_first();
+    let mut current = Vec::new();
+    while let Some(name) = cursor.key() {
+        current.clear();
+        current.extend_from_slice(name);
+        let (key, field) = parse_name(&current)?;
+        let header = &current[..current.len() - field.len()];
+        let at_member =
+            |cursor: &DBRawIterator<'_>| cursor.key().is_some_and(|name| name.starts_with(header));
+        cursor.next();
+        let has_members = at_member(&cursor) || !field.is_empty();
+        // A seek reads a block of every file, which costs more than stepping over a few members.
+        let mut steps = 0..4 * FILL_MEMBERS;
+        while at_member(&cursor) && steps.next().is_some() {
+            cursor.next();
+        }
+        if at_member(&cursor) {
+            cursor.seek(member_names(key).end);
+        }
+        if visit(key, has_members).is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
+    }
+    cursor.status()?;
+    Ok(ControlFlow::Continue(()))
 }
 
 /// A share of all the objects.
-pub(crate) struct Part<'a>(DBRawIterator<'a>);
+pub(crate) struct Part<'a>(Vec<DBRawIterator<'a>>);
 
 impl Part<'_> {
     /// Digests them, for as long as `go_on` allows.
-    pub(crate) fn digest(mut self, go_on: impl Fn() -> Result<(), Error>) -> Result<Digest, Error> {
+    pub(crate) fn digest(self, go_on: impl Fn() -> Result<(), Error>) -> Result<Digest, Error> {
         let mut digest = Digest::default();
-        self.0.seek_to_first();
-        while let Some((name, value)) = self.0.item() {
-            go_on()?;
-            digest.add_object(name, Some(value));
-            self.0.next();
+        for mut cursor in self.0 {
+            cursor.seek_to_first();
+            while let Some((name, value)) = cursor.item() {
+                go_on()?;
+                digest.add_object(name, Some(value));
+                cursor.next();
+            }
+            cursor.status()?;
         }
-        self.0.status()?;
         Ok(digest)
     }
-}
-
-/// A sorted file being written. Its range deletions do not touch its own objects.
-pub(crate) struct File<'a> {
-    writer: SstFileWriter<'a>,
-    path: PathBuf,
-    /// RocksDB takes no empty file, so it is opened for the first entry.
-    open: bool,
-}
-
-impl<'a> File<'a> {
-    fn writer(&mut self) -> Result<&mut SstFileWriter<'a>, Error> {
-        if !std::mem::replace(&mut self.open, true) {
-            self.writer.open(&self.path)?;
-        }
-        Ok(&mut self.writer)
-    }
-
-    pub(crate) fn add(&mut self, name: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
-        match value {
-            Some(value) => Ok(self.writer()?.put(name, value)?),
-            None => Ok(self.writer()?.delete(name)?),
-        }
-    }
-
-    pub(crate) fn delete_range(&mut self, names: &Range<Vec<u8>>) -> Result<(), Error> {
-        Ok(self.writer()?.delete_range(&names.start, &names.end)?)
-    }
-
-    /// Must come last.
-    pub(crate) fn add_mark(&mut self, mark: &Mark) -> Result<(), Error> {
-        self.add(MARK, Some(&serde_json::to_vec(mark).expect("a mark is plain numbers")))
-    }
-
-    /// Syncs the file, and returns its path unless it is empty.
-    pub(crate) fn finish(mut self) -> Result<Option<PathBuf>, Error> {
-        if self.open {
-            self.writer.finish()?;
-        }
-        Ok(self.open.then_some(self.path))
-    }
-}
-
-fn bulk_read(hashes: Range<u64>) -> ReadOptions {
-    let mut options = ReadOptions::default();
-    options.set_total_order_seek(true);
-    options.fill_cache(false);
-    options.set_iterate_range(hash_names(hashes));
-    options
-}
-
-fn options() -> rocksdb::Options {
-    // The memory layer is the cache. Indexes and filters, about a hundredth of the data, stay in
-    // memory whole and count against its budget: finding their pieces in a cache cost more than
-    // the read itself.
-    let mut table = BlockBasedOptions::default();
-    table.disable_cache();
-    table.set_block_size(4 << 10);
-    table.set_bloom_filter(10.0, false);
-
-    let mut options = rocksdb::Options::default();
-    options.create_if_missing(true);
-    options.set_block_based_table_factory(&table);
-    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(HASH_BYTES));
-    // Few reads are for keys that do not exist, so the largest level needs no filter.
-    options.set_optimize_filters_for_hits(true);
-    options.set_compression_type(DBCompressionType::Lz4);
-    // Every checkpoint overlaps all the data, so levels would rewrite most of it each time.
-    let mut tiers = rocksdb::UniversalCompactOptions::default();
-    tiers.set_min_merge_width(4);
-    options.set_compaction_style(rocksdb::DBCompactionStyle::Universal);
-    options.set_universal_compaction_options(&tiers);
-    options.set_level_zero_file_num_compaction_trigger((COMPACT_AFTER * checkpoint::PARTS) as i32);
-    // Checkpoints wait in `is_overloaded` instead.
-    options.set_level_zero_slowdown_writes_trigger(1 << 20);
-    options.set_level_zero_stop_writes_trigger(1 << 20);
-    options.set_soft_pending_compaction_bytes_limit(0);
-    options.set_hard_pending_compaction_bytes_limit(0);
-    options.set_target_file_size_base(128 << 20);
-    options.set_max_background_jobs(6);
-    // Written out in small steps, a large file does not hold up the log's syncs.
-    options.set_bytes_per_sync(1 << 20);
-    options.set_keep_log_file_num(3);
-    options.set_max_log_file_size(16 << 20);
-    options
 }
 
 #[cfg(test)]
