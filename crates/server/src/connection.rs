@@ -5,16 +5,16 @@
 
 use std::future::pending;
 use std::io;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use abreast_log::Position;
 use abreast_store::Pace;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::buffers::Share;
 use crate::input::Input;
 use crate::local::Client;
-use crate::relay::Relay;
+use crate::relay::Listener;
 use crate::runner::Pause;
 use crate::session::Session;
 use crate::worker::Worker;
@@ -45,11 +45,11 @@ pub(crate) async fn serve(
     let mut share = Share::new(client.server.buffers.clone());
     let mut announcements = client.server.announcements.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
-    let mut relay = None;
+    let mut listener = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
     loop {
-        input_ended |= follow(worker, &mut relay, &mut state.session);
+        input_ended |= follow(worker, &mut listener, &mut state.session);
         if input_ended {
             state.session.wait_at_most(ABANDONED_WAIT);
         }
@@ -98,8 +98,8 @@ pub(crate) async fn serve(
         tokio::select! {
             biased;
             sent = send(&mut writer, ready) => session.output.advance(sent?),
-            () = wake(relay.as_deref(), wanted, session.used_primary) => {}
-            read = reader.read_buf(input.buffer()), if listening && !input_ended && !closing => {
+            () = wake(listener.as_mut(), wanted, session.used_primary && !input_ended) => {}
+            read = input.read_from(&mut reader), if listening && !input_ended && !closing => {
                 input_ended = read? == 0;
                 if input.grow_if_full() {
                     // There is more where that came from, and other clients are waiting.
@@ -117,9 +117,9 @@ pub(crate) async fn serve(
 /// Releases the replies that have committed, and keeps the session on the node's current service.
 /// Says whether the connection should close, since the primary that it was using has stepped down
 /// and some clients look for the new one only when they reconnect.
-fn follow(worker: &Worker, relay: &mut Option<Rc<Relay>>, session: &mut Session) -> bool {
-    if let Some(relay) = relay {
-        let progress = relay.progress();
+fn follow(worker: &Worker, listener: &mut Option<Listener>, session: &mut Session) -> bool {
+    if let Some(listener) = listener {
+        let progress = listener.relay.progress();
         session.output.release(progress.readable);
         if !progress.ended {
             return false;
@@ -130,8 +130,8 @@ fn follow(worker: &Worker, relay: &mut Option<Rc<Relay>>, session: &mut Session)
             return true;
         }
     }
-    *relay = worker.relay();
-    session.service = relay.as_ref().map(|relay| relay.service.clone());
+    *listener = worker.relay().map(Listener::new);
+    session.service = listener.as_ref().map(|listener| listener.relay.service.clone());
     session.met_primary |= session.is_on_primary();
     false
 }
@@ -170,12 +170,14 @@ async fn send_at_once(
 }
 
 /// Waits for `position` or, with none and if `on_end`, for the service to end.
-async fn wake(relay: Option<&Relay>, position: Option<abreast_log::Position>, on_end: bool) {
-    match (relay, position) {
-        (Some(relay), Some(position)) => relay.reach(position).await,
-        (Some(relay), None) if on_end && !relay.progress().ended => relay.end().await,
-        _ => pending().await,
+async fn wake(listener: Option<&mut Listener>, position: Option<Position>, on_end: bool) {
+    match (listener, position) {
+        (Some(listener), Some(position)) => return listener.reach(position).await,
+        (Some(listener), None) if on_end => return listener.end().await,
+        (Some(listener), None) => listener.stop_waiting(),
+        (None, _) => {}
     }
+    pending().await
 }
 
 async fn sleep_until(deadline: Option<Instant>) {

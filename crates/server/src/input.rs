@@ -1,16 +1,27 @@
 //! A connection's requests, on their way in. They are parsed a group at a time, so that the store
 //! can be told what is coming, and then answered one by one.
 
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
 use std::ops::Range;
+use std::pin::pin;
 
 use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
 use smallvec::SmallVec;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::REQUEST_LIMITS;
 use crate::output::KEEP_BYTES;
 
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
+
+/// How many inputs a thread keeps for the connections that have none.
+const MAX_SPARES: usize = 8;
+
+thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new()) });
 
 /// One request's name and arguments.
 type Args<'a> = SmallVec<[&'a [u8]; 24]>;
@@ -112,6 +123,31 @@ impl Input {
             self.group.clear();
             self.parser.forget_args();
         }
+    }
+
+    /// Reads more, for a client that has signed in. While there is nothing to read or to answer,
+    /// the buffers go to the thread's other connections. So they are in the cache when next used,
+    /// and an idle connection has none.
+    pub(crate) async fn read_from(
+        &mut self,
+        reader: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<usize> {
+        poll_fn(|context| {
+            if self.bytes.capacity() == 0
+                && let Some(spare) = SPARES.with_borrow_mut(Vec::pop)
+            {
+                *self = spare;
+            }
+            let read = pin!(reader.read_buf(self.buffer())).poll(context);
+            if read.is_pending() && self.bytes.is_empty() {
+                let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
+                SPARES.with_borrow_mut(|spares| {
+                    spares.extend((spares.len() < MAX_SPARES).then_some(spare));
+                });
+            }
+            read
+        })
+        .await
     }
 
     /// The buffer to read more into.

@@ -23,6 +23,8 @@ use crate::{REQUEST_LIMITS, auth, errors, warming};
 /// has other clients.
 const QUICK_ARGS: usize = 512;
 const QUICK_BYTES: usize = 256 << 10;
+/// How long a connection with a deep pipeline may keep the thread that it shares with others.
+const QUICK_TURN: Duration = Duration::from_micros(400);
 /// How long a connection may keep the thread that it was given for one slow request.
 const PATIENT_TURN: Duration = Duration::from_millis(1);
 /// The most keys that one connection may watch.
@@ -82,7 +84,11 @@ impl Session {
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
-        let started = (patience == Pace::Patient).then(Instant::now);
+        if input.backlog() == 0 {
+            return Pause::Input;
+        }
+        let turn_ends =
+            Instant::now() + if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         let enough_output = self.output.end() + Share::LARGE;
         // A thread is given only for a request that needs one.
         let mut slow = patience == Pace::Patient;
@@ -117,9 +123,12 @@ impl Session {
             if let Err(pause) = handled {
                 return pause;
             }
-            if self.output.end() > enough_output
-                || started.is_some_and(|started| started.elapsed() > PATIENT_TURN)
-            {
+            if input.backlog() == 0 {
+                return Pause::Input;
+            }
+            // Quick requests are timed by the group, which should run while its keys are warm.
+            let timed = patience == Pace::Patient || input.needs_parsing();
+            if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
         }

@@ -57,7 +57,7 @@ impl<'k> Collection<'k> {
             return None;
         }
         self.entry.spilled = true;
-        Some(std::mem::take(&mut self.entry.body))
+        Some(std::mem::take(&mut *self.entry.body))
     }
 
     /// Writes the header if it has changed, or deletes it if the last member has gone.

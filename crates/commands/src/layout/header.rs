@@ -10,15 +10,13 @@ use abreast_log::varint;
 use abreast_view::{Direction, HEADER, Interrupted, Totals, View};
 
 use super::Rows;
+use super::body::Body;
 use crate::failure::{Outcome, WRONG_TYPE};
 use crate::limits::MAX_SINGLE_DELETES;
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
 const HAS_DEADLINE: u8 = 0x10;
-
-/// Room for a small body and what follows it, so that most commands allocate once.
-const USUAL_BYTES: usize = 128;
 
 /// A key's type. The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +47,7 @@ pub(crate) struct Entry<'k> {
     pub(crate) kind: Kind,
     pub(crate) deadline: Option<u64>,
     /// A string's value, or what `collection` makes of it.
-    pub(crate) body: Vec<u8>,
+    pub(crate) body: Body,
     /// Whether the key has members. If so, the body starts with the collection's length.
     pub(super) spilled: bool,
     /// What the header now in the view adds to the totals.
@@ -72,7 +70,7 @@ impl<'k> Entry<'k> {
 
     #[inline]
     fn load_even_if_expired(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
-        let (body, counted) = (Vec::with_capacity(USUAL_BYTES), Totals::default());
+        let (body, counted) = (Body::new(), Totals::default());
         let mut entry =
             Self { key, kind: Kind::String, deadline: None, body, spilled: false, counted };
         if !view.get(key, HEADER, &mut entry.body)? {
@@ -84,8 +82,9 @@ impl<'k> Entry<'k> {
         entry.spilled = tag & SPILLED != 0;
         if tag & HAS_DEADLINE != 0 {
             let (body, deadline) = entry.body.split_last_chunk().expect("the tag says so");
+            let len = body.len();
             entry.deadline = Some(u64::from_le_bytes(*deadline));
-            entry.body.truncate(body.len());
+            entry.body.truncate(len);
         }
         entry.counted = Totals { keys: 1, expiring: entry.deadline.is_some().into() };
         Ok(entry)

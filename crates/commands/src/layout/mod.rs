@@ -26,6 +26,7 @@
 //! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
 //! the checksums of the log and the disk, so they are a bug.
 
+mod body;
 mod collection;
 mod header;
 mod hints;

@@ -1,0 +1,50 @@
+//! The buffer that a header is read into.
+
+use std::cell::Cell;
+use std::ops::{Deref, DerefMut};
+
+/// A new buffer has room for a small body and what follows it, and a larger one than the most is
+/// not worth keeping.
+const USUAL_BYTES: usize = 512;
+const MOST_KEPT_BYTES: usize = 16 << 10;
+
+thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
+/// Bytes whose room is handed on to the thread's next command, since most commands open one key at
+/// a time, and would otherwise allocate for each with its lock held.
+pub(crate) struct Body(Vec<u8>);
+
+impl Body {
+    #[inline]
+    pub(super) fn new() -> Self {
+        let mut bytes = SPARE.take();
+        bytes.clear();
+        bytes.reserve(USUAL_BYTES);
+        Self(bytes)
+    }
+}
+
+impl Drop for Body {
+    #[inline]
+    fn drop(&mut self) {
+        if self.0.capacity() <= MOST_KEPT_BYTES {
+            SPARE.set(std::mem::take(&mut self.0));
+        }
+    }
+}
+
+impl Deref for Body {
+    type Target = Vec<u8>;
+
+    #[inline]
+    fn deref(&self) -> &Vec<u8> {
+        &self.0
+    }
+}
+
+impl DerefMut for Body {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+}
