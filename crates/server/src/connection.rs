@@ -62,6 +62,7 @@ pub(crate) async fn serve(
             }
         }
         let State { input, session } = &mut *state;
+        session.output.set_aside();
         let has_room = share.set(input.backlog() + session.backlog());
         let (mut wanted, mut deadline) = (None, None);
         match pause {

@@ -9,6 +9,7 @@ pub(crate) const NOT_REACHED: &str = "TRYAGAIN this node has not reached that po
 pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on one prefix";
 pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
 pub(crate) const OVERLOADED: &str = "TRYAGAIN the primary is overloaded";
+pub(crate) const LATE: &str = "TRYAGAIN this node has fallen behind with this connection";
 pub(crate) const NO_MEMORY: &str = "TRYAGAIN this node has no memory for so large a request now";
 pub(crate) const UNCERTAIN: &str =
     "UNCERTAIN this node stopped being the primary before the write was confirmed";

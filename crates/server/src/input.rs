@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
@@ -67,12 +68,15 @@ pub(crate) struct Input {
     answered: usize,
     /// What comes after the group, if that is not a request.
     error: Option<ProtocolError>,
+    /// When work began, if the socket has not been found empty since.
+    behind_since: Option<Instant>,
 }
 
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
         let (bytes, start, parsed_to, group, answered, error) = Default::default();
-        Self { bytes, start, parsed_to, parser: Parser::new(limits), group, answered, error }
+        let (parser, behind_since) = (Parser::new(limits), None);
+        Self { bytes, start, parsed_to, parser, group, answered, error, behind_since }
     }
 
     /// Applies to the requests that have not been parsed yet.
@@ -139,6 +143,7 @@ impl Input {
                 *self = spare;
             }
             let read = pin!(reader.read_buf(self.buffer())).poll(context);
+            self.behind_since.take_if(|_| read.is_pending());
             if read.is_pending() && self.bytes.is_empty() {
                 let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
                 SPARES.with_borrow_mut(|spares| {
@@ -169,6 +174,11 @@ impl Input {
             self.bytes.reserve_exact(self.bytes.len());
         }
         full
+    }
+
+    /// For how long there has been no end to the client's requests. Ask before working on them.
+    pub(crate) fn behind_for(&mut self, now: Instant) -> Duration {
+        now - *self.behind_since.get_or_insert(now)
     }
 
     /// The bytes that have been read and not yet answered.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use abreast_commands::{Command, describe, unknown_subcommand, wrong_arity};
 use abreast_log::Position;
@@ -36,6 +36,8 @@ pub(crate) struct Client {
     pub(crate) role: Option<Role>,
     /// How many wrong passwords it has given.
     pub(crate) failures: u8,
+    /// How long the node may be behind with its requests before it refuses them. None is for ever.
+    pub(crate) max_delay: Option<Duration>,
     pub(crate) address: SocketAddr,
     id: u64,
     name: Vec<u8>,
@@ -52,13 +54,25 @@ impl Client {
     pub(crate) fn new(server: Arc<Server>, address: SocketAddr, port: Port) -> Self {
         server.clients.fetch_add(1, Ordering::Relaxed);
         let id = server.clients_ever.fetch_add(1, Ordering::Relaxed) + 1;
-        let (protocol, failures, name, channels) = Default::default();
+        let (protocol, failures, max_delay, name, channels) = Default::default();
         let (position, role) = (Some(Position::ZERO), server.users.anonymous());
-        Self { server, port, protocol, position, role, failures, address, id, name, channels }
+        Self {
+            server,
+            port,
+            protocol,
+            position,
+            role,
+            failures,
+            max_delay,
+            address,
+            id,
+            name,
+            channels,
+        }
     }
 
     pub(crate) fn reset(&mut self) {
-        (self.protocol, self.name, self.channels) = Default::default();
+        (self.protocol, self.max_delay, self.name, self.channels) = Default::default();
         self.role = self.server.users.anonymous();
     }
 
@@ -175,6 +189,13 @@ impl Client {
             (b"setname", [name]) => match self.set_name(name) {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(error),
+            },
+            (b"max-delay", [ms]) => match parse_integer(ms).map(u64::try_from) {
+                Some(Ok(ms)) => {
+                    self.max_delay = (ms > 0).then(|| Duration::from_millis(ms));
+                    reply.ok();
+                }
+                _ => reply.error(errors::NOT_AN_INTEGER),
             },
             (b"setinfo", [_, _]) | (b"no-evict" | b"no-touch", [_]) => reply.ok(),
             // Connections belong to their threads, so each can list only itself.

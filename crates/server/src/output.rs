@@ -11,6 +11,8 @@ use abreast_resp::{Protocol, Reply};
 
 /// A buffer that has grown past this is given back when it is next empty.
 pub(crate) const KEEP_BYTES: usize = 64 << 10;
+/// Unsent replies are set aside in pieces of at least this size.
+const PIECE_BYTES: usize = 4 * KEEP_BYTES;
 
 /// A reply that shows something of a position that is not yet committed.
 #[derive(Debug)]
@@ -26,6 +28,8 @@ struct Hold {
 /// Offsets count from the start of the connection, so they survive the dropping of what was sent.
 #[derive(Debug, Default)]
 pub(crate) struct Output {
+    /// Replies that come before `bytes`, each piece with its offset. None is held or wholly sent.
+    earlier: VecDeque<(usize, Vec<u8>)>,
     bytes: Vec<u8>,
     /// The offset of `bytes[0]`.
     base: usize,
@@ -66,7 +70,7 @@ impl Output {
 
     /// Keeps back the reply at `offset`, the last one, until `position` is committed.
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
-        let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent));
+        let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));
         self.holds.push_back(Hold { position, gate, reply: offset..self.end(), otherwise });
     }
 
@@ -107,12 +111,35 @@ impl Output {
 
     /// What may be sent now.
     pub(crate) fn ready(&self) -> &[u8] {
-        let end = self.holds.front().map_or(self.end(), |hold| hold.gate);
-        &self.bytes[self.sent - self.base..end - self.base]
+        match self.earlier.front() {
+            Some((offset, piece)) => &piece[self.sent - offset..],
+            None => &self.bytes[self.sent - self.base..self.gate() - self.base],
+        }
+    }
+
+    fn gate(&self) -> usize {
+        self.holds.front().map_or(self.end(), |hold| hold.gate)
+    }
+
+    /// Starts a new buffer if the client is slow to read. Growing one buffer to hundreds of
+    /// megabytes, or moving its contents down, would stall the thread's other clients.
+    pub(crate) fn set_aside(&mut self) {
+        let gate = self.gate();
+        if gate - self.sent.max(self.base) >= PIECE_BYTES {
+            let held = self.bytes.split_off(gate - self.base);
+            self.earlier.push_back((self.base, std::mem::replace(&mut self.bytes, held)));
+            self.base = gate;
+        }
     }
 
     pub(crate) fn advance(&mut self, sent: usize) {
         self.sent += sent;
+        if let Some((offset, piece)) = self.earlier.front() {
+            if self.sent == offset + piece.len() {
+                self.earlier.pop_front();
+            }
+            return;
+        }
         let done = self.sent - self.base;
         // Moving the rest down costs no more than sending this much did.
         if done >= self.bytes.len() - done {
@@ -151,6 +178,34 @@ mod tests {
         output.advance(5);
         output.release(Position(11));
         assert_eq!(output.ready(), b":1\r\n+PONG\r\n");
+    }
+
+    #[test]
+    fn replies_that_are_set_aside_leave_in_order() {
+        let (mut output, mut received) = (Output::default(), Vec::new());
+        let texts = ["a", "b", "c"].map(|letter| letter.repeat(PIECE_BYTES + 1000));
+        let mut receive = |output: &mut Output| {
+            let sip = output.ready().len().min(500);
+            received.extend_from_slice(&output.ready()[..sip]);
+            output.advance(sip);
+        };
+        for (text, position) in texts.iter().zip(1..) {
+            output.release(Position(position - 1));
+            output.reply(Protocol::Resp2).simple(text);
+            output.no_hurry();
+            output.reply(Protocol::Resp2).ok();
+            output.set_aside();
+            held(&mut output, 7, position);
+            output.set_aside();
+            receive(&mut output);
+        }
+        assert_eq!(output.earlier.len(), 3);
+        output.give_up();
+        while output.backlog() > 0 {
+            receive(&mut output);
+        }
+        let [a, b, c] = texts.map(|text| format!("+{text}\r\n+OK\r\n"));
+        assert!(received == format!("{a}:7\r\n{b}:7\r\n{c}-UNCERTAIN\r\n").as_bytes());
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub(crate) struct Manner {
     pub(crate) patience: Pace,
     /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
     pub(crate) slow: bool,
+    /// It has probably waited for longer than its client likes, so it is refused.
+    pub(crate) late: bool,
     /// It came inside an `AT`, so its reply goes out with its position.
     pub(crate) wrapped: bool,
 }
@@ -66,6 +68,10 @@ impl Runner<'_> {
         let offset = self.output.end();
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let mut reply = self.output.reply(self.protocol);
+        if how.late {
+            reply.error(errors::LATE);
+            return Ok(None);
+        }
         let mut attempt = |pace| match self.service {
             Some(service) => execute(job, service, own_writes.is_some(), pace, &mut reply),
             None => Outcome::Refused(errors::LOADING),

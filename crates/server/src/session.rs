@@ -87,8 +87,9 @@ impl Session {
         if input.backlog() == 0 {
             return Pause::Input;
         }
-        let turn_ends =
-            Instant::now() + if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
+        let now = Instant::now();
+        let turn_ends = now + if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
+        let late = self.client.max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         let enough_output = self.output.end() + Share::LARGE;
         // A thread is given only for a request that needs one.
         let mut slow = patience == Pace::Patient;
@@ -97,17 +98,14 @@ impl Session {
                 return Pause::Output;
             }
             if input.needs_parsing() {
-                let store = self.service.as_ref().map(|service| &*service.store);
-                warming::parse_group(
-                    input,
-                    store,
-                    (self.multi != Multi::No).then_some(&self.queue),
-                );
+                let store = self.service.as_ref().filter(|_| !late).map(|service| &*service.store);
+                let open_block = (self.multi != Multi::No).then_some(&self.queue);
+                warming::parse_group(input, store, open_block);
             }
             let handled = match input.peek() {
                 Ok(Some(request)) => {
-                    let manner =
-                        Manner { patience, slow: std::mem::take(&mut slow), wrapped: false };
+                    let slow = std::mem::take(&mut slow);
+                    let manner = Manner { patience, slow, late, wrapped: false };
                     request.with_args(|args| self.handle(request, args, manner))
                 }
                 Ok(None) => return Pause::Input,

@@ -136,6 +136,23 @@ fn clients_beyond_the_limit_are_turned_away() {
 }
 
 #[test]
+fn only_a_client_that_asks_has_requests_refused_for_waiting() {
+    const BLOCKS: i64 = 100_000;
+    let cluster = Cluster::start(2);
+    let flood = |max_delay_ms: u32| {
+        let mut client = cluster.connect_primary();
+        assert_eq!(client.ask(&format!("CLIENT MAX-DELAY {max_delay_ms}")), "OK");
+        let blocks = "MULTI\nINCR a\nINCR b\nEXEC\n".repeat(BLOCKS as usize);
+        exchange(client, &blocks).matches("-TRYAGAIN").count() as i64
+    };
+    assert_eq!(flood(0), 0);
+    let refused = flood(1);
+    assert!(refused > 0);
+    let mut client = cluster.connect_primary();
+    assert_eq!(["GET a", "GET b"].map(|get| client.ask(get).int()), [2 * BLOCKS - refused; 2]);
+}
+
+#[test]
 fn redis_benchmark_works() {
     let cluster = Cluster::start(2);
     let port = cluster.ports.client(0).port().to_string();

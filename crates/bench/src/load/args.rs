@@ -6,6 +6,7 @@ use abreast_security::{Credentials, SignIn};
 use clap::value_parser;
 
 use super::arrivals::BURST_LENGTH;
+use super::nuisance::Nuisance;
 use crate::workload::{MAX_LANES, Shape, Skew};
 
 const MAX_COUNT: i64 = Shape::MAX_COUNT as i64;
@@ -28,6 +29,12 @@ pub struct Args {
     /// What a write waits for after EXEC [default: none on Abreast, aof elsewhere]
     #[arg(long)]
     pub(super) wait: Option<Wait>,
+    /// Measure lag with one AT to each backup, and not by asking again and again. Abreast only
+    #[arg(long)]
+    pub(super) lag_by_at: bool,
+    /// Have each node refuse requests once it is this far behind with a connection. Abreast only
+    #[arg(long, value_name = "MS")]
+    pub(super) max_delay_ms: Option<NonZeroU64>,
     /// End with the results as one line of JSON
     #[arg(long)]
     pub(super) json: bool,
@@ -97,6 +104,9 @@ pub struct Args {
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Untidy traffic")]
     pub(super) pipeline: u32,
+    /// Also run one such client on every node
+    #[arg(long, help_heading = "Untidy traffic")]
+    pub(super) nuisance: Option<Nuisance>,
 
     /// [default: one for each 100,000 writes a second, up to a third of the cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_LANES.into()))]

@@ -81,6 +81,12 @@ pub(super) fn probe(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Resul
     text(data, id, replies)
 }
 
+/// Checks the start of the reply to an `AT`.
+pub(super) fn wrapper(min: u64, replies: &mut Scanner<'_>) -> Result<(), Wrong> {
+    ensure(array(replies)? == 2, SHAPE)?;
+    ensure(count(replies)? >= min, "AT answered from before the position that it was given")
+}
+
 /// Checks the reply to `POSITION` against the last on its connection, which it replaces.
 pub(super) fn position(last: &mut u64, replies: &mut Scanner<'_>) -> Result<u64, Wrong> {
     let position = count(replies)?;

@@ -18,6 +18,8 @@ use crate::workload::{Dataset, Read, Write};
 const MAX_OUTBOX: usize = 16 << 20;
 /// No right answer is longer than this.
 const MAX_INBOX: usize = 64 << 20;
+/// Whatever is behind an `AT` on its connection waits too, so it soon gives up and asks again.
+const AT_TIMEOUT_MS: &[u8] = b"100";
 
 #[derive(Debug)]
 pub(super) enum Request {
@@ -25,8 +27,9 @@ pub(super) enum Request {
     Write { write: Write, probed: bool },
     /// The node is `current` if it must hold every write that was confirmed when this was chosen.
     Read { read: Read, current: bool },
-    /// Looks for the comment with this id, on a backup or else on a node that is current.
-    Probe { id: u64, on_backup: bool },
+    /// Looks for the comment with this id, on a backup or else on a node that is current. With
+    /// a position, it goes inside an `AT` that waits for that.
+    Probe { id: u64, on_backup: bool, at: Option<u64> },
 }
 
 /// A request that has no answer yet.
@@ -54,8 +57,8 @@ pub(super) enum Broken {
 
 pub(super) struct Connection {
     pub(super) socket: TcpStream,
-    /// Whether the server has answered our greeting. Until then the connection takes no requests.
-    greeted: bool,
+    /// How many greetings the server has yet to accept. Until then it is sent no requests.
+    greetings: usize,
     opened: Nanos,
     outbox: Vec<u8>,
     /// How much of `outbox` may be sent. The rest is the batch being gathered.
@@ -76,15 +79,15 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(
         socket: TcpStream,
-        greeting: &[&[u8]],
+        greetings: &[Vec<&[u8]>],
         wait: Option<&'static [&'static [u8]]>,
         now: Nanos,
     ) -> Self {
         let mut outbox = Vec::new();
-        wire::encode(&mut outbox, greeting);
+        greetings.iter().for_each(|greeting| wire::encode(&mut outbox, greeting));
         Self {
             socket,
-            greeted: false,
+            greetings: greetings.len(),
             opened: now,
             released: outbox.len(),
             outbox,
@@ -98,7 +101,7 @@ impl Connection {
     }
 
     pub(super) fn takes_requests(&self) -> bool {
-        self.greeted && self.outbox.len() < MAX_OUTBOX
+        self.greetings == 0 && self.outbox.len() < MAX_OUTBOX
     }
 
     /// Whether a request would leave at the next flush, in a batch of at most `pipeline`.
@@ -112,10 +115,17 @@ impl Connection {
 
     /// Since when the server has owed an answer.
     pub(super) fn owed_since(&self) -> Option<Nanos> {
-        if self.greeted {
+        if self.greetings == 0 {
             self.pending.front().map(|(first, _)| first.due)
         } else {
             Some(self.opened)
+        }
+    }
+
+    /// Takes the outbox that was last used, which is still in the cache, unless it has one.
+    pub(super) fn equip(&mut self, spares: &mut Vec<Vec<u8>>) {
+        if self.outbox.capacity() == 0 {
+            self.outbox = spares.pop().unwrap_or_default();
         }
     }
 
@@ -137,7 +147,13 @@ impl Connection {
                 out(&[b"EXEC"]);
             }
             Request::Read { read, .. } => read.commands(data, &mut out),
-            Request::Probe { id, .. } => Read::Texts(vec![*id]).commands(data, &mut out),
+            Request::Probe { id, at, .. } => {
+                let min = at.map(|position| position.to_string());
+                let wrapper = min.as_ref().map(|min| [b"AT", min.as_bytes(), AT_TIMEOUT_MS]);
+                Read::Texts(vec![*id]).commands(data, &mut |command: &[&[u8]]| {
+                    out(&[wrapper.as_ref().map_or(&[][..], |wrapper| wrapper), command].concat());
+                });
+            }
         }
         if pending.with_position {
             out(&[b"POSITION"]);
@@ -146,8 +162,8 @@ impl Connection {
         self.gathered += 1;
     }
 
-    /// Sends what it may and the socket takes.
-    pub(super) fn flush(&mut self) -> Result<(), Broken> {
+    /// Sends what it may and the socket takes. An outbox that is left empty goes to `spares`.
+    pub(super) fn flush(&mut self, spares: &mut Vec<Vec<u8>>) -> Result<(), Broken> {
         if self.gathered > 0 && self.waiting == 0 {
             if let Some(wait) = self.wait {
                 wire::encode(&mut self.outbox, wait);
@@ -158,6 +174,9 @@ impl Connection {
         if self.released > 0 {
             let sent = unless_blocked(self.socket.write(&self.outbox[..self.released]))?;
             self.released -= self.outbox.drain(..sent.unwrap_or(0)).len();
+            if self.outbox.is_empty() {
+                spares.push(std::mem::take(&mut self.outbox));
+            }
         }
         Ok(())
     }
@@ -212,10 +231,12 @@ impl Connection {
         mut to: impl FnMut(Pending, Answer<'_>),
     ) -> Result<bool, Stop> {
         let mut ahead = *rest;
-        if !self.greeted {
-            self.greeted = ahead.replies(1)?.error.is_none();
-            *rest = ahead;
-            return Ok(self.greeted);
+        if self.greetings > 0 {
+            if ahead.replies(self.greetings)?.error.is_some() {
+                return Ok(false);
+            }
+            (*rest, self.greetings) = (ahead, 0);
+            return Ok(true);
         }
         let (mut count, mut wait_error) = (self.pending.len() - self.gathered, None);
         if self.waiting > 0 {

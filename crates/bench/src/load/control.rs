@@ -69,17 +69,28 @@ impl Control {
         Ok(control)
     }
 
-    /// Runs a command. An error reply is an error.
-    pub(super) fn call(&mut self, command: &[&[u8]]) -> Result<Value> {
+    /// Sends a command, and does not wait for its reply.
+    pub(super) fn send(&mut self, command: &[&[u8]]) -> Result<()> {
         let mut bytes = Vec::new();
         wire::encode(&mut bytes, command);
-        self.0.write_all(&bytes)?;
-        bytes.clear();
+        Ok(self.0.write_all(&bytes)?)
+    }
+
+    /// Waits for some bytes of replies, 4 KiB at most, and appends them.
+    pub(super) fn receive(&mut self, bytes: &mut Vec<u8>) -> Result<()> {
+        let mut chunk = [0; 4096];
+        let length = self.0.read(&mut chunk)?;
+        ensure!(length > 0, "the connection was closed");
+        bytes.extend_from_slice(&chunk[..length]);
+        Ok(())
+    }
+
+    /// Runs a command. An error reply is an error.
+    pub(super) fn call(&mut self, command: &[&[u8]]) -> Result<Value> {
+        self.send(command)?;
+        let mut bytes = Vec::new();
         loop {
-            let mut chunk = [0; 4096];
-            let length = self.0.read(&mut chunk)?;
-            ensure!(length > 0, "the connection was closed");
-            bytes.extend_from_slice(&chunk[..length]);
+            self.receive(&mut bytes)?;
             match Value::scan(&mut Scanner(&bytes)) {
                 Ok(Value::Error(message)) => bail!("{}: {message}", command[0].escape_ascii()),
                 Ok(value) => return Ok(value),

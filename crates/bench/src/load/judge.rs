@@ -67,7 +67,9 @@ impl<'a> Judge<'a> {
         match *request {
             Request::Write { .. } => self.stats.acks.missed += 1,
             Request::Read { .. } => self.stats.reads.missed += 1,
-            Request::Probe { id, on_backup: true } => return self.note_probe(id, pool, false, now),
+            Request::Probe { id, on_backup: true, .. } => {
+                return self.note_probe(id, pool, false, now);
+            }
             Request::Probe { on_backup: false, .. } => return,
         }
         *self.stats.misses.entry(why).or_default() += 1;
@@ -109,7 +111,8 @@ impl<'a> Judge<'a> {
                     self.stats.reads.record(now - pending.due);
                 }
             }
-            Request::Probe { id, on_backup } => {
+            Request::Probe { id, on_backup, at } => {
+                at.map(|min| check::wrapper(min, replies)).transpose()?;
                 let seen = check::probe(data, id, replies)?;
                 let sighting = Sighting { seen, position: position(replies)?, asked: pending.due };
                 if !on_backup {

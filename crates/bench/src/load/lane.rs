@@ -63,6 +63,7 @@ pub(super) struct Lane<'a> {
     end: Nanos,
     tick: Option<Nanos>,
     has_positions: bool,
+    lag_by_at: bool,
     probe_interval: Nanos,
     next_probe: Nanos,
 }
@@ -92,6 +93,7 @@ impl<'a> Lane<'a> {
             end: plan.end(),
             tick: busy.then_some(Nanos::from(args.tick_us) * MICROSECOND),
             has_positions: topology.abreast,
+            lag_by_at: args.lag_by_at,
             probe_interval: SECOND * u64::from(lanes) / PROBES_PER_SECOND,
             next_probe: 0,
         })
@@ -180,17 +182,18 @@ impl<'a> Lane<'a> {
             self.send(pool, pending, clock, now);
         }
         let with_position = self.has_positions;
-        let probe = |id, on_backup| {
-            let request = Request::Probe { id, on_backup };
+        let probe = |id, on_backup, at| {
+            let request = Request::Probe { id, on_backup, at };
             Pending { request, due: now, with_position }
         };
         while let Some(id) = self.judge.to_read_back.pop() {
             if self.is_current(self.links.routes.primary) {
-                self.send(self.links.routes.primary, probe(id, false), clock, now);
+                self.send(self.links.routes.primary, probe(id, false, None), clock, now);
             }
         }
         while let Some((id, pool)) = self.judge.probes.take_due(now) {
-            self.send(pool, probe(id, true), clock, now);
+            let at = self.judge.probes.position(id).filter(|_| self.lag_by_at);
+            self.send(pool, probe(id, true, at), clock, now);
         }
     }
 

@@ -8,6 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use abreast_security::Credentials;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -62,6 +63,8 @@ pub(super) struct Links<'a> {
     /// The connections to flush, perhaps more than once each.
     dirty: Vec<(PoolId, usize)>,
     scratch: Vec<u8>,
+    /// Empty outboxes. A connection has one only while it has something to send.
+    spares: Vec<Vec<u8>>,
 }
 
 impl<'a> Links<'a> {
@@ -76,6 +79,7 @@ impl<'a> Links<'a> {
             routes: Routes::default(),
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH],
+            spares: Vec::new(),
         };
         links.follow(topology);
         Ok(links)
@@ -143,10 +147,12 @@ impl<'a> Links<'a> {
             Interest::READABLE | Interest::WRITABLE,
         )?;
         let wait = self.topology.wait(self.args).command().filter(|_| for_writes);
-        Ok(match &self.args.credentials {
-            Some(credentials) => Connection::new(socket, &credentials.command(), wait, now),
-            None => Connection::new(socket, &[b"PING"], wait, now),
-        })
+        let mut greetings =
+            vec![self.args.credentials.as_ref().map_or(vec![&b"PING"[..]], Credentials::command)];
+        let max_delay = self.args.max_delay_ms.map(|ms| ms.to_string());
+        greetings
+            .extend(max_delay.iter().map(|ms| vec![&b"CLIENT"[..], b"MAX-DELAY", ms.as_bytes()]));
+        Ok(Connection::new(socket, &greetings, wait, now))
     }
 
     fn close(
@@ -183,7 +189,9 @@ impl<'a> Links<'a> {
         };
         // When none is free, share the backlog out.
         *cursor = if free { index } else { (index + 1) % self.pool_size };
-        connections[index].as_mut().expect("it was found").push(pending, data, now_ms);
+        let connection = connections[index].as_mut().expect("it was found");
+        connection.equip(&mut self.spares);
+        connection.push(pending, data, now_ms);
         if self.dirty.last() != Some(&(pool, index)) {
             self.dirty.push((pool, index));
         }
@@ -196,7 +204,7 @@ impl<'a> Links<'a> {
             if *cursor == index {
                 *cursor = (index + 1) % self.pool_size;
             }
-            if let Some(Err(why)) = connections[index].as_mut().map(Connection::flush) {
+            if let Some(Err(why)) = connections[index].as_mut().map(|c| c.flush(&mut self.spares)) {
                 self.close(pool, index, why, now, listener);
             }
         }

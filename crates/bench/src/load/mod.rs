@@ -18,6 +18,7 @@ mod control;
 mod judge;
 mod lane;
 mod links;
+mod nuisance;
 mod phase;
 mod probes;
 mod report;
@@ -50,6 +51,7 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         let acks = generator.run(&Plan::preload(args.preload))?.ack_ms;
         println!("preloaded {} writes, and missed {}", acks.count, acks.missed);
     }
+    let nuisance = generator.start_nuisance()?;
     let json = if args.search {
         let search = search::search(&mut generator, &args)?;
         println!("\n{}\nfresh write rate: {}", search.report, search.fresh_write_rate);
@@ -60,6 +62,9 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         println!("{report}");
         serde_json::to_string(&report)?
     };
+    if let Some(nuisance) = nuisance {
+        println!("rounds of the nuisance: {}", nuisance.rounds());
+    }
     if args.json {
         println!("{json}");
     }

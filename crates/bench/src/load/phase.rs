@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::args::Args;
 use super::clock::{Clock, Nanos, SECOND};
 use super::lane::{Lane, Shared};
+use super::nuisance::Running;
 use super::report::{Report, Second, Setup};
 use super::stats::{Stats, WrongAnswers};
 use super::topology::Scout;
@@ -101,6 +102,15 @@ impl<'a> Generator<'a> {
             data,
             wrong: WrongAnswers::default(),
         })
+    }
+
+    /// Starts the nuisance, if one was asked for.
+    pub(super) fn start_nuisance(&mut self) -> Result<Option<Running>> {
+        let Some(nuisance) = self.args.nuisance else { return Ok(None) };
+        let topology = self.scout.wait_until_serving(self.args)?;
+        nuisance
+            .start(&topology, self.args.credentials.as_ref(), &self.data.shape().prefix)
+            .map(Some)
     }
 
     pub(super) fn run(&mut self, plan: &Plan) -> Result<Report> {

@@ -66,6 +66,11 @@ impl Probes {
         }
     }
 
+    /// Where a comment is in the log, if that is known.
+    pub(super) fn position(&self, id: u64) -> Option<u64> {
+        self.open.get(&id)?.position
+    }
+
     pub(super) fn next_due(&self) -> Option<Nanos> {
         self.questions.peek().map(|Reverse((due, ..))| *due)
     }

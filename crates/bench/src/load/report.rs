@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::args::{Args, Wait};
 use super::clock::{MICROSECOND, Nanos};
+use super::nuisance::Nuisance;
 use super::phase::{Plan, Totals};
 use super::stats::{Stats, Times, WrongAnswers};
 use super::topology::Topology;
@@ -33,6 +34,8 @@ pub(super) struct Setup {
     ids_only: bool,
     burst: f64,
     pipeline: u32,
+    nuisance: Option<Nuisance>,
+    lag_by_at: bool,
     threads: u32,
     connections: usize,
 }
@@ -46,7 +49,7 @@ impl Setup {
         threads: u32,
         connections: usize,
     ) -> Self {
-        let Args { preload, ids_only, burst, pipeline, .. } = *args;
+        let Args { preload, ids_only, burst, pipeline, nuisance, lag_by_at, .. } = *args;
         Self {
             server: if topology.abreast { "abreast" } else { "redis-protocol" },
             backups: topology.backups.len(),
@@ -57,6 +60,8 @@ impl Setup {
             ids_only,
             burst,
             pipeline,
+            nuisance,
+            lag_by_at,
             threads,
             connections,
         }
