@@ -58,7 +58,11 @@ impl Court<'_> {
         let text = text(self.judge.workload.data().comment(COMMENT));
         let replies = if seen { strings(&[&text]) } else { "*1|$-1|".into() };
         (self.pool, self.position) = (pool, 0);
-        self.hear(Request::Probe { id: COMMENT, on_backup: pool > 0 }, &replies, Some(position))
+        self.hear(
+            Request::Probe { id: COMMENT, on_backup: pool > 0, at: None },
+            &replies,
+            Some(position),
+        )
     }
 }
 
@@ -196,7 +200,11 @@ fn lag_is_the_slowest_backups_and_a_backup_that_never_shows_is_a_miss() {
 
         court.acknowledge_comment(11);
         court.now += TIMEOUT + 1;
-        court.hear(Request::Probe { id: COMMENT, on_backup: true }, "-MASTERDOWN|", Some(0));
+        court.hear(
+            Request::Probe { id: COMMENT, on_backup: true, at: None },
+            "-MASTERDOWN|",
+            Some(0),
+        );
         assert!(court.judge.stats.lag.missed == 1 && court.judge.probes.is_empty());
     });
 }
