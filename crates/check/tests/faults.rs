@@ -10,9 +10,14 @@ use parking_lot::Mutex;
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn survives(seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
+    survives_with(4, seed, coordinator, replay, faults);
+}
+
+fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
     let _turn = ONE_AT_A_TIME.lock();
     let setup = Setup {
         binary: Path::new(env!("CARGO_BIN_EXE_abreast-check")).with_file_name("abreast"),
+        nodes,
         coordinator,
         replay: replay.into(),
         memory: "32MiB".into(),
@@ -46,4 +51,11 @@ fn partitions_and_a_coordinator_outage() {
 fn lost_disks() {
     let faults = [KillPrimary, OldDisk, EmptyDisk, DamagedDisk, LoseACopy, DuringRebuild];
     survives(3, Coordinator::Etcd, "sharded", &faults);
+}
+
+/// Three of the six backups get the log from the other three.
+#[test]
+fn backups_that_pass_the_log_on() {
+    let faults = [KillPrimary, KillBackups, FreezeBackup, RandomCuts, LoseACopy, Switchover];
+    survives_with(7, 4, Coordinator::Etcd, "sharded", &faults);
 }

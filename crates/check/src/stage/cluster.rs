@@ -12,10 +12,6 @@ use super::network::Network;
 use super::{Coordinator, Setup};
 use crate::record::wait_for;
 
-pub(super) const NODES: usize = 4;
-/// Where a node's number is expected, this stands for etcd.
-pub(super) const ETCD: usize = NODES;
-
 struct Process {
     command: Command,
     log: PathBuf,
@@ -25,6 +21,7 @@ struct Process {
 pub(super) struct Cluster {
     binary: PathBuf,
     folder: PathBuf,
+    pub(super) nodes: usize,
     pub(super) addresses: Vec<SocketAddr>,
     /// As `init` takes them.
     pub(super) members: Vec<String>,
@@ -32,13 +29,13 @@ pub(super) struct Cluster {
     /// The nodes, then etcd if it is used.
     processes: Vec<Process>,
     /// Nodes that have had good reason to log an error.
-    pub(super) damaged: [bool; NODES],
+    pub(super) damaged: Vec<bool>,
     /// Processes that ended without being told to.
     exits: Vec<String>,
 }
 
 pub(super) fn name(node: usize) -> String {
-    if node == ETCD { "etcd".into() } else { format!("n{node}") }
+    format!("n{node}")
 }
 
 /// On a loopback address of its own. A port alone could be taken while its node is down, and then
@@ -50,22 +47,24 @@ fn free_address() -> Result<SocketAddr> {
 
 impl Cluster {
     pub(super) fn create(setup: &Setup, folder: &Path) -> Result<Self> {
+        let nodes = usize::from(setup.nodes);
         let mut cluster = Self {
+            nodes,
             binary: setup.binary.clone(),
             folder: folder.to_owned(),
             addresses: Vec::new(),
             members: Vec::new(),
             network: Network::default(),
             processes: Vec::new(),
-            damaged: [false; NODES],
+            damaged: vec![false; nodes],
             exits: Vec::new(),
         };
         let etcd = free_address()?;
         let url = match setup.coordinator {
-            Coordinator::Etcd => format!("etcd://{}/check", cluster.network.proxy(ETCD, etcd)?),
+            Coordinator::Etcd => format!("etcd://{}/check", cluster.network.proxy(nodes, etcd)?),
             Coordinator::File => format!("file://{}", folder.join("coordinator").display()),
         };
-        for node in 0..NODES {
+        for node in 0..nodes {
             let (client, peer) = (free_address()?, free_address()?);
             cluster.members.push(format!("{}={}", name(node), cluster.network.proxy(node, peer)?));
             let mut command = Command::new(&setup.binary);
@@ -78,8 +77,8 @@ impl Cluster {
             cluster.add(command);
         }
         if setup.coordinator == Coordinator::Etcd {
-            cluster.add(etcd_command(&cluster.disk(ETCD), etcd)?);
-            cluster.start(ETCD)?;
+            cluster.add(etcd_command(&cluster.disk(cluster.etcd()), etcd)?);
+            cluster.start(cluster.etcd())?;
             wait_for("etcd to listen", || std::net::TcpStream::connect(etcd).ok())?;
         }
         cluster.abreast(&[
@@ -93,13 +92,23 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The number after the last node's.
+    pub(super) fn etcd(&self) -> usize {
+        self.nodes
+    }
+
+    /// The name of a node, or of etcd.
+    pub(super) fn name(&self, process: usize) -> String {
+        if process == self.etcd() { "etcd".into() } else { name(process) }
+    }
+
     fn add(&mut self, command: Command) {
-        let log = self.folder.join(name(self.processes.len()) + ".log");
+        let log = self.folder.join(self.name(self.processes.len()) + ".log");
         self.processes.push(Process { command, log, running: None });
     }
 
     pub(super) fn disk(&self, node: usize) -> PathBuf {
-        self.folder.join(name(node))
+        self.folder.join(self.name(node))
     }
 
     pub(super) fn start(&mut self, node: usize) -> Result<()> {
@@ -136,7 +145,7 @@ impl Cluster {
         let running = &mut self.processes[node].running;
         let status = wait_for("a node to stop", || running.as_mut()?.try_wait().ok()?)?;
         *running = None;
-        ensure!(status.success(), "{} stopped with {status}", name(node));
+        ensure!(status.success(), "{} stopped with {status}", self.name(node));
         Ok(())
     }
 
@@ -152,12 +161,11 @@ impl Cluster {
     }
 
     fn note_exits(&mut self) {
-        for (node, process) in self.processes.iter_mut().enumerate() {
-            if let Some(status) =
-                process.running.as_mut().and_then(|child| child.try_wait().ok()?)
-            {
-                process.running = None;
-                self.exits.push(format!("{} ended by itself ({status})", name(node)));
+        for node in 0..self.processes.len() {
+            let running = &mut self.processes[node].running;
+            if let Some(status) = running.as_mut().and_then(|child| child.try_wait().ok()?) {
+                *running = None;
+                self.exits.push(format!("{} ended by itself ({status})", self.name(node)));
             }
         }
     }
@@ -167,7 +175,7 @@ impl Cluster {
     pub(super) fn crashes(mut self) -> Result<Vec<String>> {
         self.note_exits();
         let mut crashes = std::mem::take(&mut self.exits);
-        for (process, damaged) in self.processes.iter().zip(self.damaged) {
+        for (process, damaged) in self.processes.iter().zip(&self.damaged) {
             let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
             let error = log.find(" ERROR ").or(log.find("data differs")).filter(|_| !damaged);
             if let Some(start) = log.find("panicked at").or(error) {

@@ -10,7 +10,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::cluster::{ETCD, NODES, name};
+use super::cluster::name;
 use super::disk;
 use super::scene::Scene;
 use crate::record::wait_for;
@@ -36,7 +36,7 @@ pub enum Fault {
     IsolateBackup,
     /// Lose all that the primary sends, or all that is sent to it
     OneWay,
-    /// Cut the primary and one backup off from the other two
+    /// Cut the primary and one backup off from the others
     Split,
     /// Cut links at random, one way each, and change them a few times
     RandomCuts,
@@ -107,9 +107,9 @@ impl Scene<'_> {
     }
 
     fn kill_backups(&mut self) -> Result<()> {
-        let victims = self.backups[..self.rng.random_range(1..NODES)].to_vec();
+        let victims = self.backups[..self.rng.random_range(1..self.cluster.nodes)].to_vec();
         self.kill(&victims)?;
-        if victims.len() < NODES - 1 {
+        if victims.len() < self.cluster.nodes - 1 {
             self.go_on(0..1)?;
         }
         self.rest(0..2500);
@@ -117,7 +117,7 @@ impl Scene<'_> {
     }
 
     fn kill_all(&mut self) -> Result<()> {
-        let mut nodes: Vec<_> = (0..NODES).collect();
+        let mut nodes: Vec<_> = (0..self.cluster.nodes).collect();
         self.kill(&nodes)?;
         nodes.shuffle(&mut self.rng);
         nodes.into_iter().try_for_each(|node| {
@@ -151,7 +151,8 @@ impl Scene<'_> {
             self.cluster.restore()?;
             for _ in 0..self.rng.random_range(2..8) {
                 let from = self.anyone();
-                let to = (from + self.rng.random_range(1..=NODES)) % (NODES + 1);
+                let to = (from + self.rng.random_range(1..=self.cluster.nodes))
+                    % (self.cluster.nodes + 1);
                 self.cut(from, to);
             }
             self.rest(400..2500);
@@ -162,7 +163,7 @@ impl Scene<'_> {
     /// The newest saved writes end up on one disk only, whose node is the last to come back.
     fn lose_a_copy(&mut self) -> Result<()> {
         let mut holders = [self.primary, self.backups[0]];
-        for other in 1..NODES - 1 {
+        for other in 1..self.cluster.nodes - 1 {
             self.cut(self.primary, self.backups[other]);
         }
         self.rest(50..1500);
@@ -178,7 +179,8 @@ impl Scene<'_> {
     /// Kills a node whose disk is about to be lost, and sometimes all the others with it.
     fn take_down(&mut self) -> Result<usize> {
         let node = self.anyone();
-        let victims = if self.rng.random_bool(0.25) { (0..NODES).collect() } else { vec![node] };
+        let victims =
+            if self.rng.random_bool(0.25) { (0..self.cluster.nodes).collect() } else { vec![node] };
         self.kill(&victims).map(|()| node)
     }
 
@@ -195,7 +197,8 @@ impl Scene<'_> {
         }
         self.rest(200..3000);
         self.recorder.await_health()?;
-        let victims = if self.rng.random_bool(0.25) { (0..NODES).collect() } else { vec![node] };
+        let victims =
+            if self.rng.random_bool(0.25) { (0..self.cluster.nodes).collect() } else { vec![node] };
         self.kill(&victims)?;
         self.wipe(node)?;
         self.say("put back the old disk of", &[node]);
@@ -221,9 +224,9 @@ impl Scene<'_> {
 
     fn coordinator_outage(&mut self) -> Result<()> {
         if self.rng.random() {
-            self.kill(&[ETCD])?
+            self.kill(&[self.cluster.etcd()])?
         } else {
-            self.freeze(ETCD)?
+            self.freeze(self.cluster.etcd())?
         }
         self.rest(1000..3000);
         self.go_on(0..500)?;
@@ -255,7 +258,7 @@ impl Scene<'_> {
     }
 
     fn rolling_restart(&mut self) -> Result<()> {
-        for node in 0..NODES {
+        for node in 0..self.cluster.nodes {
             self.say("terminate", &[node]);
             self.cluster.terminate(node)?;
             self.start(node)?;
@@ -328,9 +331,10 @@ impl Scene<'_> {
     }
 
     fn cascade(&mut self) -> Result<()> {
-        for _ in 2..NODES {
-            let primary =
-                wait_for("a primary", || (0..NODES).find(|&n| self.recorder.is_primary(n)))?;
+        for _ in 2..self.cluster.nodes {
+            let primary = wait_for("a primary", || {
+                (0..self.cluster.nodes).find(|&n| self.recorder.is_primary(n))
+            })?;
             self.kill(&[primary])?;
             self.go_on(0..1000)?;
         }
@@ -339,7 +343,7 @@ impl Scene<'_> {
 
     fn storm(&mut self) -> Result<()> {
         for _ in 0..16 {
-            let node = self.rng.random_range(0..NODES);
+            let node = self.rng.random_range(0..self.cluster.nodes);
             if self.rng.random_bool(0.55) {
                 self.hit(node)?;
             } else {

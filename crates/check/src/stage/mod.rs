@@ -36,6 +36,9 @@ pub struct Setup {
     /// The program to check
     #[arg(long, default_value = "target/release/abreast")]
     pub binary: PathBuf,
+    /// How many nodes. With more than four, backups pass the log on to each other
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(4..))]
+    pub nodes: u8,
     /// Where the cluster keeps its one agreed value
     #[arg(long, value_enum, default_value_t = Coordinator::Etcd)]
     pub coordinator: Coordinator,

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
-use super::cluster::{Cluster, NODES, name};
+use super::cluster::{Cluster, name};
 use crate::record::{Recorder, wait_for};
 
 /// One fault in progress.
@@ -31,13 +31,13 @@ impl<'a> Scene<'a> {
         primary: usize,
         mut rng: StdRng,
     ) -> Self {
-        let mut backups: Vec<_> = (0..NODES).filter(|&node| node != primary).collect();
+        let mut backups: Vec<_> = (0..cluster.nodes).filter(|&node| node != primary).collect();
         backups.shuffle(&mut rng);
         Self { cluster, recorder, rng, primary, backups }
     }
 
     pub(super) fn say(&self, what: &str, nodes: &[usize]) {
-        let names: Vec<_> = nodes.iter().copied().map(name).collect();
+        let names: Vec<_> = nodes.iter().map(|&node| self.cluster.name(node)).collect();
         println!("{:9.3}   {what} {}", self.recorder.now() as f64 / 1e6, names.join(" "));
     }
 
@@ -59,7 +59,7 @@ impl<'a> Scene<'a> {
         if self.rng.random() {
             self.primary
         } else {
-            self.backups[self.rng.random_range(0..NODES - 1)]
+            self.backups[self.rng.random_range(0..self.backups.len())]
         }
     }
 
@@ -90,8 +90,11 @@ impl<'a> Scene<'a> {
 
     /// Cuts `side` off from the other nodes, and half the time from etcd too.
     pub(super) fn isolate(&mut self, side: &[usize]) -> &mut Self {
-        let ends = NODES + usize::from(self.rng.random::<bool>());
-        self.say(if ends > NODES { "isolate, from etcd too," } else { "isolate" }, side);
+        let ends = self.cluster.nodes + usize::from(self.rng.random::<bool>());
+        self.say(
+            if ends > self.cluster.nodes { "isolate, from etcd too," } else { "isolate" },
+            side,
+        );
         for other in (0..ends).filter(|other| !side.contains(other)) {
             for &node in side {
                 self.cluster.network.cut(node, other);
