@@ -15,8 +15,9 @@ use tokio::time::MissedTickBehavior;
 
 use crate::coordination::Call;
 use crate::leadership::Leadership;
+use crate::outflow::Outflow;
 use crate::peers::{Note, Peers};
-use crate::relay::Routes;
+use crate::relay::routes::Routes;
 use crate::shared::Shared;
 use crate::status::Failovers;
 use crate::worker::Worker;
@@ -40,12 +41,22 @@ pub(crate) struct Driver {
     /// The last [`Output::Fresh`], unless serving has stopped since.
     fresh: Option<Time>,
     /// The one stream to each peer.
-    streams: HashMap<Name, (StreamId, Worker)>,
+    streams: HashMap<Name, Stream>,
+    /// The streams have something to send, once the lock is free.
+    has_news: bool,
     routes: Routes,
     /// Holds one call at most, since the state machine waits for each answer.
     coordinator: mpsc::UnboundedSender<Call>,
     /// Once set, outputs are dropped.
     stopped: bool,
+}
+
+/// The log or a checkpoint, on its way to a peer.
+struct Stream {
+    id: StreamId,
+    worker: Worker,
+    /// None for a checkpoint.
+    outflow: Option<Arc<Outflow>>,
 }
 
 impl Driver {
@@ -65,6 +76,7 @@ impl Driver {
             commander: None,
             fresh: None,
             streams: HashMap::new(),
+            has_news: false,
             routes: Routes::default(),
             coordinator,
             stopped: false,
@@ -86,23 +98,26 @@ impl Driver {
 
     fn carry_out(&mut self, shared: &Arc<Shared>, output: Output) {
         match output {
-            Output::Send { to, envelope } => self.peers.send(to, Note::Protocol(envelope)),
+            Output::Send { to, envelope } => self.send(to, envelope),
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config))),
             Output::Configured(config) => self.peers.configure(shared, &config),
             Output::Ship { to, stream, after } => {
+                let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
                 let route = self.routes.add(clock::now(), to);
-                let worker = shipping::start(shared, self.peers.contact(to), stream, after, route);
-                self.streams.insert(to, (stream, worker));
+                let worker =
+                    shipping::start(shared, contact, stream, after, route, outflow.clone());
+                self.streams.insert(to, Stream { id: stream, worker, outflow: Some(outflow) });
             }
             Output::SendCheckpoint { to, stream } => {
                 let worker = transfer::start(shared, self.peers.contact(to), stream, &self.store);
-                self.streams.insert(to, (stream, worker));
+                self.streams.insert(to, Stream { id: stream, worker, outflow: None });
             }
-            Output::StopShipping { stream, .. } => self.streams.retain(|_, (id, _)| *id != stream),
+            Output::StopShipping { stream, .. } => self.streams.retain(|_, s| s.id != stream),
             Output::Cut(position) => {
                 tracing::info!(%position, "cutting the log");
                 shared.tail.cut(position);
+                self.has_news = true;
                 shared.disk.queue_cut(position);
             }
             Output::Lead { epoch, after } => self.lead(shared, epoch, after),
@@ -117,6 +132,8 @@ impl Driver {
                 if !self.leadership.as_mut().is_some_and(|l| l.publish(position)) {
                     shared.replayer.allow(position);
                 }
+                // Under load the next batch is about to leave, and takes the word along for nothing.
+                self.has_news |= !self.leadership.as_ref().is_some_and(Leadership::has_unsealed);
             }
             Output::Fresh(time) => self.set_fresh(shared, Some(time)),
             Output::StopServing => self.set_fresh(shared, None),
@@ -128,12 +145,28 @@ impl Driver {
         }
     }
 
+    fn send(&mut self, to: Name, envelope: Envelope) {
+        match self.streams.get(&to).and_then(|stream| stream.outflow.as_ref()) {
+            Some(outflow) if envelope.is_commit() => outflow.enclose(envelope),
+            _ => self.peers.send(to, Note::Protocol(envelope)),
+        }
+    }
+
+    /// The streams that the caller must [`push`](Outflow::push), once it has let go of the lock.
+    pub(crate) fn take_news(&mut self) -> Vec<Arc<Outflow>> {
+        if !std::mem::take(&mut self.has_news) {
+            return Vec::new();
+        }
+        self.streams.values().filter_map(|stream| stream.outflow.clone()).collect()
+    }
+
     /// Adds a batch that the state machine knows of to the log. The caller sees to the flush.
     pub(crate) fn append(&mut self, shared: &Shared, batch: Batch) {
         assert!(batch.follows(self.end), "{:?} does not follow {:?}", batch.header(), self.end);
         self.end = batch.end();
         shared.disk.queue_batch(batch.clone());
         shared.tail.push(batch);
+        self.has_news = true;
     }
 
     /// Moves the sequencer's records, if this node has one, to the log.
@@ -193,7 +226,7 @@ impl Driver {
     /// Ends all serving and sending for good, and gives up the threads to be joined.
     pub(crate) fn stop(&mut self, shared: &Shared) -> Vec<Worker> {
         self.stop_serving(shared);
-        let streams = self.streams.drain().map(|(_, (_, worker))| worker);
+        let streams = self.streams.drain().map(|(_, stream)| stream.worker);
         streams.chain(self.peers.disconnect()).collect()
     }
 

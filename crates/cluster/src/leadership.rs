@@ -12,10 +12,10 @@ use crate::{Service, Tuning, clock};
 /// How often an idle primary moves the log's time on, while any key has a deadline.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
 /// Under load, sealing waits up to this long after the last, so that per-batch costs stay small.
-const MAX_PACE: Duration = Duration::from_micros(2000);
+const MAX_PACE: Duration = Duration::from_millis(4);
 /// The rate, in records a second, that earns the whole [`MAX_PACE`]. Lower rates wait in proportion,
 /// so a light load waits less than a sync takes anyway.
-const FULL_PACE_RATE: f64 = 250_000.0;
+const FULL_PACE_RATE: f64 = 500_000.0;
 /// More than the largest batch, so that one large record is no overload.
 const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
 /// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.
@@ -74,6 +74,11 @@ impl Leadership {
         (!self.closed).then(|| (Arc::clone(&self.sequencer), self.sealed_at + self.pace))
     }
 
+    /// Whether records are waiting for the next seal.
+    pub(crate) fn has_unsealed(&self) -> bool {
+        self.sequencer.assigned() > self.sealed
+    }
+
     /// Has the next seal end in [`Point::Verify`], if this node is serving.
     pub(crate) fn ask_to_verify(&mut self) -> bool {
         let serving = self.service.is_some() && !self.closed;
@@ -101,7 +106,7 @@ impl Leadership {
             let idle = now >= self.sealed_at + IDLE_TICK;
             let wanted =
                 self.due != Point::Plain || idle && self.sequencer.end().totals.expiring > 0;
-            if wanted && self.sequencer.assigned() == self.sealed {
+            if wanted && !self.has_unsealed() {
                 self.sequencer.append(Draft::tick(clock::wall_ms())).expect("it is open");
             }
         }

@@ -37,6 +37,7 @@ mod leadership;
 mod link;
 mod node;
 mod options;
+mod outflow;
 mod peers;
 mod relay;
 mod replayer;

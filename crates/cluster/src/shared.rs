@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_replication::{Envelope, Input, Name};
 use abreast_store::{Event, Store};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::digests::Digests;
@@ -104,7 +104,7 @@ impl Shared {
     pub(crate) fn drive<T>(self: &Arc<Self>, work: impl FnOnce(&mut Driver) -> T) -> T {
         let mut driver = self.driver.lock();
         let outcome = work(&mut driver);
-        driver.dispatch(self, None);
+        self.carry_out(driver, None);
         outcome
     }
 
@@ -120,7 +120,19 @@ impl Shared {
     ) -> Vec<Envelope> {
         let mut driver = self.driver.lock();
         driver.machine.handle(clock::now(), input);
-        driver.dispatch(self, peer)
+        self.carry_out(driver, peer)
+    }
+
+    fn carry_out(
+        self: &Arc<Self>,
+        mut driver: MutexGuard<'_, Driver>,
+        divert: Option<Name>,
+    ) -> Vec<Envelope> {
+        let diverted = driver.dispatch(self, divert);
+        let outflows = driver.take_news();
+        drop(driver);
+        outflows.iter().for_each(|outflow| outflow.push(&self.tail, &self.packer));
+        diverted
     }
 
     /// Records a fatal error. The next tick makes the state machine step down and halt.

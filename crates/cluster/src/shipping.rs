@@ -9,8 +9,10 @@ use abreast_replication::{Input, Name, StreamId};
 use tokio::sync::watch;
 
 use crate::link::{Frame, Link, Purpose, Receiver, Sender};
+use crate::outflow::{Line, Outflow};
 use crate::peers::Contact;
-use crate::relay::{self, Inlet, Route};
+use crate::relay::Inlet;
+use crate::relay::routes::Route;
 use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{chores, clock, disk};
@@ -25,16 +27,18 @@ pub(crate) fn start(
     stream: StreamId,
     after: Position,
     route: watch::Receiver<Route>,
+    outflow: Arc<Outflow>,
 ) -> Worker {
     let generation = shared.tail.generation();
     shared.spawn("shipper", async move |shared| {
         let ship = async {
             let Link { mut sender, receiver } = to.call(shared, Purpose::Log).await?;
             sender.send(&(stream, after)).await?;
+            let line = Line::new(sender, after, generation);
             tokio::select! {
                 biased;
                 failed = take_confirmations(shared, receiver) => failed,
-                failed = send_batches(shared, sender, after, generation, route) => failed,
+                failed = send_batches(shared, &outflow, line, route) => failed,
             }
         };
         let Err(error) = ship.await;
@@ -54,42 +58,26 @@ async fn take_confirmations(
 
 async fn send_batches(
     shared: &Arc<Shared>,
-    mut sender: Sender,
-    mut after: Position,
-    generation: u64,
+    outflow: &Outflow,
+    mut line: Line,
     mut routes: watch::Receiver<Route>,
 ) -> io::Result<Infallible> {
-    let mut changes = shared.tail.changes();
-    // The backup gets everything through `sent_whole` even if no hub helps.
-    let (mut hub, mut sent_whole) = (None, after);
     loop {
-        let route = *routes.borrow_and_update();
-        if std::mem::replace(&mut hub, route.hub) != route.hub {
-            after = sent_whole.max(route.confirmed);
-        }
-        changes.mark_unchanged();
-        let read = shared.tail.read(after);
-        if shared.tail.generation() != generation {
+        routes.has_changed().map_err(io::Error::other)?;
+        line.follow(*routes.borrow_and_update());
+        let read = shared.tail.read(line.after);
+        if shared.tail.generation() != line.generation {
             return Err(io::Error::other("the log was cut"));
         }
-        let batches = read.map_err(|error| give_up_reading(shared, after, error))?;
-        let Some(last) = batches.last() else {
-            let changed = tokio::select! {
-                changed = changes.changed() => changed,
-                changed = routes.changed() => changed,
-            };
-            changed.map_err(io::Error::other)?;
-            continue;
-        };
-        after = last.end().position;
-        if let Some(hub) = hub {
-            relay::announce(&mut sender, hub, &batches).await?;
+        let batches = read.map_err(|error| give_up_reading(shared, line.after, error))?;
+        outflow.load(&mut line, &batches, &shared.packer);
+        line.sender.flush().await?;
+        if batches.is_empty() || shared.tail.ends_at(line.after) {
+            line = outflow.rest(line, routes.changed()).await;
         } else {
-            sender.send_batches(&batches, &shared.packer).await?;
-            sent_whole = after;
+            // While catching up there is always more to send, and confirmations must get their turn.
+            tokio::task::yield_now().await;
         }
-        // While catching up there is always more to send, and confirmations must get their turn.
-        tokio::task::yield_now().await;
     }
 }
 

@@ -71,6 +71,11 @@ impl Tail {
         self.state.lock().generation
     }
 
+    /// Whether the newest batch in memory ends at `position`.
+    pub(crate) fn ends_at(&self, position: Position) -> bool {
+        self.state.lock().batches.back().is_some_and(|last| last.end().position == position)
+    }
+
     /// Fires after each push or cut.
     pub(crate) fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()

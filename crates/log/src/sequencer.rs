@@ -169,7 +169,8 @@ impl Sequencer {
             return Vec::new();
         }
         let full = std::mem::take(&mut state.full);
-        let next = OpenBatch::like(&state.open);
+        // After a full batch the open one holds only what was left over, and is no guide.
+        let next = OpenBatch::like(full.first().map_or(&state.open, |(batch, _)| batch));
         let (last, end) = (std::mem::replace(&mut state.open, next), state.end);
         drop(state);
         let full = full.into_iter().map(|(batch, end)| batch.seal(end, Point::Plain));

@@ -29,6 +29,11 @@ impl Envelope {
     pub fn sender(&self) -> Name {
         self.from
     }
+
+    /// Whether it only says how far the primary has committed. The next one makes it needless.
+    pub fn is_commit(&self) -> bool {
+        matches!(self.message, Message::Commit { .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

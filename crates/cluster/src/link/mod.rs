@@ -8,6 +8,8 @@ mod transport;
 
 use std::cmp::Ordering;
 use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 
 use abreast_log::Batch;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -40,22 +42,29 @@ impl Link {
     fn new(socket: &Socket, Transport { reading, writing, .. }: Transport) -> Self {
         Self {
             receiver: Receiver { stream: reading, buffer: BytesMut::new() },
-            sender: Sender { stream: writing, buffer: Vec::new(), compress: !socket.is_loopback },
+            sender: Sender {
+                stream: writing,
+                buffer: Vec::new(),
+                written: 0,
+                compress: !socket.is_loopback,
+            },
         }
     }
 }
 
-/// The sending half. A cancelled call leaves it unusable.
+/// The sending half. What is put stays in its buffer until a flush has got it out.
 pub(crate) struct Sender {
     stream: Writing,
     buffer: Vec<u8>,
+    /// How much of `buffer` has gone.
+    written: usize,
     /// Between machines the primary's outgoing bytes run out before its cores do.
     compress: bool,
 }
 
 impl Sender {
     pub(crate) async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.put_frame(&postcard::to_allocvec(message).map_err(io::Error::other)?, 0);
+        self.put(message);
         self.flush().await
     }
 
@@ -72,11 +81,19 @@ impl Sender {
         batches: &[Batch],
         packer: &Packer,
     ) -> io::Result<()> {
+        self.put_batches(batches, packer);
+        self.flush().await
+    }
+
+    pub(crate) fn put(&mut self, message: &impl Serialize) {
+        self.put_frame(&postcard::to_allocvec(message).expect("plain data"), 0);
+    }
+
+    pub(crate) fn put_batches(&mut self, batches: &[Batch], packer: &Packer) {
         for batch in batches {
             let packed = if self.compress { packer.pack(batch) } else { None };
             self.put_frame(packed.as_ref().unwrap_or(batch.bytes()), batch.bytes().len());
         }
-        self.flush().await
     }
 
     fn put_frame(&mut self, payload: &[u8], data_size: usize) {
@@ -86,12 +103,32 @@ impl Sender {
         self.buffer.put_slice(payload);
     }
 
-    async fn flush(&mut self) -> io::Result<()> {
-        self.stream.write_all(&self.buffer).await?;
+    /// How much has been put since the last flush that finished.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// A cancelled call loses nothing.
+    pub(crate) async fn flush(&mut self) -> io::Result<()> {
+        while self.written < self.buffer.len() {
+            match self.stream.write(&self.buffer[self.written..]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => self.written += count,
+            }
+        }
         self.stream.flush().await?;
+        self.written = 0;
         self.buffer.clear();
         self.buffer.shrink_to(2 * DATA_BUFFER_SIZE);
         Ok(())
+    }
+
+    /// Flushes as far as it can without waiting, from any thread, and says whether that was all.
+    /// A broken link stays broken, so the next [`Self::flush`] will say why.
+    pub(crate) fn try_flush(&mut self) -> bool {
+        // The caller may be a task that never yields, which tokio would otherwise cut off.
+        let flush = pin!(tokio::task::unconstrained(self.flush()));
+        matches!(flush.poll(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
     }
 }
 

@@ -15,58 +15,27 @@
 //!    └───────────── confirmations ────────────┘
 //! ```
 
-mod routes;
+pub(crate) mod notice;
+pub(crate) mod routes;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
-use abreast_log::{Batch, BatchHeader, Position};
-use abreast_replication::{Name, StreamId};
-use serde::{Deserialize, Serialize};
+use abreast_log::{Batch, Position};
+use abreast_replication::{Input, Name, StreamId};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::routes::{Route, Routes};
-use crate::link::{Frame, Link, Purpose, Receiver, Sender};
+use self::notice::{Fingerprint, Notice};
+use crate::link::{Frame, Link, Purpose, Receiver};
+use crate::outflow::Aside;
 use crate::shared::Shared;
 use crate::shipping;
 use crate::worker::Worker;
 
-/// So many fit in a message, with room to spare.
-const FINGERPRINTS_PER_NOTICE: usize = 4096;
 /// Batches from the hub that may wait for their notice, or for a sync.
 const SUPPLY_SIZE: usize = 16;
-
-/// Stands for the batches that come next on a stream. It also moves those still owed to `hub`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
-    hub: Name,
-    batches: Vec<Fingerprint>,
-}
-
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Fingerprint {
-    end: Position,
-    /// Of the header, which has the epoch and the checksum of the records.
-    hash: u64,
-}
-
-impl Fingerprint {
-    fn of(batch: &Batch) -> Self {
-        Self { end: batch.end().position, hash: xxh3_64(&batch.bytes()[..BatchHeader::SIZE]) }
-    }
-}
-
-/// Tells the other end to get `batches`, and any that it still lacks, from `hub`.
-pub(crate) async fn announce(sender: &mut Sender, hub: Name, batches: &[Batch]) -> io::Result<()> {
-    for batches in batches.chunks(FINGERPRINTS_PER_NOTICE) {
-        let batches = batches.iter().map(Fingerprint::of).collect();
-        sender.send(&Notice { hub, batches }).await?;
-    }
-    Ok(())
-}
 
 /// A hub's part: sends what it has in memory, synced or not, and then whatever comes.
 pub(crate) async fn serve(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
@@ -202,15 +171,21 @@ impl<'a> Inlet<'a> {
     }
 
     fn take(&mut self, frame: Frame) -> io::Result<Option<Batch>> {
-        if let Some(Notice { hub, batches }) = frame.message()? {
-            if self.supply.as_ref().is_none_or(|supply| supply.hub != hub) {
-                self.supply = Some(Supply::open(self.shared, hub, self.order.taken));
+        match frame.message()? {
+            Some(Aside::Commit(envelope)) => self.shared.handle(Input::Message(envelope)),
+            Some(Aside::Notice(Notice { hub, batches })) => {
+                if self.supply.as_ref().is_none_or(|supply| supply.hub != hub) {
+                    self.supply = Some(Supply::open(self.shared, hub, self.order.taken));
+                }
+                self.order.announced(batches);
             }
-            self.order.announced(batches);
-            return Ok(None);
+            None => {
+                self.supply = None;
+                let batch = Batch::decode(frame.data()?).map_err(io::Error::other)?;
+                return Ok(self.order.came_whole(batch));
+            }
         }
-        self.supply = None;
-        Ok(self.order.came_whole(Batch::decode(frame.data()?).map_err(io::Error::other)?))
+        Ok(None)
     }
 }
 

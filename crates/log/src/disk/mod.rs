@@ -18,24 +18,25 @@
 mod file;
 mod format;
 mod recover;
+mod spares;
 mod writer;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use parking_lot::Mutex;
 
 use self::file::BlockFile;
 pub use self::file::sync_dir;
+use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, Mark, Position};
 
 /// One call of [`Log::read`] takes no more groups once it has this many bytes.
 const READ_SIZE: u64 = 1 << 20;
-/// How many trimmed files are kept for reuse: about as much as is logged between two checkpoints.
-const MAX_SPARES: usize = 8;
 
 /// Why the log could not be opened, read or written.
 #[derive(Debug, thiserror::Error)]
@@ -85,8 +86,7 @@ pub struct Log {
     dir: PathBuf,
     /// Never empty. Each starts where the one before ends. Not held across I/O.
     segments: Mutex<VecDeque<Segment>>,
-    /// Files to reuse. Their new names are synced, so none can come back as a segment.
-    spares: Mutex<Vec<PathBuf>>,
+    spares: Mutex<Spares>,
     /// Held while segments are removed, so that a trim and a cut do not meet.
     removing: Mutex<()>,
 }
@@ -214,6 +214,9 @@ impl Log {
     /// to `at_most`, while the log is larger than `max_bytes`. May take a while.
     pub fn trim(&self, through: Position, at_most: Position, max_bytes: u64) -> io::Result<()> {
         let _removing = self.removing.lock();
+        // One a call, since the disk may take a while over each.
+        let needless = self.spares.lock().take_needless(Instant::now());
+        needless.map_or(Ok(()), fs::remove_file)?;
         loop {
             let too_large = self.bytes_after(Position::ZERO) > max_bytes;
             let limit = if too_large { at_most } else { through.min(at_most) };
@@ -231,14 +234,14 @@ impl Log {
     fn retire(&self, segment: Segment) -> io::Result<()> {
         let path = segment_path(&self.dir, segment.start);
         // Out of `segments` it gains no readers. One that it has must not see it overwritten.
-        if Arc::strong_count(&segment.file) > 1 || self.spares.lock().len() >= MAX_SPARES {
+        if Arc::strong_count(&segment.file) > 1 || !self.spares.lock().has_room() {
             fs::remove_file(path)?;
             return sync_dir(&self.dir);
         }
         let spare = spare_path(&self.dir, segment.salt);
         fs::rename(path, &spare)?;
         sync_dir(&self.dir)?;
-        self.spares.lock().push(spare);
+        self.spares.lock().add(spare, Instant::now());
         Ok(())
     }
 }

@@ -3,10 +3,12 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use super::file::{BLOCK, BlockFile, aligned, sync_dir};
 use super::format::{SegmentHeader, VERSION, encode_group, group_size};
+use super::spares::Spares;
 use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
 
@@ -50,7 +52,7 @@ impl Writer {
         let log = Arc::new(Log {
             dir: dir.to_owned(),
             segments: segments.into(),
-            spares: recover::list(dir, "spare")?.into(),
+            spares: Spares::new(recover::list(dir, "spare")?, Instant::now()).into(),
             removing: Default::default(),
         });
         let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
@@ -195,7 +197,7 @@ impl Writer {
     fn create_segment(&mut self, start: Mark) -> io::Result<Segment> {
         let dir = &self.log.dir;
         let salt = RandomState::new().hash_one(start.position);
-        let spare = self.log.spares.lock().pop().unwrap_or_else(|| spare_path(dir, salt));
+        let spare = self.log.spares.lock().take().unwrap_or_else(|| spare_path(dir, salt));
         let file = BlockFile::open(&spare)?;
         let block = aligned(&mut self.buffer, BLOCK);
         SegmentHeader { version: VERSION, salt, start }.encode(block);
