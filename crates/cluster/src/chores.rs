@@ -8,14 +8,10 @@ use std::time::Duration;
 use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 
-use crate::peers::Note;
+use crate::peers::{Note, Remarks};
 use crate::shared::Shared;
-use crate::status::Remarks;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// The most log that is kept for a member that is following, or is being rebuilt and would
-/// otherwise have to start again.
-const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
 
 /// How much of the log each member was last known to hold for good. It outlives their processes.
 type Held = HashMap<Name, Position>;
@@ -99,23 +95,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     let needed_after = held.values().copied().min().unwrap_or_default();
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
-    log.trim(Position::ZERO, checkpointed, room_for_log(shared)?)?;
+    log.trim(Position::ZERO, checkpointed, shared.room_for_log()?)?;
     shared.handle(Input::Trimmed(log.history().start.position));
     Ok(())
-}
-
-/// The most log that is kept for any member. No other's need is worth filling this one's disk.
-pub(crate) fn room_for_log(shared: &Shared) -> io::Result<u64> {
-    let room = shared.tail.log.bytes_after(Position::ZERO) + shared.folder.free_bytes()?;
-    Ok(MAX_FOLLOWED_BYTES.min(room / 2))
-}
-
-/// Gives up all the log that only others need, and says whether what follows `after` went with it.
-pub(crate) fn shed_log(shared: &Arc<Shared>, after: Position) -> io::Result<bool> {
-    let _swapping = shared.swapping.lock();
-    let checkpointed = shared.driver.lock().store.checkpointed().position;
-    shared.tail.log.trim(checkpointed, checkpointed, 0)?;
-    let start = shared.tail.log.history().start.position;
-    shared.handle(Input::Trimmed(start));
-    Ok(start > after)
 }

@@ -1,7 +1,6 @@
 //! The cluster's [`Config`] in the coordinator, as JSON that a person can read.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Swap, Version, Versioned};
@@ -9,7 +8,6 @@ use abreast_replication::{Config, Input, Member};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::shared::Shared;
 use crate::worker::block_on;
 use crate::{Error, Url};
 
@@ -68,8 +66,11 @@ pub(crate) async fn first_read(url: &Url) -> Result<Config, Error> {
 }
 
 /// Gives each call exactly one answer.
-pub(crate) async fn serve(shared: &Arc<Shared>, mut calls: mpsc::UnboundedReceiver<Call>) {
-    let url = shared.options.coordinator.clone();
+pub(crate) async fn serve(
+    url: Url,
+    mut calls: mpsc::UnboundedReceiver<Call>,
+    tell: impl Fn(Input),
+) {
     let mut client = Client { coordinator: Coordinator::new(url.clone()), url, seen: None };
     let mut failing = false;
     while let Some(call) = calls.recv().await {
@@ -83,7 +84,7 @@ pub(crate) async fn serve(shared: &Arc<Shared>, mut calls: mpsc::UnboundedReceiv
             tracing::warn!("{error}");
         }
         failing = answer.is_err();
-        shared.handle(answer.unwrap_or(Input::CoordinatorFailed));
+        tell(answer.unwrap_or(Input::CoordinatorFailed));
     }
 }
 

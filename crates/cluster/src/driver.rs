@@ -14,12 +14,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
 use crate::coordination::Call;
+use crate::failovers::Failovers;
 use crate::leadership::Leadership;
 use crate::outflow::Outflow;
 use crate::peers::{Note, Peers};
 use crate::relay::routes::Routes;
 use crate::shared::Shared;
-use crate::status::Failovers;
 use crate::worker::Worker;
 use crate::{clock, shipping, transfer};
 
@@ -110,7 +110,8 @@ impl Driver {
                 self.streams.insert(to, Stream { id: stream, worker, outflow: Some(outflow) });
             }
             Output::SendCheckpoint { to, stream } => {
-                let worker = transfer::start(shared, self.peers.contact(to), stream, &self.store);
+                let worker =
+                    transfer::send::start(shared, self.peers.contact(to), stream, &self.store);
                 self.streams.insert(to, Stream { id: stream, worker, outflow: None });
             }
             Output::StopShipping { stream, .. } => self.streams.retain(|_, s| s.id != stream),

@@ -7,24 +7,31 @@
 //! ```text
 //! primary                                              backup
 //! client ─► sealer ─► sync
-//!              └► shipper ═══════ batches ═══════════► receiver: sync, and confirm
+//!              ╚════════════════ batches ════════════► receiver: sync, and confirm
 //! client ◄─────── shipper: commit ◄── confirmation ───────┘
-//!                    └► control ───── commit ────────► control ─► replayer ─► readable
+//!                    ╚══════════ commit ═════════════► receiver ─► replayer ─► readable
 //! ```
+//!
+//! Large batches go by way of the shipper, and under load a commit goes with the next batch.
 //!
 //! | thread | module | does |
 //! | --- | --- | --- |
-//! | sealer | `disk`, `leadership` | closes batches on the primary, and writes them |
-//! | one for each connection | `peers`, `shipping`, `relay`, `transfer`, `requests` | messages, log, checkpoints, an operator's requests |
+//! | sealer | `writing`, `leadership` | closes batches on the primary, and writes them |
+//! | one for each call made | `peers`, `shipping`, `transfer::send` | sends messages, the log, checkpoints |
+//! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
-//! | ticker | `driver` | time, and the coordinator; it never waits for a disk |
+//! | ticker | `driver`, `coordination` | time, and the coordinator; it never waits for a disk |
 //! | chores | `chores` | trims the log, and compares digests |
 //! | herald | `chores` | tells the others its digests, whatever the disk is doing |
+//!
+//! The driver starts the threads that make calls, and they report to it through `shared`. Those
+//! five modules know each other. Every other is either used by them or uses them, and not both.
 //!
 //! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
 mod backup;
+mod callers;
 mod chores;
 mod clock;
 mod coordination;
@@ -32,12 +39,15 @@ mod digests;
 mod disk;
 mod driver;
 mod error;
+mod failovers;
 mod folder;
+mod intake;
 mod leadership;
 mod link;
 mod node;
 mod options;
 mod outflow;
+mod outlets;
 mod peers;
 mod relay;
 mod replayer;
@@ -49,6 +59,7 @@ mod status;
 mod tail;
 mod transfer;
 mod worker;
+mod writing;
 
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
@@ -57,9 +68,10 @@ pub use clock::wall_ms;
 pub use coordination::init;
 pub use digests::DigestCheck;
 pub use error::{Error, RequestError};
+pub use failovers::Failover;
 pub use link::{PeerTls, Secret};
 pub use node::Node;
 pub use options::{Options, Tuning};
 pub use requests::{MemberDigest, Verification};
 pub use service::{Progress, Service, Unavailable};
-pub use status::{Failover, MemberStatus, Status};
+pub use status::{MemberStatus, Status};

@@ -11,16 +11,18 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::backup::{self, Backup, BackupError};
-use crate::disk::{self, Disk};
+use crate::disk::Disk;
 use crate::driver::{self, Driver};
 use crate::folder::Folder;
 use crate::link::Identity;
+use crate::outlets::Outlets;
+use crate::replayer::Replayer;
 use crate::requests::{self, Request};
-use crate::shared::{Outlets, Shared};
+use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
 use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
-use crate::{chores, clock, coordination, peers};
+use crate::{callers, chores, clock, coordination, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -65,6 +67,7 @@ impl Node {
         let machine = abreast_replication::Node::new(clock::now(), start);
         let (coordinator, calls) = mpsc::unbounded_channel();
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
+        let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
         let shared = Arc::new(Shared {
             name,
             identity: Identity {
@@ -74,24 +77,30 @@ impl Node {
                 tls: options.peer_tls.clone(),
             },
             folder,
+            launcher: Launcher::start(Arc::clone(&outlets)),
+            replayer: Replayer::new(
+                Arc::clone(&tail),
+                Arc::clone(&outlets),
+                options.replay.clone(),
+            ),
             outlets,
-            launcher: Launcher::start(),
-            tail: Tail::new(Arc::clone(writer.log()), options.memory),
+            tail,
             packer: Default::default(),
-            replayer: Default::default(),
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
             stopping: false.into(),
             options,
         });
-        shared.replayer.start(&shared, &store);
+        shared.replayer.start(&shared.launcher, &store);
         let workers = vec![
-            shared.spawn("peer-port", async |shared| peers::listen(shared, listener).await),
+            shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),
             shared.spawn("ticker", async |shared| {
-                tokio::join!(driver::run_ticker(shared), coordination::serve(shared, calls));
+                let url = shared.options.coordinator.clone();
+                let coordinate = coordination::serve(url, calls, |answer| shared.handle(answer));
+                tokio::join!(driver::run_ticker(shared), coordinate);
             }),
-            shared.spawn("sealer", async |shared| disk::run_sealer(shared)),
+            shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
             shared.spawn("chores", chores::run),
             shared.spawn("herald", chores::keep_announcing),
         ];

@@ -1,4 +1,4 @@
-//! The peer port, and the control connections.
+//! The control connections.
 //!
 //! Each node calls every other, and sends its messages on the connection that it made. So there are
 //! two between each pair, and no question of which to keep.
@@ -6,33 +6,35 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use abreast_replay::Holdup;
 use abreast_replication::{Config, Envelope, Input, Name};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
-use crate::status::Remarks;
 use crate::worker::Worker;
-use crate::{relay, requests, shipping, transfer};
 
 /// Messages that may wait for one peer. Later ones are dropped, as a network might.
 const OUTBOX_SIZE: usize = 1024;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
-/// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
-const MAX_CALLERS: usize = 256;
 
 /// What travels on a control connection.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     Protocol(Envelope),
     Bulletin { remarks: Remarks, digests: Bulletin },
+}
+
+/// What a node tells the others only so that they can pass it on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Remarks {
+    pub(crate) sentinel_address: Option<String>,
+    pub(crate) holdup: Option<Holdup>,
+    pub(crate) congested: bool,
 }
 
 /// A member, and where to call it.
@@ -134,7 +136,11 @@ async fn send_notes(mut link: Link, notes: &mut mpsc::Receiver<Note>) -> io::Err
     }
 }
 
-async fn receive_notes(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
+pub(crate) async fn receive_notes(
+    shared: &Arc<Shared>,
+    from: Name,
+    mut link: Link,
+) -> io::Result<()> {
     loop {
         match link.receiver.receive().await? {
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
@@ -145,93 +151,5 @@ async fn receive_notes(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::
                 }
             }
         }
-    }
-}
-
-/// The threads of incoming connections. Dropping it ends them, and waits for that.
-#[derive(Default)]
-struct Callers(Vec<Caller>);
-
-struct Caller {
-    worker: Worker,
-    /// Set once it has shown the secret.
-    proven: Arc<AtomicBool>,
-}
-
-impl Callers {
-    /// Says whether there is room for one more, hanging up on the oldest stranger if need be.
-    /// Otherwise anyone could keep the members out, by calling and saying nothing.
-    fn make_room(&mut self) -> bool {
-        self.0.retain(|caller| !caller.worker.is_finished());
-        let is_stranger = |caller: &Caller| !caller.proven.load(Ordering::Relaxed);
-        if self.0.len() == MAX_CALLERS
-            && let Some(oldest) = self.0.iter().position(is_stranger)
-        {
-            self.0.remove(oldest).worker.join();
-        }
-        self.0.len() < MAX_CALLERS
-    }
-}
-
-impl Drop for Callers {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(|caller| caller.worker.join());
-    }
-}
-
-/// Dropping an entry ends that connection. A peer that calls again has given up on its last call.
-type Latest = Mutex<HashMap<(Name, Purpose), oneshot::Sender<()>>>;
-
-pub(crate) async fn listen(shared: &Arc<Shared>, listener: std::net::TcpListener) {
-    let listener = TcpListener::from_std(listener).expect("a runtime takes a listener");
-    let (mut callers, latest) = (Callers::default(), Arc::<Latest>::default());
-    loop {
-        let accepted = listener.accept().await.and_then(|(stream, _)| stream.into_std());
-        match accepted {
-            Ok(stream) if callers.make_room() => {
-                let (latest, proven) = (Arc::clone(&latest), Arc::<AtomicBool>::default());
-                let proof = Arc::clone(&proven);
-                let worker = shared.spawn("peer-in", async move |shared| {
-                    if let Err(error) = answer(shared, stream, &latest, &proof).await {
-                        tracing::debug!("a peer's connection ended: {error}");
-                    }
-                });
-                callers.0.push(Caller { worker, proven });
-            }
-            Ok(_) => {}
-            Err(error) => {
-                tracing::warn!("cannot accept a peer: {error}");
-                tokio::time::sleep(REDIAL_PAUSE).await;
-            }
-        }
-    }
-}
-
-async fn answer(
-    shared: &Arc<Shared>,
-    stream: std::net::TcpStream,
-    latest: &Latest,
-    proven: &AtomicBool,
-) -> io::Result<()> {
-    let (from, purpose, link) = shared.identity.answer(TcpStream::from_std(stream)?).await?;
-    proven.store(true, Ordering::Relaxed);
-    let (supersede, superseded) = oneshot::channel();
-    if purpose != Purpose::Request {
-        let mut latest = latest.lock();
-        latest.retain(|_, call| !call.is_closed());
-        latest.insert((from, purpose), supersede);
-    }
-    let work = async {
-        match purpose {
-            Purpose::Control => receive_notes(shared, from, link).await,
-            Purpose::Log => shipping::receive(shared, from, link).await,
-            Purpose::Checkpoint => transfer::receive(shared, link).await,
-            Purpose::Relay => relay::serve(shared, link).await,
-            Purpose::Request => requests::answer(shared, link).await,
-        }
-    };
-    tokio::select! {
-        outcome = work => outcome,
-        _ = superseded => Ok(()),
     }
 }

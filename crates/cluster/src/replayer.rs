@@ -4,15 +4,18 @@
 use std::sync::Arc;
 
 use abreast_log::{DiskError, Point, Position};
-use abreast_replay::{Holdup, Replay};
+use abreast_replay::{Holdup, Options, Replay};
 use abreast_store::Store;
 use parking_lot::{Condvar, Mutex};
 
-use crate::shared::Shared;
-use crate::worker::Worker;
+use crate::outlets::Outlets;
+use crate::tail::Tail;
+use crate::worker::{Launcher, Worker};
 
-#[derive(Default)]
 pub(crate) struct Replayer {
+    tail: Arc<Tail>,
+    outlets: Arc<Outlets>,
+    options: Options,
     orders: Mutex<Orders>,
     changed: Condvar,
     worker: Mutex<Option<Worker>>,
@@ -29,12 +32,17 @@ struct Orders {
 }
 
 impl Replayer {
+    pub(crate) fn new(tail: Arc<Tail>, outlets: Arc<Outlets>, options: Options) -> Arc<Self> {
+        let (orders, changed, worker, current) = Default::default();
+        Arc::new(Self { tail, outlets, options, orders, changed, worker, current })
+    }
+
     /// Goes on from where `store` stands.
-    pub(crate) fn start(&self, shared: &Arc<Shared>, store: &Arc<Store>) {
+    pub(crate) fn start(self: &Arc<Self>, launcher: &Launcher, store: &Arc<Store>) {
         *self.orders.lock() = Orders::default();
-        let store = Arc::clone(store);
-        *self.worker.lock() = Some(shared.spawn("replayer", async move |shared| {
-            run(shared, &store).unwrap_or_else(|error| shared.fail(error.into()));
+        let (this, store) = (Arc::clone(self), Arc::clone(store));
+        *self.worker.lock() = Some(launcher.spawn("replayer", async move || {
+            this.run(&store).unwrap_or_else(|error| this.outlets.fail(error.into()));
         }));
     }
 
@@ -71,39 +79,39 @@ impl Replayer {
         orders.roll_back = false;
         taken
     }
-}
 
-fn run(shared: &Shared, store: &Arc<Store>) -> Result<(), DiskError> {
-    loop {
-        let replay = Arc::new(Replay::start(Arc::clone(store), shared.options.replay.clone()));
-        *shared.replayer.current.lock() = Some(Arc::clone(&replay));
-        let orders = feed(shared, &replay, store.readable().position);
-        *shared.replayer.current.lock() = None;
-        let orders = orders?;
-        replay.finish();
-        if orders.stop {
-            return Ok(());
-        }
-        store.roll_back();
-    }
-}
-
-/// Submits batches until there are other orders.
-fn feed(shared: &Shared, replay: &Replay, mut submitted: Position) -> Result<Orders, DiskError> {
-    loop {
-        let orders = shared.replayer.next_orders(submitted);
-        if orders.stop || orders.roll_back {
-            return Ok(orders);
-        }
-        let batches = shared.tail.read(submitted)?;
-        let committed = batches.first().is_some_and(|b| b.end().position <= orders.through);
-        assert!(committed, "the log holds what is committed");
-        for batch in batches.into_iter().take_while(|b| b.end().position <= orders.through) {
-            submitted = batch.end().position;
-            if batch.header().point == Point::Verify {
-                shared.outlets.digests.lock().expect_whole(submitted);
+    fn run(&self, store: &Arc<Store>) -> Result<(), DiskError> {
+        loop {
+            let replay = Arc::new(Replay::start(Arc::clone(store), self.options.clone()));
+            *self.current.lock() = Some(Arc::clone(&replay));
+            let orders = self.feed(&replay, store.readable().position);
+            *self.current.lock() = None;
+            let orders = orders?;
+            replay.finish();
+            if orders.stop {
+                return Ok(());
             }
-            replay.submit(batch);
+            store.roll_back();
+        }
+    }
+
+    /// Submits batches until there are other orders.
+    fn feed(&self, replay: &Replay, mut submitted: Position) -> Result<Orders, DiskError> {
+        loop {
+            let orders = self.next_orders(submitted);
+            if orders.stop || orders.roll_back {
+                return Ok(orders);
+            }
+            let batches = self.tail.read(submitted)?;
+            let committed = batches.first().is_some_and(|b| b.end().position <= orders.through);
+            assert!(committed, "the log holds what is committed");
+            for batch in batches.into_iter().take_while(|b| b.end().position <= orders.through) {
+                submitted = batch.end().position;
+                if batch.header().point == Point::Verify {
+                    self.outlets.digests.lock().expect_whole(submitted);
+                }
+                replay.submit(batch);
+            }
         }
     }
 }

@@ -1,23 +1,26 @@
 //! What all of a node's threads share.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use abreast_replication::{Envelope, Input, Name};
-use abreast_store::{Event, Store};
+use abreast_log::Position;
+use abreast_replication::{Envelope, Input, Name, StreamId};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
 
-use crate::digests::Digests;
 use crate::disk::Disk;
 use crate::driver::Driver;
 use crate::folder::Folder;
-use crate::link::{Identity, Packer};
+use crate::link::{Frame, Identity, Packer, Receiver};
+use crate::outlets::Outlets;
 use crate::replayer::Replayer;
-use crate::service::Services;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker};
 use crate::{Error, Options, clock};
+
+/// The most log that is kept for a member that is following, or is being rebuilt and would
+/// otherwise have to start again.
+const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
 
 pub(crate) struct Shared {
     pub(crate) name: Name,
@@ -27,76 +30,13 @@ pub(crate) struct Shared {
     pub(crate) outlets: Arc<Outlets>,
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
-    pub(crate) tail: Tail,
+    pub(crate) tail: Arc<Tail>,
     pub(crate) packer: Packer,
-    pub(crate) replayer: Replayer,
+    pub(crate) replayer: Arc<Replayer>,
     pub(crate) driver: Mutex<Driver>,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
     pub(crate) stopping: AtomicBool,
-}
-
-/// Where a store's events go. They can come while the driver's lock is held, so none needs it.
-#[derive(Debug, Default)]
-pub(crate) struct Outlets {
-    pub(crate) services: Services,
-    pub(crate) digests: Mutex<Digests>,
-    /// The first fatal error.
-    pub(crate) failure: watch::Sender<Option<Error>>,
-}
-
-impl Outlets {
-    /// Opens the folder's store. A damaged one is set aside, and the node starts from nothing.
-    pub(crate) fn open_store(
-        self: &Arc<Self>,
-        folder: &Folder,
-        options: &Options,
-    ) -> Result<Arc<Store>, Error> {
-        let open = || {
-            // The service holds the store, which must not hold the service.
-            let outlets = Arc::downgrade(self);
-            let on_event = move |event| {
-                if let Some(outlets) = outlets.upgrade() {
-                    outlets.take(event);
-                }
-            };
-            Store::open(
-                &folder.store(),
-                abreast_store::Options { memory: options.memory },
-                on_event,
-            )
-        };
-        if !folder.is_store_condemned() {
-            match open() {
-                Err(error) if error.is_damage() => tracing::error!("{error}"),
-                opened => return Ok(opened?),
-            }
-        }
-        folder.give_up_store()?;
-        Ok(open()?)
-    }
-
-    fn take(&self, event: Event) {
-        match event {
-            Event::Readable(mark) => self.services.advance(mark.position),
-            Event::Checkpointed { mark, digest } => {
-                self.digests.lock().checkpointed(mark.into(), digest)
-            }
-            Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
-            Event::Failed(error) => self.fail(error.into()),
-        }
-    }
-
-    fn fail(&self, error: Error) {
-        self.failure.send_if_modified(|failure| {
-            let is_first = failure.is_none();
-            if is_first {
-                tracing::error!("this node must stop: {error}");
-                *failure = Some(error);
-            }
-            is_first
-        });
-    }
 }
 
 impl Shared {
@@ -148,24 +88,37 @@ impl Shared {
         !self.stopping.load(Ordering::SeqCst) && !self.has_failed()
     }
 
-    /// Starts a thread whose panic is fatal: a node with a thread missing would look alive.
     pub(crate) fn spawn(
         self: &Arc<Self>,
         name: &'static str,
         work: impl AsyncFnOnce(&Arc<Self>) + Send + 'static,
     ) -> Worker {
-        struct Guard(Arc<Shared>, &'static str);
-        impl Drop for Guard {
-            fn drop(&mut self) {
-                if std::thread::panicking() {
-                    self.0.fail(Error::Panicked(self.1.to_owned()));
-                }
+        let shared = Arc::clone(self);
+        self.launcher.spawn(name, async move || work(&shared).await)
+    }
+
+    /// The stream's next frame. On a slow link a large one can take longer than the state machine
+    /// waits for a stream that stands still, so that is told meanwhile that this one moves.
+    pub(crate) async fn receive_frame(
+        self: &Arc<Self>,
+        stream: StreamId,
+        receiver: &mut Receiver,
+    ) -> io::Result<Frame> {
+        let interval = self.options.tuning.timing.patience / 10;
+        loop {
+            let before = receiver.buffered_bytes();
+            if let Ok(frame) = tokio::time::timeout(interval, receiver.receive_frame()).await {
+                return frame;
+            }
+            if receiver.buffered_bytes() > before {
+                self.handle(Input::StreamProgress(stream));
             }
         }
-        let guard = Guard(Arc::clone(self), name);
-        self.launcher.spawn(name, async move || {
-            let guard = guard;
-            work(&guard.0).await;
-        })
+    }
+
+    /// The most log that is kept for any member. No other's need is worth filling this one's disk.
+    pub(crate) fn room_for_log(&self) -> io::Result<u64> {
+        let room = self.tail.log.bytes_after(Position::ZERO) + self.folder.free_bytes()?;
+        Ok(MAX_FOLLOWED_BYTES.min(room / 2))
     }
 }

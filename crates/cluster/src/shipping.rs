@@ -1,24 +1,19 @@
-//! The log's way from one node to another, and the confirmations' way back.
+//! A shipper: the thread that sends the log to one node, and takes its confirmations.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
-use abreast_log::{Batch, DiskError, Position};
-use abreast_replication::{Input, Name, StreamId};
+use abreast_log::{DiskError, Position};
+use abreast_replication::{Input, StreamId};
 use tokio::sync::watch;
 
-use crate::link::{Frame, Link, Purpose, Receiver, Sender};
+use crate::link::{Link, Purpose, Receiver};
 use crate::outflow::{Line, Outflow};
 use crate::peers::Contact;
-use crate::relay::Inlet;
 use crate::relay::routes::Route;
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{chores, clock, disk};
-
-/// A backup syncs once it has this many bytes. A few on the wire can stand for very many.
-const GROUP_SIZE: usize = 8 << 20;
 
 /// Starts sending the batches that follow `after`.
 pub(crate) fn start(
@@ -86,7 +81,7 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
     let ended = io::Error::other(error.to_string());
     match error {
         DiskError::NotHeld(_) => {}
-        DiskError::Damaged { .. } if chores::shed_log(shared, after).is_ok_and(|gone| gone) => {
+        DiskError::Damaged { .. } if shed_log(shared, after).is_ok_and(|gone| gone) => {
             tracing::error!("{error}; members that need that part will get a checkpoint instead");
         }
         _ => shared.fail(error.into()),
@@ -94,68 +89,12 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
     ended
 }
 
-/// The stream's next frame. On a slow link a large one can take longer than the state machine
-/// waits for a stream that stands still, so that is told meanwhile that this one moves.
-pub(crate) async fn receive_frame(
-    shared: &Arc<Shared>,
-    stream: StreamId,
-    receiver: &mut Receiver,
-) -> io::Result<Frame> {
-    let interval = shared.options.tuning.timing.patience / 10;
-    loop {
-        let before = receiver.buffered_bytes();
-        if let Ok(frame) = tokio::time::timeout(interval, receiver.receive_frame()).await {
-            return frame;
-        }
-        if receiver.buffered_bytes() > before {
-            shared.handle(Input::StreamProgress(stream));
-        }
-    }
-}
-
-/// Takes a stream of batches for as long as the state machine wants it.
-pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
-    let (stream, after) = link.receiver.receive().await?;
-    let inlet = Inlet::new(shared, stream, after, link.receiver);
-    let Err(error) = save_batches(shared, from, stream, inlet, link.sender).await;
-    shared.handle(Input::StreamFailed(stream));
-    Err(error)
-}
-
-/// What arrives during one sync waits in the socket, and shares the next.
-async fn save_batches(
-    shared: &Arc<Shared>,
-    from: Name,
-    stream: StreamId,
-    mut inlet: Inlet<'_>,
-    mut sender: Sender,
-) -> io::Result<Infallible> {
-    loop {
-        let (mut batches, mut size) = (Vec::new(), 0);
-        let mut next = Some(inlet.next().await?);
-        while let Some(batch) = next {
-            size += batch.bytes().len();
-            batches.push(batch);
-            next = if size < GROUP_SIZE { inlet.next_buffered()? } else { None };
-        }
-        let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
-        for confirmation in disk::flush(shared, Some(from)) {
-            sender.send(&confirmation).await?;
-        }
-        if !wanted {
-            return Err(io::Error::other("the stream is no longer wanted"));
-        }
-    }
-}
-
-fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {
-    shared.drive(|driver| {
-        let (first, end) = (batch.header().first(), batch.end().into());
-        let wanted =
-            shared.is_running() && driver.machine.accept_batch(clock::now(), stream, first, end);
-        if wanted {
-            driver.append(shared, batch);
-        }
-        wanted
-    })
+/// Gives up all the log that only others need, and says whether what follows `after` went with it.
+fn shed_log(shared: &Arc<Shared>, after: Position) -> io::Result<bool> {
+    let _swapping = shared.swapping.lock();
+    let checkpointed = shared.driver.lock().store.checkpointed().position;
+    shared.tail.log.trim(checkpointed, checkpointed, 0)?;
+    let start = shared.tail.log.history().start.position;
+    shared.handle(Input::Trimmed(start));
+    Ok(start > after)
 }

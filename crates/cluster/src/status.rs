@@ -1,17 +1,14 @@
 //! The cluster as one node sees it, for people and for Sentinel's clients.
 
-use std::collections::VecDeque;
-
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{Member, Role, StoreHealth};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Driver;
+use crate::peers::Remarks;
 use crate::shared::Shared;
-use crate::{DigestCheck, clock};
-
-const FAILOVERS_REMEMBERED: usize = 16;
+use crate::{DigestCheck, Failover};
 
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,27 +68,6 @@ pub struct MemberStatus {
     pub store: StoreHealth,
     /// How its last digests compare with the primary's.
     pub digests: DigestCheck,
-}
-
-/// A change of primary.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Failover {
-    /// When it was seen, in milliseconds since 1970.
-    pub time_ms: u64,
-    /// The new primary's epoch.
-    pub epoch: Epoch,
-    /// The old primary.
-    pub from: String,
-    /// The new one, which may be the same.
-    pub to: String,
-}
-
-/// What a node tells the others only so that they can pass it on.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Remarks {
-    sentinel_address: Option<String>,
-    holdup: Option<Holdup>,
-    congested: bool,
 }
 
 impl Remarks {
@@ -165,30 +141,5 @@ fn describe(
         rebuilding: report.is_some_and(|r| r.rebuilding),
         store: report.map(|r| r.store).unwrap_or_default(),
         digests: seen.primary.map_or(DigestCheck::Unknown, check),
-    }
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Failovers {
-    last: Option<(Epoch, String)>,
-    recent: VecDeque<Failover>,
-}
-
-impl Failovers {
-    pub(crate) fn observe(&mut self, status: &abreast_replication::Status) {
-        let primary = status.members.iter().find(|member| Some(member.name) == status.primary);
-        let Some((name, report)) = primary.and_then(|p| Some((p.name, p.report?))) else { return };
-        let epoch = report.epoch;
-        if report.role != Role::Primary || self.last.as_ref().is_some_and(|l| l.0 >= epoch) {
-            return;
-        }
-        tracing::info!(%epoch, primary = %name, "the cluster has a primary");
-        if let Some((_, from)) = self.last.replace((epoch, name.to_string())) {
-            if self.recent.len() == FAILOVERS_REMEMBERED {
-                self.recent.pop_front();
-            }
-            let (time_ms, to) = (clock::wall_ms(), name.to_string());
-            self.recent.push_back(Failover { time_ms, epoch, from, to });
-        }
     }
 }

@@ -4,21 +4,38 @@
 //! without a hand-off, and without delaying any other. Being a future, it can still be timed out
 //! and cancelled wherever it waits for the network.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use tokio::sync::oneshot;
+
+use crate::Error;
+use crate::outlets::Outlets;
 
 type Launch = (thread::Builder, Box<dyn FnOnce() + Send>);
 
 /// Starts threads for callers that hold a lock: on a busy machine that can take a good part of a
 /// lease. Its queue is bounded by the connections that a node may have.
-#[derive(Debug)]
-pub(crate) struct Launcher(mpsc::Sender<Launch>);
+#[derive(Clone, Debug)]
+pub(crate) struct Launcher {
+    queue: mpsc::Sender<Launch>,
+    outlets: Arc<Outlets>,
+}
+
+/// Makes its thread's panic fatal: a node with a thread missing would look alive.
+struct PanicGuard(Arc<Outlets>, &'static str);
+
+impl Drop for PanicGuard {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.fail(Error::Panicked(self.1.to_owned()));
+        }
+    }
+}
 
 impl Launcher {
-    pub(crate) fn start() -> Self {
-        let (launcher, launches) = mpsc::channel::<Launch>();
+    pub(crate) fn start(outlets: Arc<Outlets>) -> Self {
+        let (queue, launches) = mpsc::channel::<Launch>();
         thread::spawn(move || {
             for (builder, run) in launches {
                 if let Err(error) = builder.spawn(run) {
@@ -28,15 +45,21 @@ impl Launcher {
                 }
             }
         });
-        Self(launcher)
+        Self { queue, outlets }
     }
 
     /// Returns at once.
-    pub(crate) fn spawn(&self, name: &str, work: impl AsyncFnOnce() + Send + 'static) -> Worker {
+    pub(crate) fn spawn(
+        &self,
+        name: &'static str,
+        work: impl AsyncFnOnce() + Send + 'static,
+    ) -> Worker {
         let (cancel, cancelled) = oneshot::channel();
         let (alive, running) = mpsc::channel();
+        let guard = PanicGuard(Arc::clone(&self.outlets), name);
         let run = move || {
             let _alive = alive;
+            let _guard = guard;
             block_on(async {
                 tokio::select! {
                     biased;
@@ -46,7 +69,7 @@ impl Launcher {
             });
         };
         let builder = thread::Builder::new().name(name.to_owned());
-        self.0.send((builder, Box::new(run))).expect("its thread outlives the launcher");
+        self.queue.send((builder, Box::new(run))).expect("its thread outlives the launcher");
         Worker { cancel, running }
     }
 }

@@ -1,0 +1,63 @@
+//! The receiving end of a stream of the log: a backup saves batches, and confirms them.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use abreast_log::Batch;
+use abreast_replication::{Input, Name, StreamId};
+
+use crate::link::{Link, Sender};
+use crate::relay::inlet::Inlet;
+use crate::shared::Shared;
+use crate::{clock, writing};
+
+/// A backup syncs once it has this many bytes. A few on the wire can stand for very many.
+const GROUP_SIZE: usize = 8 << 20;
+
+/// Takes a stream of batches for as long as the state machine wants it.
+pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
+    let (stream, after) = link.receiver.receive().await?;
+    let inlet = Inlet::new(shared, stream, after, link.receiver);
+    let Err(error) = save_batches(shared, from, stream, inlet, link.sender).await;
+    shared.handle(Input::StreamFailed(stream));
+    Err(error)
+}
+
+/// What arrives during one sync waits in the socket, and shares the next.
+async fn save_batches(
+    shared: &Arc<Shared>,
+    from: Name,
+    stream: StreamId,
+    mut inlet: Inlet<'_>,
+    mut sender: Sender,
+) -> io::Result<Infallible> {
+    loop {
+        let (mut batches, mut size) = (Vec::new(), 0);
+        let mut next = Some(inlet.next().await?);
+        while let Some(batch) = next {
+            size += batch.bytes().len();
+            batches.push(batch);
+            next = if size < GROUP_SIZE { inlet.next_buffered()? } else { None };
+        }
+        let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
+        for confirmation in writing::flush(shared, Some(from)) {
+            sender.send(&confirmation).await?;
+        }
+        if !wanted {
+            return Err(io::Error::other("the stream is no longer wanted"));
+        }
+    }
+}
+
+fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {
+    shared.drive(|driver| {
+        let (first, end) = (batch.header().first(), batch.end().into());
+        let wanted =
+            shared.is_running() && driver.machine.accept_batch(clock::now(), stream, first, end);
+        if wanted {
+            driver.append(shared, batch);
+        }
+        wanted
+    })
+}

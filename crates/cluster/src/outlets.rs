@@ -1,0 +1,75 @@
+//! What a node's threads can report without the driver's lock.
+
+use std::sync::Arc;
+
+use abreast_store::{Event, Store};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::digests::Digests;
+use crate::folder::Folder;
+use crate::service::Services;
+use crate::{Error, Options};
+
+/// Where a store's events go. They can come while the driver's lock is held, so none needs it.
+#[derive(Debug, Default)]
+pub(crate) struct Outlets {
+    pub(crate) services: Services,
+    pub(crate) digests: Mutex<Digests>,
+    /// The first fatal error.
+    pub(crate) failure: watch::Sender<Option<Error>>,
+}
+
+impl Outlets {
+    /// Opens the folder's store. A damaged one is set aside, and the node starts from nothing.
+    pub(crate) fn open_store(
+        self: &Arc<Self>,
+        folder: &Folder,
+        options: &Options,
+    ) -> Result<Arc<Store>, Error> {
+        let open = || {
+            // The service holds the store, which must not hold the service.
+            let outlets = Arc::downgrade(self);
+            let on_event = move |event| {
+                if let Some(outlets) = outlets.upgrade() {
+                    outlets.take(event);
+                }
+            };
+            Store::open(
+                &folder.store(),
+                abreast_store::Options { memory: options.memory },
+                on_event,
+            )
+        };
+        if !folder.is_store_condemned() {
+            match open() {
+                Err(error) if error.is_damage() => tracing::error!("{error}"),
+                opened => return Ok(opened?),
+            }
+        }
+        folder.give_up_store()?;
+        Ok(open()?)
+    }
+
+    fn take(&self, event: Event) {
+        match event {
+            Event::Readable(mark) => self.services.advance(mark.position),
+            Event::Checkpointed { mark, digest } => {
+                self.digests.lock().checkpointed(mark.into(), digest)
+            }
+            Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
+            Event::Failed(error) => self.fail(error.into()),
+        }
+    }
+
+    pub(crate) fn fail(&self, error: Error) {
+        self.failure.send_if_modified(|failure| {
+            let is_first = failure.is_none();
+            if is_first {
+                tracing::error!("this node must stop: {error}");
+                *failure = Some(error);
+            }
+            is_first
+        });
+    }
+}

@@ -1,0 +1,63 @@
+//! Who writes the log: the thread that queued batches, along with all others that wait. That is
+//! group commit, with no hand-off. The sealer does what is left.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::DiskError;
+use abreast_replication::{Envelope, Input, Name};
+
+use crate::clock;
+use crate::disk::Job;
+use crate::leadership::IDLE_TICK;
+use crate::shared::Shared;
+
+/// Does every queued job. Messages that this causes for `reply_to` are returned instead of sent.
+pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelope> {
+    let mut writer = shared.disk.writer.lock();
+    let jobs = shared.disk.take_jobs();
+    let mut replies = Vec::new();
+    let outcome: Result<(), DiskError> = jobs.into_iter().try_for_each(|job| {
+        match job {
+            Job::Append(batches) => {
+                writer.append(&batches)?;
+                let end = writer.end().position;
+                replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
+                shared.tail.synced(end);
+            }
+            Job::Cut(position) => {
+                writer.cut(position)?;
+                shared.drive(|driver| {
+                    driver.end = writer.end();
+                    driver.machine.handle(clock::now(), Input::CutDone);
+                });
+            }
+        }
+        Ok(())
+    });
+    if let Err(error) = outcome {
+        shared.fail(error.into());
+    }
+    replies
+}
+
+/// The sealer's thread.
+pub(crate) fn run_sealer(shared: &Arc<Shared>) {
+    while shared.is_running() {
+        let head = shared.drive(|driver| driver.leadership.as_ref().and_then(|l| l.head()));
+        if let Some((sequencer, not_before)) = head {
+            if sequencer.wait_for_records(IDLE_TICK) {
+                let wait = not_before.saturating_sub(clock::now());
+                if wait > Duration::ZERO {
+                    std::thread::sleep(wait);
+                }
+            }
+            shared.drive(|driver| driver.seal(shared));
+        } else {
+            shared.disk.wait_for_jobs(IDLE_TICK);
+        }
+        if shared.disk.has_jobs() {
+            flush(shared, None);
+        }
+    }
+}
