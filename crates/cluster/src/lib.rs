@@ -22,7 +22,7 @@
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `coordination` | time, and the coordinator; it never waits for a disk |
 //! | chores | `chores` | trims the log, and compares digests |
-//! | herald | `chores` | tells the others its digests, whatever the disk is doing |
+//! | herald | `chores`, `slow_disk` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
 //! The driver starts the threads that make calls, and they report to it through `shared`. Those
 //! five modules know each other. Every other is either used by them or uses them, and not both.
@@ -55,6 +55,7 @@ mod requests;
 mod service;
 mod shared;
 mod shipping;
+mod slow_disk;
 mod status;
 mod tail;
 mod transfer;

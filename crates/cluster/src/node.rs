@@ -22,7 +22,7 @@ use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
 use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
-use crate::{callers, chores, clock, coordination, writing};
+use crate::{callers, chores, clock, coordination, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -102,7 +102,9 @@ impl Node {
             }),
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
             shared.spawn("chores", chores::run),
-            shared.spawn("herald", chores::keep_announcing),
+            shared.spawn("herald", async |shared| {
+                tokio::join!(chores::keep_announcing(shared), slow_disk::keep_watch(shared));
+            }),
         ];
         Ok(Arc::new(Self { shared, workers: Some(workers).into() }))
     }

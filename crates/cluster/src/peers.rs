@@ -29,12 +29,13 @@ pub(crate) enum Note {
     Bulletin { remarks: Remarks, digests: Bulletin },
 }
 
-/// What a node tells the others only so that they can pass it on.
+/// What a node tells the others that no rule of replication depends on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Remarks {
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
+    pub(crate) usual_sync: Option<Duration>,
 }
 
 /// A member, and where to call it.

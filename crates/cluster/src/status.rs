@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::driver::Driver;
 use crate::peers::Remarks;
 use crate::shared::Shared;
-use crate::{DigestCheck, Failover};
+use crate::{DigestCheck, Failover, clock};
 
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,7 @@ impl Remarks {
         Self {
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
+            usual_sync: shared.disk.usual_sync(clock::now()),
             congested: shared.driver.lock().store.is_congested(),
         }
     }

@@ -20,7 +20,9 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
     let outcome: Result<(), DiskError> = jobs.into_iter().try_for_each(|job| {
         match job {
             Job::Append(batches) => {
+                let began = clock::now();
                 writer.append(&batches)?;
+                shared.disk.note_sync(began, clock::now());
                 let end = writer.end().position;
                 replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                 shared.tail.synced(end);
