@@ -121,7 +121,7 @@ impl<'a> Version<'a> {
 pub(crate) struct Chunk {
     /// It never grows past its first capacity. Empty if the chunk's number is free.
     bytes: Vec<u8>,
-    /// No version here has a later position.
+    /// No version here is from a later batch than this position is.
     newest: Position,
     /// The size of the versions that have been replaced.
     replaced_bytes: u32,
@@ -219,7 +219,7 @@ impl Chunks {
         }
     }
 
-    /// Gives the version `at` a later position, and another value of the same length.
+    /// Gives the version `at` a later position in its batch, and another value of the same length.
     #[inline]
     pub(crate) fn overwrite(&mut self, at: Address, position: Position, value: &[u8]) {
         let chunk = &mut self.all[at.chunk()];
@@ -228,9 +228,6 @@ impl Chunks {
         let end = chunk.bytes.len() - rest.len();
         chunk.bytes[end - value.len()..end].copy_from_slice(value);
         chunk.bytes[at.offset()..][POSITION..REPLACED].copy_from_slice(&position.0.to_le_bytes());
-        if position > chunk.newest {
-            chunk.newest = position;
-        }
     }
 
     /// The chunks that may have versions after `position`.

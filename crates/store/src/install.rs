@@ -102,9 +102,9 @@ pub(crate) fn install(store: &Shared, batch: &BatchHeader, changes: &[Change<'_>
 fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -> Vec<Turn<'a>> {
     let mut put_off = Vec::new();
     let mut group = SmallVec::<[_; GROUP]>::new();
-    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index, true));
+    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
     for (at, &(index, turn)) in turns.iter().enumerate() {
-        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later, true));
+        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
         match memory.try_write(index) {
             // A busy key's shard is wanted by other workers, so it is held for no one else's sake.
             Some(shard) if turn.len() >= BUSY_WRITES => apply_group(&mut [(shard, turn)], context),

@@ -36,6 +36,7 @@ mod prefix;
 mod reader;
 mod rows;
 mod schedule;
+mod scope;
 mod shard;
 mod snapshot;
 mod trail;
@@ -62,8 +63,9 @@ pub use checkpoint::inspect;
 pub use digest::Digest;
 pub use install::Change;
 pub use reader::Pace;
+pub use scope::Scope;
 pub use snapshot::Snapshot;
-pub use transaction::{Scope, Transaction};
+pub use transaction::Transaction;
 pub use upcoming::Upcoming;
 
 use crate::engine::Engine;

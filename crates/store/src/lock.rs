@@ -23,43 +23,51 @@ const STAY_AWAKE: Duration = Duration::from_millis(1);
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
 const POISONED: &str = "a thread panicked while changing a shard";
 
-/// Starts a cache line, so that those who spin on the lock do not take that line from its holder.
+/// Keeps a value out of the lock's cache line, which those who spin would take from its holder.
 #[derive(Debug)]
-#[repr(align(64))]
-pub(crate) struct Aligned<T>(T);
+#[repr(C)]
+pub(crate) struct Spaced<T>([u8; 40], T);
 
-impl<T> Deref for Aligned<T> {
+impl<T> Deref for Spaced<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.0
+        &self.1
     }
 }
 
-pub(crate) type ReadGuard<'a, T> = RwLockReadGuard<'a, Aligned<T>>;
+pub(crate) type ReadGuard<'a, T> = RwLockReadGuard<'a, Spaced<T>>;
 
+/// All but the value lies in the first cache line.
 #[derive(Debug)]
+#[repr(C, align(64))]
 pub(crate) struct Lock<T> {
-    value: RwLock<Aligned<T>>,
     waiting: AtomicU32,
     /// The holder has no bound on its work.
     held_slowly: AtomicBool,
+    value: RwLock<Spaced<T>>,
 }
 
 impl<T> Lock<T> {
     pub(crate) fn new(value: T) -> Self {
-        Self { value: RwLock::new(Aligned(value)), waiting: 0.into(), held_slowly: false.into() }
+        Self {
+            value: RwLock::new(Spaced([0; 40], value)),
+            waiting: 0.into(),
+            held_slowly: false.into(),
+        }
     }
 
-    /// Prefetches the lock, which even a reader writes to, and what it guards.
+    /// Even a reader writes to the lock.
     #[inline]
-    pub(crate) fn prefetch(&self, writing: bool) {
-        let (start, size) = (&raw const self.value, size_of_val(&self.value));
-        // The standard library puts the lock first. If it did not, this would only be slower.
-        prefetch_for_writing(start, if writing { size } else { 1 });
-        if !writing {
-            prefetch(&self.value);
-        }
+    pub(crate) fn prefetch_lock(&self) {
+        prefetch_for_writing(&raw const self.waiting, 1);
+    }
+
+    /// Prefetches the lock and what it guards.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.prefetch_lock();
+        prefetch(self);
     }
 
     /// Only a quick caller is ever refused: it does not wait long for a slow holder.
@@ -86,7 +94,7 @@ impl<T> Lock<T> {
         self.value.try_write().ok().map(|value| self.guard(value))
     }
 
-    fn guard<'a>(&'a self, value: RwLockWriteGuard<'a, Aligned<T>>) -> WriteGuard<'a, T> {
+    fn guard<'a>(&'a self, value: RwLockWriteGuard<'a, Spaced<T>>) -> WriteGuard<'a, T> {
         WriteGuard { lock: self, value, slow: false }
     }
 
@@ -117,7 +125,7 @@ impl<T> Lock<T> {
 
 pub(crate) struct WriteGuard<'a, T> {
     lock: &'a Lock<T>,
-    value: RwLockWriteGuard<'a, Aligned<T>>,
+    value: RwLockWriteGuard<'a, Spaced<T>>,
     slow: bool,
 }
 
@@ -146,7 +154,7 @@ impl<T> Deref for WriteGuard<'_, T> {
 impl<T> DerefMut for WriteGuard<'_, T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        &mut self.value.0
+        &mut self.value.1
     }
 }
 

@@ -34,8 +34,13 @@ impl Memory {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, shard: usize, writing: bool) {
-        self.shards[shard].prefetch(writing);
+    pub(crate) fn prefetch(&self, shard: usize) {
+        self.shards[shard].prefetch();
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_lock(&self, shard: usize) {
+        self.shards[shard].prefetch_lock();
     }
 
     /// Only a quick caller is ever refused.
@@ -72,10 +77,12 @@ impl Memory {
         result
     }
 
+    #[inline]
     pub(crate) fn try_read(&self, shard: usize) -> Option<ReadGuard<'_, Shard>> {
         self.shards[shard].try_read()
     }
 
+    #[inline]
     pub(crate) fn try_write(&self, shard: usize) -> Option<ShardGuard<'_>> {
         self.shards[shard].try_write().map(|shard| self.guard(shard))
     }
@@ -92,6 +99,7 @@ pub(crate) struct ShardGuard<'a> {
 }
 
 impl ShardGuard<'_> {
+    #[inline]
     pub(crate) fn is_wanted(&self) -> bool {
         self.shard.is_wanted()
     }
@@ -117,6 +125,7 @@ impl DerefMut for ShardGuard<'_> {
 }
 
 impl Drop for ShardGuard<'_> {
+    #[inline]
     fn drop(&mut self) {
         let growth = self.shard.bytes() as isize - self.shard.reported_bytes as isize;
         if growth.abs() >= self.memory.step {

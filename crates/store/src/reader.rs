@@ -21,10 +21,10 @@ use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::key::{Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
-use crate::memory::ShardGuard;
 use crate::pages::{Field, Window};
 use crate::prefix::Prefix;
 use crate::rows::Row;
+use crate::scope::Locks;
 use crate::shard::{Miss, Shard, touch};
 use crate::{Error, Shared};
 
@@ -44,9 +44,6 @@ pub enum Pace {
     /// It has not. The view is interrupted only if it outlasts a checkpoint, or the store fails.
     Patient,
 }
-
-/// Shards that are locked for a whole transaction, in order of their index.
-pub(crate) type Locks<'a> = SmallVec<[(usize, ShardGuard<'a>); 6]>;
 
 pub(crate) struct Reader<'a> {
     pub(crate) store: &'a Shared,
@@ -83,7 +80,7 @@ impl<'a> Reader<'a> {
         read: impl FnOnce(&Shard) -> T,
     ) -> Result<T, Interrupted> {
         if let Some(locks) = &self.locks {
-            return Ok(read(&locks[find_lock(locks, index)].1));
+            return Ok(read(locks.get(index)));
         }
         let shard = self.store.memory.read_at(index, self.pace).ok_or(Interrupted)?;
         self.check_not_overtaken()?;
@@ -276,23 +273,16 @@ impl<'a> Reader<'a> {
         self.check_not_overtaken()?;
         let mut locked_now;
         let shard = if let Some(locks) = &mut self.locks {
-            let index = find_lock(locks, key.shard());
-            &mut locks[index].1
+            locks.get_mut(key.shard())
         } else {
             locked_now = self.store.memory.write_at(key.shard(), self.pace).ok_or(Interrupted)?;
-            &mut locked_now
+            &mut *locked_now
         };
         if shard.checkpointed == checkpointed {
             cache(shard, &self.prefix, found);
         }
         Ok(())
     }
-}
-
-#[inline]
-fn find_lock(locks: &Locks<'_>, shard: usize) -> usize {
-    let found = locks.binary_search_by_key(&shard, |(index, _)| *index);
-    found.expect("a transaction touches only the keys that it declared")
 }
 
 fn visit_rows<'r>(

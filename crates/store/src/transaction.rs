@@ -11,85 +11,22 @@
 
 use std::ops::ControlFlow;
 
-use abreast_log::{Draft, Position, RecordBuilder, Refusal, Sequencer, Totals, Write};
+use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
-use smallvec::SmallVec;
 
-use crate::key::{Key, SHARDS, first_hash, shard_of};
+use crate::key::Key;
 use crate::pages::{Field, Window};
-use crate::reader::{Locks, Pace, Reader};
+use crate::reader::{Pace, Reader};
 use crate::rows::Context;
+use crate::scope::Scope;
 use crate::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
-
-/// After this many attempts a transaction waits for each of its shards in turn, which cannot starve.
-const POLITE_ATTEMPTS: usize = 4;
-
-/// The keys that a transaction may touch.
-#[derive(Clone, Debug, Default)]
-pub struct Scope {
-    hashes: SmallVec<[u64; 8]>,
-    everything: bool,
-}
-
-impl Scope {
-    /// Adds one key.
-    pub fn add(&mut self, key: &[u8]) {
-        self.hashes.push(Key::new(key).hash);
-    }
-
-    /// Adds every key, and the totals. Such a transaction runs alone.
-    pub fn add_everything(&mut self) {
-        self.everything = true;
-    }
-
-    /// Whether it has every key.
-    pub fn is_everything(&self) -> bool {
-        self.everything
-    }
-
-    fn lock(mut self, store: &Shared, pace: Pace) -> Result<Locks<'_>, Interrupted> {
-        if self.everything && pace == Pace::Quick {
-            return Err(Interrupted);
-        } else if self.everything {
-            self.hashes = (0..SHARDS).map(first_hash).collect();
-        }
-        self.hashes.sort_unstable();
-        self.hashes.dedup_by_key(|hash| shard_of(*hash));
-        let shards = || self.hashes.iter().copied().map(shard_of);
-        let wait_for = |index| store.memory.write_at(index, pace).ok_or(Interrupted);
-        let mut locks = Locks::new();
-        // Whoever waits with a shard in hand makes others wait too. So the first attempts wait for
-        // one shard with nothing held, and take the rest only if they are free.
-        let mut awaited = None;
-        for _ in 0..POLITE_ATTEMPTS {
-            let mut held = awaited.map(wait_for).transpose()?;
-            let mut take = |index| {
-                let held = held.take_if(|_| awaited == Some(index));
-                locks.push((index, held.or_else(|| store.memory.try_write(index))?));
-                Some(())
-            };
-            awaited = shards().find(|index| take(*index).is_none());
-            if awaited.is_none() {
-                break;
-            }
-            locks.clear();
-        }
-        for index in shards().filter(|_| awaited.is_some()) {
-            locks.push((index, wait_for(index)?));
-        }
-        if pace == Pace::Patient {
-            locks.iter_mut().for_each(|(_, shard)| shard.warn_of_slowness());
-        }
-        Ok(locks)
-    }
-}
 
 /// Reads and writes that become one record. Dropping it writes nothing.
 pub struct Transaction<'a> {
     reader: Reader<'a>,
     sequencer: &'a Sequencer,
-    writes: Writes,
+    writes: Box<Writes>,
     /// What the writes do to the totals or, after a wipe, the totals themselves.
     change: Totals,
     now_ms: u64,
@@ -103,7 +40,7 @@ impl<'a> Transaction<'a> {
         scope: Option<Scope>,
         (now_ms, pace): (u64, Pace),
     ) -> Result<Self, Interrupted> {
-        let locks = scope.map(|scope| scope.lock(store, pace)).transpose()?;
+        let locks = scope.map(|scope| scope.lock(&store.memory, pace)).transpose()?;
         // After this check a roll-back has to wait for our locks. Before it, replay may already
         // have been at work on these shards, and their newest versions would be no one's state.
         if sequencer.is_closed() {
@@ -114,7 +51,7 @@ impl<'a> Transaction<'a> {
             Pace::Quick => reader.prefix.end.time_ms,
             Pace::Patient => sequencer.end().time_ms,
         };
-        let (writes, change) = Default::default();
+        let (writes, change) = (Writes::take_spare(), Totals::default());
         let now_ms = now_ms.max(log_time_ms);
         Ok(Self { reader, sequencer, writes, change, now_ms })
     }
@@ -126,34 +63,43 @@ impl<'a> Transaction<'a> {
     ///
     /// If this is a rehearsal.
     pub fn commit(mut self) -> Result<Position, Refusal> {
-        let mut locks = self.reader.locks.take().expect("a rehearsal is not committed");
-        if self.writes.is_empty() {
-            return self.sequencer.observe(self.reader.valid_before_ms);
+        let outcome = self.log_and_install();
+        self.reader.locks = None;
+        if let Ok(position) = outcome
+            && !self.writes.is_empty()
+        {
+            self.reader.store.hot_keys.sample(position, self.writes.record.record());
         }
-        let mut record = RecordBuilder::with_capacity(1024);
+        self.writes.give_back();
+        outcome
+    }
+
+    fn log_and_install(&mut self) -> Result<Position, Refusal> {
+        let Reader { locks, prefix, valid_before_ms, .. } = &mut self.reader;
+        let locks = locks.as_mut().expect("a rehearsal is not committed");
+        if self.writes.is_empty() {
+            return self.sequencer.observe(*valid_before_ms);
+        }
+        self.writes.encode();
         let mut change = self.change;
         if self.writes.wiped {
-            record.push(Write::ClearAll);
             let Totals { keys, expiring } = self.sequencer.end().totals;
             change = change + Totals { keys: -keys, expiring: -expiring };
         }
-        self.writes.keys.iter().flat_map(KeyWrites::iter).for_each(|write| record.push(write));
-        let (time_ms, valid_before_ms) = (self.now_ms, self.reader.valid_before_ms);
-        let slot = self.sequencer.append(Draft {
-            record: record.record(),
-            change,
-            time_ms,
-            valid_before_ms,
-        })?;
+        let (record, time_ms) = (self.writes.record.record(), self.now_ms);
+        let draft = Draft { record, change, time_ms, valid_before_ms: *valid_before_ms };
+        let slot = self.sequencer.append(draft)?;
 
         // The record may be committed before this is done, but its readers wait for the locks.
-        let (position, prefix) = (slot.position, &**self.reader.prefix);
-        let context = Context { batch: (slot.batch_first, position), prefix };
+        let position = slot.position;
         if self.writes.wiped {
-            locks.iter_mut().for_each(|(_, shard)| shard.wipe(position, prefix));
+            locks.shards().for_each(|shard| shard.wipe(position, prefix));
         }
-        self.writes.install(locks, position, context);
-        self.reader.store.hot_keys.sample(position, record.record());
+        self.writes.install(
+            locks,
+            position,
+            Context { batch: (slot.batch_first, position), prefix },
+        );
         Ok(position)
     }
 }
@@ -224,9 +170,9 @@ impl View for Transaction<'_> {
         let next =
             if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
         let untouched =
-            |key: &Vec<u8>| self.writes.of(Key::new(key)).is_none_or(|w| w.header.is_none());
+            |key: &Vec<u8>| self.writes.of(Key::new(key)).is_none_or(|w| w.has_header.is_none());
         keys.extend(stored.into_iter().filter(untouched));
-        let own = self.writes.keys.iter().filter(|writes| matches!(writes.header, Some(Some(_))));
+        let own = self.writes.keys().iter().filter(|writes| writes.has_header == Some(true));
         let own =
             own.map(KeyWrites::key).filter(|k| k.hash >= cursor && (next == 0 || k.hash < next));
         keys.extend(own.map(|key| key.bytes.to_vec()));
@@ -256,7 +202,7 @@ impl View for Transaction<'_> {
     }
 
     fn clear_all(&mut self) {
-        self.writes = Writes { wiped: true, ..Writes::default() };
+        self.writes.wipe();
         self.change = Totals::default();
     }
 

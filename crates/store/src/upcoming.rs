@@ -78,7 +78,7 @@ fn fetch(memory: &Memory, goals: &[(u64, Goal)]) {
     if goals.is_empty() {
         return;
     }
-    goals.iter().for_each(|&(hash, goal)| memory.prefetch(shard_of(hash), goal == Goal::Update));
+    goals.iter().for_each(|&(hash, _)| memory.prefetch(shard_of(hash)));
     let mut locked = SmallVec::<[_; Upcoming::MOST]>::new();
     for &(hash, goal) in goals {
         locked.extend(memory.try_read(shard_of(hash)).map(|shard| (shard, Tag::of(hash), goal)));

@@ -1,29 +1,34 @@
 //! What a transaction has written so far.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use abreast_log::{Position, Write};
+use abreast_log::{Position, RecordBuilder, Write};
 use abreast_view::HEADER;
 use hashbrown::HashTable;
-
 use smallvec::SmallVec;
 
 use crate::install::apply;
 use crate::key::Key;
-use crate::memory::ShardGuard;
 use crate::pages::Field;
-use crate::reader::Locks;
 use crate::rows::Context;
+use crate::scope::Locks;
 
-/// A final value; `None` is a deletion.
-pub(crate) type Value = Option<Vec<u8>>;
+/// Buffers are kept for the next transaction unless this one had more keys, or a larger record.
+const KEEP_KEYS: usize = 16;
+const KEEP_BYTES: usize = 16 << 10;
+
+/// A member's final value; `None` is a deletion.
+pub(crate) type Value = Option<SmallVec<[u8; 16]>>;
 
 /// What was written to one key.
 #[derive(Default)]
 pub(crate) struct KeyWrites {
-    key: Field,
+    key: Vec<u8>,
     hash: u64,
-    pub(crate) header: Option<Value>,
+    /// If the header has been written, whether there is one. If so, it is `header_value`.
+    pub(crate) has_header: Option<bool>,
+    header_value: Vec<u8>,
     /// The members that the key had before the transaction are gone.
     pub(crate) cleared: bool,
     pub(crate) members: BTreeMap<Field, Value>,
@@ -35,77 +40,134 @@ impl KeyWrites {
     }
 
     /// The object's value, if the transaction has settled it.
+    #[inline]
     pub(crate) fn get(&self, field: &[u8]) -> Option<Option<&[u8]>> {
         if field == HEADER {
-            return self.header.as_ref().map(Option::as_deref);
+            return self.has_header.map(|has| has.then_some(&self.header_value[..]));
         }
         self.members.get(field).map(Option::as_deref).or(self.cleared.then_some(None))
     }
 
+    #[inline]
     pub(crate) fn set(&mut self, field: &[u8], value: Option<&[u8]>) {
-        let value = value.map(<[u8]>::to_vec);
         if field == HEADER {
-            self.header = Some(value);
+            self.has_header = Some(value.is_some());
+            value.unwrap_or_default().clone_into(&mut self.header_value);
         } else {
-            self.members.insert(Field::from_slice(field), value);
+            self.members.insert(Field::from_slice(field), value.map(SmallVec::from_slice));
         }
     }
 
-    /// The writes as the log has them.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = Write<'_>> {
+    /// Shows `visit` the writes as the log has them.
+    #[inline]
+    fn each(&self, mut visit: impl FnMut(Write<'_>)) {
         let key = &*self.key;
-        let header = self.header.iter().map(|value| (HEADER, value));
-        let objects = header.chain(self.members.iter().map(|(field, value)| (&**field, value)));
-        let objects = objects.map(move |(field, value)| Write::Object {
-            key,
-            field,
-            value: value.as_deref(),
-        });
-        self.cleared.then_some(Write::ClearMembers { key }).into_iter().chain(objects)
+        if self.cleared {
+            visit(Write::ClearMembers { key });
+        }
+        if let Some(value) = self.get(HEADER) {
+            visit(Write::Object { key, field: HEADER, value });
+        }
+        for (field, value) in &self.members {
+            visit(Write::Object { key, field, value: value.as_deref() });
+        }
+    }
+
+    fn reset(&mut self, key: Key<'_>) {
+        key.bytes.clone_into(&mut self.key);
+        (self.hash, self.has_header, self.cleared) = (key.hash, None, false);
+        // Unlike `clear`, this keeps the tree's one node.
+        while self.members.pop_first().is_some() {}
     }
 }
 
+/// Each thread reuses one of these. New buffers would be cold, and waiting for them was a tenth
+/// of what a transaction cost, all of it with its keys locked.
 #[derive(Default)]
 pub(crate) struct Writes {
     /// Everything that the store had before the transaction is gone.
     pub(crate) wiped: bool,
-    pub(crate) keys: HashTable<KeyWrites>,
+    /// The first `places.len()` are in use.
+    keys: Vec<KeyWrites>,
+    places: HashTable<usize>,
+    pub(crate) record: RecordBuilder,
 }
 
+thread_local!(static SPARE: Cell<Option<Box<Writes>>> = const { Cell::new(None) });
+
 impl Writes {
+    pub(crate) fn take_spare() -> Box<Self> {
+        SPARE.take().unwrap_or_default()
+    }
+
+    /// Keeps the buffers for this thread's next transaction, unless they have grown large.
+    pub(crate) fn give_back(mut self: Box<Self>) {
+        let is_small = |key: &KeyWrites| key.key.len() + key.header_value.capacity() <= KEEP_BYTES;
+        if self.keys.len() <= KEEP_KEYS
+            && self.record.record().size() <= KEEP_BYTES
+            && self.keys().iter().all(is_small)
+        {
+            self.wiped = false;
+            self.places.clear();
+            self.record.clear();
+            SPARE.set(Some(self));
+        }
+    }
+
+    pub(crate) fn keys(&self) -> &[KeyWrites] {
+        &self.keys[..self.places.len()]
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
-        !self.wiped && self.keys.is_empty()
+        !self.wiped && self.places.is_empty()
+    }
+
+    pub(crate) fn wipe(&mut self) {
+        *self = Self { wiped: true, ..Self::default() };
+    }
+
+    /// Fills in `record`.
+    pub(crate) fn encode(&mut self) {
+        if self.wiped {
+            self.record.push(Write::ClearAll);
+        }
+        for key in &self.keys[..self.places.len()] {
+            key.each(|write| self.record.push(write));
+        }
     }
 
     /// Applies the writes of the record at `position`, and unlocks each shard as soon as it has
     /// its own. Shards that others are waiting for go first.
-    pub(crate) fn install(&self, locks: Locks<'_>, position: Position, context: Context<'_>) {
-        let mut keys: SmallVec<[&KeyWrites; 8]> = self.keys.iter().collect();
-        keys.sort_unstable_by_key(|writes| writes.hash);
-        let finish = |(index, mut shard): (usize, ShardGuard<'_>)| {
-            let first = keys.partition_point(|writes| writes.key().shard() < index);
-            for writes in keys[first..].iter().take_while(|w| w.key().shard() == index) {
-                writes.iter().for_each(|w| apply(&mut shard, writes.key(), position, w, context));
+    pub(crate) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
+        let mut keys = SmallVec::<[_; 8]>::new();
+        self.keys().iter().for_each(|writes| keys.push((writes.key().shard(), writes)));
+        keys.sort_unstable_by_key(|(shard, _)| *shard);
+        for only_wanted in [true, false] {
+            for keys in keys.chunk_by(|a, b| a.0 == b.0) {
+                let Some(mut shard) = locks.take_if(keys[0].0, only_wanted) else { continue };
+                for (_, writes) in keys {
+                    writes.each(|write| apply(&mut shard, writes.key(), position, write, context));
+                }
             }
-        };
-        let mut later = Locks::new();
-        for lock in locks {
-            if lock.1.is_wanted() { finish(lock) } else { later.push(lock) }
         }
-        later.into_iter().for_each(finish);
     }
 
+    #[inline]
     pub(crate) fn of(&self, key: Key<'_>) -> Option<&KeyWrites> {
-        self.keys.find(key.hash, |writes| *writes.key == *key.bytes)
+        let place = self.places.find(key.hash, |place| self.keys[*place].key == key.bytes)?;
+        Some(&self.keys[*place])
     }
 
+    #[inline]
     pub(crate) fn of_mut(&mut self, key: Key<'_>) -> &mut KeyWrites {
-        let entry = self.keys.entry(key.hash, |w| *w.key == *key.bytes, |writes| writes.hash);
-        let new = || KeyWrites {
-            key: Field::from_slice(key.bytes),
-            hash: key.hash,
-            ..Default::default()
-        };
-        entry.or_insert_with(new).into_mut()
+        let Self { keys, places, .. } = self;
+        let next = places.len();
+        let entry = places.entry(key.hash, |at| keys[*at].key == key.bytes, |at| keys[*at].hash);
+        let place = *entry.or_insert(next).get();
+        if place == next {
+            keys.resize_with(keys.len().max(next + 1), KeyWrites::default);
+            keys[place].reset(key);
+        }
+        &mut keys[place]
     }
 }
