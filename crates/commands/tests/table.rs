@@ -18,6 +18,7 @@ fn the_reference_page_is_current() {
 #[test]
 fn each_command_is_found_by_its_name_alone() {
     for command in Command::all() {
+        assert!(command.name.bytes().all(|byte| byte.is_ascii_lowercase()));
         let found = Command::find(command.name.to_uppercase().as_bytes());
         assert!(std::ptr::eq(found.unwrap(), command), "{} is in the table twice", command.name);
         assert!(Command::find(format!("{}\0", command.name).as_bytes()).is_none());

@@ -86,6 +86,12 @@ impl<'a> Reply<'a> {
         self.out.extend_from_slice(b"+OK\r\n");
     }
 
+    /// `+QUEUED`.
+    #[inline]
+    pub fn queued(&mut self) {
+        self.out.extend_from_slice(b"+QUEUED\r\n");
+    }
+
     /// A status. Line breaks in it become spaces.
     pub fn simple(&mut self, text: &str) {
         self.line(b'+', text.as_bytes());
@@ -216,7 +222,9 @@ impl<'a> Reply<'a> {
             let (tens, ones) = (digit(value / 10), digit(value % 10));
             self.out.extend_from_slice(&[marker, tens, ones, b'\r', b'\n']);
         } else {
-            self.line(marker, itoa::Buffer::new().format(value).as_bytes());
+            self.out.push(marker);
+            self.out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+            self.out.extend_from_slice(b"\r\n");
         }
     }
 

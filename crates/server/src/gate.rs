@@ -73,13 +73,13 @@ async fn sign_in(
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, client.protocol);
         input.parse_next();
-        let goes_on = match input.peek().transpose() {
-            Some(Ok(request)) => Some(request.with_args(|args| answer(client, args, &mut reply))),
-            Some(Err(error)) => {
+        let goes_on = match (input.peek(), input.error()) {
+            (Some(request), _) => Some(request.with_args(|args| answer(client, args, &mut reply))),
+            (None, Some(error)) => {
                 reply.error(format!("ERR {error}"));
                 Some(false)
             }
-            None => None,
+            (None, None) => None,
         };
         writer.write_all(&bytes).await?;
         writer.flush().await?;

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use abreast_commands::Command;
@@ -19,6 +20,10 @@ use crate::output::KEEP_BYTES;
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
 
+/// A read of less than this that empties the socket shows that the client had no more to send.
+/// After a larger one, it may only have been waiting for room.
+const BLOCKED_BYTES: usize = 32 << 10;
+
 /// How many inputs a thread keeps for the connections that have none.
 const MAX_SPARES: usize = 8;
 
@@ -28,7 +33,6 @@ thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new
 type Args<'a> = SmallVec<[&'a [u8]; 24]>;
 
 /// A whole request.
-#[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
     /// The command that it names, whether or not the arguments suit it.
     pub(crate) command: Option<&'static Command>,
@@ -39,7 +43,7 @@ pub(crate) struct Request<'a> {
 
 impl<'a> Request<'a> {
     #[inline]
-    pub(crate) fn with_args<T>(self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
+    pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
         let mut args = Args::new();
         args.extend(self.places.iter().map(|place| &self.bytes[place.clone()]));
         take(&args)
@@ -68,7 +72,7 @@ pub(crate) struct Input {
     answered: usize,
     /// What comes after the group, if that is not a request.
     error: Option<ProtocolError>,
-    /// When work began, if the socket has not been found empty since.
+    /// When work began, if no read has reached the end of the requests since.
     behind_since: Option<Instant>,
 }
 
@@ -108,13 +112,16 @@ impl Input {
 
     /// The current request, if it has been parsed.
     #[inline]
-    pub(crate) fn peek(&self) -> Result<Option<Request<'_>>, ProtocolError> {
-        let Some(Parsed { command, len, args }) = self.group.get(self.answered) else {
-            return self.error.map_or(Ok(None), Err);
-        };
+    pub(crate) fn peek(&self) -> Option<Request<'_>> {
+        let Parsed { command, len, args } = self.group.get(self.answered)?;
         let (bytes, places) =
             (&self.bytes[self.start..][..*len], &self.parser.args()[args.clone()]);
-        Ok(Some(Request { command: *command, bytes, places }))
+        Some(Request { command: *command, bytes, places })
+    }
+
+    /// Why no more requests can be parsed, if that is for ever.
+    pub(crate) fn error(&self) -> Option<ProtocolError> {
+        self.error
     }
 
     /// Goes on to the next request.
@@ -143,7 +150,10 @@ impl Input {
                 *self = spare;
             }
             let read = pin!(reader.read_buf(self.buffer())).poll(context);
-            self.behind_since.take_if(|_| read.is_pending());
+            let filled = self.bytes.len() == self.bytes.capacity();
+            if !filled && !matches!(read, Poll::Ready(Ok(BLOCKED_BYTES..))) {
+                self.behind_since = None;
+            }
             if read.is_pending() && self.bytes.is_empty() {
                 let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
                 SPARES.with_borrow_mut(|spares| {

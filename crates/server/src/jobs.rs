@@ -116,7 +116,7 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(crate) fn push(&mut self, command: &'static Command, request: Request<'_>) {
+    pub(crate) fn push(&mut self, command: &'static Command, request: &Request<'_>) {
         let (bytes, places) = (self.bytes.len(), self.places.len());
         self.bytes.extend_from_slice(request.bytes);
         self.places.extend_from_slice(request.places);

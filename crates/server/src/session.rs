@@ -84,36 +84,38 @@ impl Session {
 
     /// Answers requests from `input` until something is in the way.
     pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
-        if input.backlog() == 0 {
+        let backlog = input.backlog();
+        if backlog == 0 {
             return Pause::Input;
         }
         let now = Instant::now();
-        let turn_ends = now + if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         let late = self.client.max_delay.is_some_and(|limit| input.behind_for(now) > limit);
-        let enough_output = self.output.end() + Share::LARGE;
         // A thread is given only for a request that needs one.
-        let mut slow = patience == Pace::Patient;
+        let manner = Manner { patience, slow: patience == Pace::Patient, late, wrapped: false };
+        let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
+        match self.take_turn(input, manner, now + turn) {
+            // Refusing outruns the network. Only after a pause does an empty socket mean anything.
+            Pause::Input if late && input.backlog() < backlog => Pause::Turn,
+            pause => pause,
+        }
+    }
+
+    fn take_turn(&mut self, input: &mut Input, mut manner: Manner, turn_ends: Instant) -> Pause {
+        let enough_output = self.output.end() + Share::LARGE;
         loop {
             if self.output.backlog() > self.client.server.buffers.allowance() {
                 return Pause::Output;
             }
             if input.needs_parsing() {
-                let store = self.service.as_ref().filter(|_| !late).map(|service| &*service.store);
-                let open_block = (self.multi != Multi::No).then_some(&self.queue);
-                warming::parse_group(input, store, open_block);
+                self.parse_group(input, manner.late);
             }
-            let handled = match input.peek() {
-                Ok(Some(request)) => {
-                    let slow = std::mem::take(&mut slow);
-                    let manner = Manner { patience, slow, late, wrapped: false };
-                    request.with_args(|args| self.handle(request, args, manner))
-                }
-                Ok(None) => return Pause::Input,
-                Err(error) => {
-                    self.reply().error(format!("ERR {error}"));
-                    return Pause::Close;
-                }
+            let Some(request) = input.peek() else {
+                let Some(error) = input.error() else { return Pause::Input };
+                self.reply().error(format!("ERR {error}"));
+                return Pause::Close;
             };
+            let handled = request.with_args(|args| self.handle(&request, args, manner));
+            manner.slow = false;
             if !matches!(handled, Err(Pause::Thread | Pause::Position(..) | Pause::Overload)) {
                 input.pop();
                 self.deadline = None;
@@ -125,10 +127,18 @@ impl Session {
                 return Pause::Input;
             }
             // Quick requests are timed by the group, which should run while its keys are warm.
-            let timed = patience == Pace::Patient || input.needs_parsing();
+            let timed = manner.patience == Pace::Patient || input.needs_parsing();
             if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
+        }
+    }
+
+    fn parse_group(&self, input: &mut Input, late: bool) {
+        let open_block = (self.multi != Multi::No).then_some(&self.queue);
+        match &self.service {
+            Some(service) if !late => warming::parse_group(input, &service.store, open_block),
+            _ => warming::parse_group_to_refuse(input),
         }
     }
 
@@ -166,7 +176,7 @@ impl Session {
         Ok(())
     }
 
-    fn handle(&mut self, request: Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+    fn handle(&mut self, request: &Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
         let Some(command) = self.admit(request.command, args) else {
             return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
         };
@@ -249,7 +259,7 @@ impl Session {
         Ok(())
     }
 
-    fn enqueue(&mut self, command: &'static Command, request: Request<'_>) -> Handled {
+    fn enqueue(&mut self, command: &'static Command, request: &Request<'_>) -> Handled {
         if self.multi == Multi::Open {
             self.queue.push(command, request);
         }
@@ -259,7 +269,7 @@ impl Session {
                 errors::NO_MEMORY
             }
             _ => {
-                self.reply().simple("QUEUED");
+                self.reply().queued();
                 return Ok(());
             }
         };
@@ -278,9 +288,9 @@ impl Session {
     }
 
     /// `AT min timeout-ms command [arg…]`.
-    fn at(&mut self, outer: Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+    fn at(&mut self, outer: &Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
         let (inner, places) = (&args[3..], &outer.places[3..]);
-        let request = Request { command: Command::find(inner[0]), places, ..outer };
+        let request = Request { command: Command::find(inner[0]), places, ..*outer };
         let ends_block = self.multi != Multi::No && inner[0].eq_ignore_ascii_case(b"exec");
         let writes = match request.command.map(|command| (command.name, command.access)) {
             _ if ends_block => self.queue.writes(),
@@ -288,7 +298,7 @@ impl Session {
                 self.multi = Multi::Spoiled;
                 return self.error("ERR inside MULTI, AT is only for EXEC");
             }
-            Some(("exec", _)) | None => return self.handle(request, inner, manner),
+            Some(("exec", _)) | None => return self.handle(&request, inner, manner),
             Some((_, Access::Server)) => return self.error("ERR AT is only for data commands"),
             Some((_, access)) => access == Access::Write,
         };
@@ -303,7 +313,7 @@ impl Session {
                 errors::NOT_REACHED
             }
             (Some(_), Some(_)) => {
-                return self.handle(request, inner, Manner { wrapped: true, ..manner });
+                return self.handle(&request, inner, Manner { wrapped: true, ..manner });
             }
             _ => errors::NOT_AN_INTEGER,
         };

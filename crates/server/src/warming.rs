@@ -14,21 +14,17 @@ const MAX_ARGS: usize = 1024;
 
 /// Parses the next group of requests, and warms `store` for all of them. `open_block` has the
 /// commands since a `MULTI` in an earlier group, which may have come long ago.
-pub(crate) fn parse_group(
-    input: &mut Input,
-    store: Option<&Store>,
-    mut open_block: Option<&Queue>,
-) {
+pub(crate) fn parse_group(input: &mut Input, store: &Store, mut open_block: Option<&Queue>) {
     let mut warmer = Warmer { store, upcoming: Upcoming::default() };
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
-        match warmer.add(request) {
+        match warmer.add(&request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
                 let queued = open_block.take().into_iter().flat_map(Queue::requests);
-                queued.take(MAX_GROUP).for_each(|request| _ = warmer.add(request));
+                queued.take(MAX_GROUP).for_each(|request| _ = warmer.add(&request));
             }
             None => {}
         }
@@ -39,6 +35,15 @@ pub(crate) fn parse_group(
     warmer.flush();
 }
 
+/// Parses the next group of requests, which will not reach the store.
+pub(crate) fn parse_group_to_refuse(input: &mut Input) {
+    for _ in 0..MAX_GROUP {
+        if input.parse_next().is_none() {
+            return;
+        }
+    }
+}
+
 /// What a request does to a block.
 enum Edge {
     Opens,
@@ -46,13 +51,13 @@ enum Edge {
 }
 
 struct Warmer<'a> {
-    store: Option<&'a Store>,
+    store: &'a Store,
     upcoming: Upcoming,
 }
 
 impl Warmer<'_> {
     #[inline]
-    fn add(&mut self, request: Request<'_>) -> Option<Edge> {
+    fn add(&mut self, request: &Request<'_>) -> Option<Edge> {
         let command = request.command.filter(|_| request.places.len() <= MAX_ARGS)?;
         request.with_args(|args| self.add_command(command, args))
     }
@@ -84,9 +89,6 @@ impl Warmer<'_> {
     }
 
     fn flush(&mut self) {
-        let upcoming = std::mem::take(&mut self.upcoming);
-        if let Some(store) = self.store {
-            store.warm(upcoming);
-        }
+        self.store.warm(std::mem::take(&mut self.upcoming));
     }
 }
