@@ -33,13 +33,7 @@ async fn save_batches(
     mut sender: Sender,
 ) -> io::Result<Infallible> {
     loop {
-        let (mut batches, mut size) = (Vec::new(), 0);
-        let mut next = Some(inlet.next().await?);
-        while let Some(batch) = next {
-            size += batch.bytes().len();
-            batches.push(batch);
-            next = if size < GROUP_SIZE { inlet.next_buffered()? } else { None };
-        }
+        let batches = next_group(&mut inlet).await?;
         let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
         for confirmation in writing::flush(shared, Some(from)) {
             sender.send(&confirmation).await?;
@@ -48,6 +42,23 @@ async fn save_batches(
             return Err(io::Error::other("the stream is no longer wanted"));
         }
     }
+}
+
+/// Waits for one batch, and takes all that can be had without waiting. What one read returns is
+/// not enough: a backup that synced so little at a time could fall behind for good.
+async fn next_group(inlet: &mut Inlet<'_>) -> io::Result<Vec<Batch>> {
+    let (mut batches, mut size) = (Vec::new(), 0);
+    while size < GROUP_SIZE {
+        let batch = tokio::select! {
+            biased;
+            batch = inlet.next() => batch?,
+            // Yielding lets the runtime look at the socket once more.
+            () = tokio::task::yield_now(), if !batches.is_empty() => break,
+        };
+        size += batch.bytes().len();
+        batches.push(batch);
+    }
+    Ok(batches)
 }
 
 fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {

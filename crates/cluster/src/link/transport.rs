@@ -81,8 +81,8 @@ fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {
     session.export_keying_material([0; 32], label, None).map_err(io::Error::other)
 }
 
-/// Reads all that has arrived, as a socket does, where TLS would give one record. A backup syncs
-/// once for each read, so that is what lets it catch up.
+/// Reads all that has arrived, as a socket does, where TLS would give one record. A backup then
+/// gathers many batches for a sync in few calls.
 struct Greedy<R>(R);
 
 impl<R: AsyncRead + Unpin> AsyncRead for Greedy<R> {

@@ -99,6 +99,7 @@ impl<'a> Inlet<'a> {
         Self { shared, stream, source, order, supply: None }
     }
 
+    /// A cancelled call loses nothing.
     pub(crate) async fn next(&mut self) -> io::Result<Batch> {
         loop {
             if let Some(batch) = self.next_buffered()? {
@@ -120,7 +121,7 @@ impl<'a> Inlet<'a> {
     }
 
     /// The next batch, if it has arrived already.
-    pub(crate) fn next_buffered(&mut self) -> io::Result<Option<Batch>> {
+    fn next_buffered(&mut self) -> io::Result<Option<Batch>> {
         while let Some(frame) = self.source.buffered_frame()? {
             if let Some(batch) = self.take(frame)? {
                 return Ok(Some(batch));
