@@ -12,10 +12,10 @@
 //! | 5 × 8 | the end's position, epoch, time, keys and expiring keys |
 //! | the body | each record after its length |
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, varint};
+use crate::{Blocks, Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, varint};
 
 /// What every node does at the end of a batch. Being in the log, it happens at the same position
 /// everywhere, which is what makes digests comparable.
@@ -200,34 +200,31 @@ impl Batch {
 }
 
 /// A batch that is still taking records.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct OpenBatch {
-    /// Room for the header, then the body.
-    bytes: Vec<u8>,
+    /// From the first record on: room for the header, then the body.
+    bytes: BytesMut,
     records: u32,
 }
 
-impl Default for OpenBatch {
-    fn default() -> Self {
-        Self::with_capacity(0)
-    }
-}
-
 impl OpenBatch {
-    /// With room for somewhat more than `last` took, since growing happens under the sequencer's lock.
-    pub(crate) fn like(last: &Self) -> Self {
-        Self::with_capacity((last.size() * 3 / 2).min(Batch::FULL_SIZE + (8 << 10)))
-    }
-
-    fn with_capacity(capacity: usize) -> Self {
-        let mut bytes = Vec::with_capacity(capacity);
-        bytes.resize(BatchHeader::SIZE, 0);
-        Self { bytes, records: 0 }
+    /// Sees to it that `record` will lie in one of `blocks`.
+    pub(crate) fn make_room(&mut self, record: Record<'_>, blocks: &mut Blocks) {
+        blocks.make_room(&mut self.bytes, BatchHeader::SIZE + varint::MAX_SIZE + record.size());
     }
 
     pub(crate) fn push(&mut self, record: Record<'_>) {
-        varint::put_bytes(&mut self.bytes, record.0);
+        if self.records == 0 {
+            self.bytes.resize(BatchHeader::SIZE, 0);
+        }
+        varint::encode(record.0.len() as u64, |byte| self.bytes.put_u8(byte));
+        self.bytes.put_slice(record.0);
         self.records += 1;
+    }
+
+    /// Takes the records so far. Later ones will lie behind them in the same memory.
+    pub(crate) fn take(&mut self) -> Self {
+        Self { bytes: self.bytes.split(), records: std::mem::take(&mut self.records) }
     }
 
     pub(crate) fn size(&self) -> usize {

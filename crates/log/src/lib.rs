@@ -6,6 +6,7 @@
 //! serially (checksums, syncs, shipping, commit) costs per batch, not per record.
 
 mod batch;
+mod blocks;
 mod disk;
 mod position;
 mod record;
@@ -13,6 +14,7 @@ mod sequencer;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
+pub use blocks::Blocks;
 pub use disk::{DiskError, History, Log, Writer, sync_dir};
 pub use position::{Epoch, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};

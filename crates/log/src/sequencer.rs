@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 
 use crate::batch::OpenBatch;
-use crate::{Batch, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
+use crate::{Batch, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
 
 /// Some tens of microseconds' worth.
 const SPINS: usize = 200;
@@ -76,6 +76,7 @@ struct State {
     /// Batches that filled up before the sealer came for them, and their ends, oldest first.
     full: Vec<(OpenBatch, Mark)>,
     open: OpenBatch,
+    blocks: Blocks,
     /// Waking it takes a system call, which is spared while it is busy anyway.
     sealer_waits: bool,
 }
@@ -84,8 +85,8 @@ impl Sequencer {
     /// Continues, in `epoch`, the log that ends at `end`.
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         let end = Mark { epoch, ..end };
-        let state =
-            State { end, full: Vec::new(), open: OpenBatch::default(), sealer_waits: false };
+        let (full, open, blocks) = Default::default();
+        let state = State { end, full, open, blocks, sealer_waits: false };
         Self {
             state: Mutex::new(state).into(),
             has_records: Condvar::new(),
@@ -110,7 +111,7 @@ impl Sequencer {
             return Err(Refusal::TooLarge);
         }
         let mut state = self.lock();
-        let State { end, full, open, sealer_waits } = &mut *state;
+        let State { end, full, open, blocks, sealer_waits } = &mut *state;
         if self.is_closed() {
             return Err(Refusal::Closed);
         }
@@ -118,14 +119,14 @@ impl Sequencer {
             return Err(Refusal::Outdated);
         }
         if open.size() >= Batch::FULL_SIZE {
-            let next = OpenBatch::like(open);
-            full.push((std::mem::replace(open, next), *end));
+            full.push((open.take(), *end));
         }
         end.position = end.position.next();
         end.time_ms = end.time_ms.max(draft.time_ms);
         end.totals = end.totals + draft.change;
         let earlier = u64::from(open.records());
         let slot = Slot { position: end.position, batch_first: Position(end.position.0 - earlier) };
+        open.make_room(draft.record, blocks);
         open.push(draft.record);
         let wake_sealer = std::mem::take(sealer_waits);
         drop(state);
@@ -169,9 +170,7 @@ impl Sequencer {
             return Vec::new();
         }
         let full = std::mem::take(&mut state.full);
-        // After a full batch the open one holds only what was left over, and is no guide.
-        let next = OpenBatch::like(full.first().map_or(&state.open, |(batch, _)| batch));
-        let (last, end) = (std::mem::replace(&mut state.open, next), state.end);
+        let (last, end) = (state.open.take(), state.end);
         drop(state);
         let full = full.into_iter().map(|(batch, end)| batch.seal(end, Point::Plain));
         full.chain([last.seal(end, point)]).collect()

@@ -1,13 +1,21 @@
 //! LEB128 lengths, and byte strings that start with one.
 
+/// The most bytes that a number takes.
+pub(crate) const MAX_SIZE: usize = 10;
+
 /// Appends `value`, seven bits a byte, lowest first.
 #[inline]
-pub fn put(out: &mut Vec<u8>, mut value: u64) {
+pub fn put(out: &mut Vec<u8>, value: u64) {
+    encode(value, |byte| out.push(byte));
+}
+
+#[inline]
+pub(crate) fn encode(mut value: u64, mut push: impl FnMut(u8)) {
     while value >= 0x80 {
-        out.push(value as u8 | 0x80);
+        push(value as u8 | 0x80);
         value >>= 7;
     }
-    out.push(value as u8);
+    push(value as u8);
 }
 
 /// Takes a number off the front of `input`.

@@ -11,7 +11,7 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use abreast_log::Batch;
+use abreast_log::{Batch, Blocks};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,8 +30,10 @@ const HEADER_SIZE: usize = 12;
 const MAX_MESSAGE_SIZE: usize = 256 << 10;
 /// The largest frame of data.
 const MAX_DATA_SIZE: usize = Batch::MAX_SIZE;
-/// Data is read into buffers of this size, which the batches then share.
-const DATA_BUFFER_SIZE: usize = 2 << 20;
+/// Messages are read into a buffer with at least this much room.
+const MESSAGE_READ_SIZE: usize = 4 << 10;
+/// A sender's buffer is cut back to this size after a large frame.
+const MAX_KEPT_SIZE: usize = 4 << 20;
 
 pub(crate) struct Link {
     pub(crate) receiver: Receiver,
@@ -41,7 +43,11 @@ pub(crate) struct Link {
 impl Link {
     fn new(socket: &Socket, Transport { reading, writing, .. }: Transport) -> Self {
         Self {
-            receiver: Receiver { stream: reading, buffer: BytesMut::new() },
+            receiver: Receiver {
+                stream: reading,
+                buffer: BytesMut::new(),
+                blocks: Blocks::default(),
+            },
             sender: Sender {
                 stream: writing,
                 buffer: Vec::new(),
@@ -119,7 +125,7 @@ impl Sender {
         self.stream.flush().await?;
         self.written = 0;
         self.buffer.clear();
-        self.buffer.shrink_to(2 * DATA_BUFFER_SIZE);
+        self.buffer.shrink_to(MAX_KEPT_SIZE);
         Ok(())
     }
 
@@ -136,17 +142,19 @@ impl Sender {
 pub(crate) struct Receiver {
     stream: Reading,
     buffer: BytesMut,
+    /// Data is read into these, which the batches then share.
+    blocks: Blocks,
 }
 
 impl Receiver {
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let frame = self.next_frame(MAX_MESSAGE_SIZE, 16 << 10).await?;
+        let frame = self.next_frame(MAX_MESSAGE_SIZE).await?;
         frame.message()?.ok_or_else(|| io::Error::other("data came in place of a message"))
     }
 
     /// The next frame, which may be data.
     pub(crate) async fn receive_frame(&mut self) -> io::Result<Frame> {
-        self.next_frame(MAX_DATA_SIZE, DATA_BUFFER_SIZE).await
+        self.next_frame(MAX_DATA_SIZE).await
     }
 
     /// Another frame, if it has been read along with the last.
@@ -159,15 +167,17 @@ impl Receiver {
         self.buffer.len()
     }
 
-    async fn next_frame(&mut self, max_size: usize, buffer_size: usize) -> io::Result<Frame> {
+    async fn next_frame(&mut self, max_size: usize) -> io::Result<Frame> {
         loop {
             if let Some(frame) = self.take_frame(max_size)? {
                 return Ok(frame);
             }
-            // With a whole header in the buffer, there is room for its frame already.
-            let room = self.buffer.capacity() - self.buffer.len();
-            if self.buffer.len() < HEADER_SIZE && room < buffer_size / 8 {
-                self.buffer.reserve(buffer_size);
+            // A large frame gets its room at once, and is not copied again each time that doubles.
+            let payload_size = (&self.buffer[..]).try_get_u32_le().unwrap_or(0) as usize;
+            let missing = HEADER_SIZE + payload_size.min(max_size) - self.buffer.len();
+            match max_size {
+                MAX_DATA_SIZE => self.blocks.make_room(&mut self.buffer, missing),
+                _ => self.buffer.reserve(missing.max(MESSAGE_READ_SIZE)),
             }
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
@@ -183,8 +193,6 @@ impl Receiver {
             return Err(io::Error::other("a frame is too large"));
         }
         if self.buffer.len() < HEADER_SIZE + size {
-            // A large frame gets its room at once, and is not copied again each time that doubles.
-            self.buffer.reserve(HEADER_SIZE + size - self.buffer.len());
             return Ok(None);
         }
         self.buffer.advance(HEADER_SIZE);
