@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use crate::buffers::Share;
 use crate::input::Input;
 use crate::local::Client;
+use crate::output::KEEP_BYTES;
 use crate::relay::Listener;
 use crate::runner::Pause;
 use crate::session::Session;
@@ -27,6 +28,9 @@ const ABANDONED_WAIT: Duration = Duration::from_secs(5);
 /// How soon to look again whether there is room for replies, or for writes. Nothing announces it.
 const OUTPUT_POLL: Duration = Duration::from_millis(100);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
+/// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
+/// this many of its turns.
+const TURNS_A_SEND: usize = 4;
 
 /// What goes along when a request is taken to a thread of its own.
 struct State {
@@ -48,6 +52,7 @@ pub(crate) async fn serve(
     let mut listener = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
+    let mut unsent_turns = 0;
     loop {
         input_ended |= follow(worker, &mut listener, &mut state.session);
         if input_ended {
@@ -67,7 +72,11 @@ pub(crate) async fn serve(
         let (mut wanted, mut deadline) = (None, None);
         match pause {
             Pause::Turn => {
-                send_at_once(&mut writer, session).await?;
+                unsent_turns += 1;
+                if unsent_turns == TURNS_A_SEND || session.output.ready().len() >= KEEP_BYTES {
+                    unsent_turns = 0;
+                    send_at_once(&mut writer, session).await?;
+                }
                 tokio::task::yield_now().await;
                 continue;
             }
@@ -92,6 +101,7 @@ pub(crate) async fn serve(
             return close(reader, writer).await;
         }
 
+        unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = matches!(pause, Pause::Input) || input.backlog() < Share::LARGE;

@@ -122,13 +122,6 @@ impl Connection {
         }
     }
 
-    /// Takes the outbox that was last used, which is still in the cache, unless it has one.
-    pub(super) fn equip(&mut self, spares: &mut Vec<Vec<u8>>) {
-        if self.outbox.capacity() == 0 {
-            self.outbox = spares.pop().unwrap_or_default();
-        }
-    }
-
     pub(super) fn push(&mut self, pending: Pending, data: &Dataset, now_ms: u64) {
         let mut replies = 0;
         let mut out = |command: &[&[u8]]| {
@@ -162,8 +155,8 @@ impl Connection {
         self.gathered += 1;
     }
 
-    /// Sends what it may and the socket takes. An outbox that is left empty goes to `spares`.
-    pub(super) fn flush(&mut self, spares: &mut Vec<Vec<u8>>) -> Result<(), Broken> {
+    /// Sends what it may and the socket takes.
+    pub(super) fn flush(&mut self) -> Result<(), Broken> {
         if self.gathered > 0 && self.waiting == 0 {
             if let Some(wait) = self.wait {
                 wire::encode(&mut self.outbox, wait);
@@ -174,9 +167,6 @@ impl Connection {
         if self.released > 0 {
             let sent = unless_blocked(self.socket.write(&self.outbox[..self.released]))?;
             self.released -= self.outbox.drain(..sent.unwrap_or(0)).len();
-            if self.outbox.is_empty() {
-                spares.push(std::mem::take(&mut self.outbox));
-            }
         }
         Ok(())
     }

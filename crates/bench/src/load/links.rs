@@ -63,8 +63,6 @@ pub(super) struct Links<'a> {
     /// The connections to flush, perhaps more than once each.
     dirty: Vec<(PoolId, usize)>,
     scratch: Vec<u8>,
-    /// Empty outboxes. A connection has one only while it has something to send.
-    spares: Vec<Vec<u8>>,
 }
 
 impl<'a> Links<'a> {
@@ -79,7 +77,6 @@ impl<'a> Links<'a> {
             routes: Routes::default(),
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH],
-            spares: Vec::new(),
         };
         links.follow(topology);
         Ok(links)
@@ -189,9 +186,7 @@ impl<'a> Links<'a> {
         };
         // When none is free, share the backlog out.
         *cursor = if free { index } else { (index + 1) % self.pool_size };
-        let connection = connections[index].as_mut().expect("it was found");
-        connection.equip(&mut self.spares);
-        connection.push(pending, data, now_ms);
+        connections[index].as_mut().expect("it was found").push(pending, data, now_ms);
         if self.dirty.last() != Some(&(pool, index)) {
             self.dirty.push((pool, index));
         }
@@ -204,7 +199,7 @@ impl<'a> Links<'a> {
             if *cursor == index {
                 *cursor = (index + 1) % self.pool_size;
             }
-            if let Some(Err(why)) = connections[index].as_mut().map(|c| c.flush(&mut self.spares)) {
+            if let Some(Err(why)) = connections[index].as_mut().map(Connection::flush) {
                 self.close(pool, index, why, now, listener);
             }
         }

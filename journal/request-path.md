@@ -1,0 +1,57 @@
+# The path of a request
+
+**Problem.** At 400,000 writes a second the nodes take over 3 million commands a second. Reading the code showed work that was done twice: each
+request was parsed again to warm its keys, and its command was found up to three times. All figures here are from a machine that other
+work kept busy, where one program's CPU time varied by 20% between runs. So pairs were run side by side, with one client thread and one backup.
+
+## What was changed
+
+- Requests are parsed once, a group at a time. The store is told all their keys, and the members that they will probably touch.
+- A commit wakes only the connections whose position has come. Before, it woke all that waited.
+- An idle connection gives its input buffers to its thread, and a command hands its header's buffer on to the next.
+- A deep pipeline gives way after 0.4 ms. Before, it could run 64 KiB of requests, which we reckon at 3 ms.
+- Replies that a client is slow to read are kept in pieces. The stall from growing one buffer to 256 MB is inferred, and was not measured.
+
+| client threads' µs a write, user + system | before | after |
+| --- | --- | --- |
+| pipelined, primary | 17.4 + 2.7; 14.6 + 2.2; 18.6 + 2.7 | 17.3 + 3.4; 15.0 + 3.0; 17.1 + 3.5 |
+| pipelined, backup | 9.4 + 1.7; 6.9 + 1.2; 10.8 + 1.8 | 8.6 + 2.0; 7.8 + 1.2; 9.7 + 1.8 |
+| `--connections 1000 --pipeline 1`, primary | 35.0 + 33.2; 35.9 + 32.8 | 32.8 + 30.6; 33.6 + 33.2 |
+| the same, backup | 21.5 + 29.6; 24.4 + 32.6 | 21.8 + 29.5; 21.4 + 30.8 |
+
+So with pipelines **no gain is shown**, and without them about 6% of user time. In these runs the hints about members were worked out and then
+ignored by the store. The primary's system time rose, we think because replies were sent after each turn; they are now sent after every fourth.
+
+**Wrong guess:** that the second parse mattered. In a profile the server and the parser are about a tenth of a pipelined request, and the rest
+waits for the store's memory. Without pipelining the kernel has 55%, in one read and one write a request.
+
+## Not done
+
+- *Warming across the connections that are ready together.* Warming is a tenth of an unpipelined request, so that is the most it could save. The
+  runtime runs ready tasks in order, so all would read before any ran, and by then the first keys might have left the cache.
+- *Checking the lease once a group.* Reading clocks is about 1% of the profile.
+- *Lending values in place of copying them.* The copy's cost is the cache miss, which the reply would then pay (inferred).
+- *One outbox shared by the load generator's connections.* Tried: 6.1, 5.0 and 6.6 µs a write became 6.2, 5.6 and 6.5. Its profile is flat.
+
+## Overload
+
+An overloaded node should say `TRYAGAIN`, and a bulk load, which retries nothing, must only be slowed.
+
+| refuse when | |
+| --- | --- |
+| a request has waited long | `redis-cli --pipe` keeps its socket full, so its requests always have |
+| many connections have waited long | so have sixteen loaders side by side |
+| the queue keeps growing | it grows only until TCP stops the sender. From then on it grows in the client, unseen, and looks just like a loader's |
+| **the client has asked, with `CLIENT MAX-DELAY`, and the node has been behind with it for that long** | chosen: only the client knows which it is |
+
+Offered 130,000 writes a second with their reads, two runs each:
+
+| | writes/s | longest wait for an ack |
+| --- | --- | --- |
+| by default | 75,512; 57,151 | 5 and 7 s after 10 s, and growing |
+| `--max-delay-ms 500` | 55,587; 41,053 | 0.6 and 0.7 s, and steady |
+
+So refusing costs a quarter of the throughput. A node that cannot even refuse as fast as requests come does no real work for those connections.
+
+**What failed.** At first an empty socket meant that the node had caught up. But refusing outruns the network, and waits still grew to 4 s.
+Now a connection that refuses gives way before it looks, and a large read proves nothing.
