@@ -80,6 +80,11 @@ pub(crate) async fn serve(
                 tokio::task::yield_now().await;
                 continue;
             }
+            Pause::Disk(reads) => {
+                send_at_once(&mut writer, session).await?;
+                reads.finish().await;
+                continue;
+            }
             Pause::Errand(errand) => {
                 send_at_once(&mut writer, session).await?;
                 admin::reply(errand.await, &mut session.reply());

@@ -131,7 +131,7 @@ fn transact(
     // Most jobs find all that they need in memory.
     let transaction = match pace {
         Pace::Quick => attempt(false).or_else(|Interrupted| attempt(true))?,
-        Pace::Patient => attempt(true)?,
+        Pace::Patient | Pace::Ahead => attempt(true)?,
     };
     match transaction.commit() {
         Ok(position) => Ok(Outcome::Tentative(position)),

@@ -110,6 +110,16 @@ impl Input {
         self.group.is_empty()
     }
 
+    /// The requests that have been parsed and not answered.
+    pub(crate) fn group(&self) -> impl Iterator<Item = Request<'_>> {
+        let mut rest = &self.bytes[self.start..];
+        self.group[self.answered..].iter().map(move |Parsed { command, len, args }| {
+            let bytes;
+            (bytes, rest) = rest.split_at(*len);
+            Request { command: *command, bytes, places: &self.parser.args()[args.clone()] }
+        })
+    }
+
     /// The current request, if it has been parsed.
     #[inline]
     pub(crate) fn peek(&self) -> Option<Request<'_>> {

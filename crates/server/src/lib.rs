@@ -17,6 +17,7 @@ mod input;
 mod jobs;
 mod local;
 mod output;
+mod read_ahead;
 mod relay;
 mod runner;
 mod sentinel;

@@ -11,6 +11,7 @@ use crate::admin::Errand;
 use crate::errors;
 use crate::execute::{Job, Outcome, execute};
 use crate::output::Output;
+use crate::read_ahead::DiskReads;
 
 /// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
 /// retries nothing, so it has to be slowed down instead.
@@ -26,6 +27,8 @@ pub(crate) enum Pause {
     Overload,
     /// The next request needs a thread of its own.
     Thread,
+    /// The next requests need what these bring into memory.
+    Disk(DiskReads),
     /// It has had its thread for long enough.
     Turn,
     /// The next request waits for a position to be readable, for a time at most.

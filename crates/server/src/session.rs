@@ -16,6 +16,7 @@ use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::local::Client;
 use crate::output::Output;
+use crate::read_ahead::DiskReads;
 use crate::runner::{Manner, Pause, Runner};
 use crate::{REQUEST_LIMITS, auth, errors, warming};
 
@@ -106,8 +107,10 @@ impl Session {
             if self.output.backlog() > self.client.server.buffers.allowance() {
                 return Pause::Output;
             }
-            if input.needs_parsing() {
-                self.parse_group(input, manner.late);
+            if input.needs_parsing()
+                && let Some(reads) = self.parse_group(input, manner.late)
+            {
+                return Pause::Disk(reads);
             }
             let Some(request) = input.peek() else {
                 let Some(error) = input.error() else { return Pause::Input };
@@ -134,11 +137,14 @@ impl Session {
         }
     }
 
-    fn parse_group(&self, input: &mut Input, late: bool) {
+    fn parse_group(&self, input: &mut Input, late: bool) -> Option<DiskReads> {
         let open_block = (self.multi != Multi::No).then_some(&self.queue);
         match &self.service {
-            Some(service) if !late => warming::parse_group(input, &service.store, open_block),
-            _ => warming::parse_group_to_refuse(input),
+            Some(service) if !late => warming::parse_group(input, service, open_block),
+            _ => {
+                warming::parse_group_to_refuse(input);
+                None
+            }
         }
     }
 

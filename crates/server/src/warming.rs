@@ -1,11 +1,15 @@
 //! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
 //! for memory would be most of what they cost, and much of it with a hot key locked.
 
+use std::sync::Arc;
+
+use abreast_cluster::Service;
 use abreast_commands::{Access, Command};
-use abreast_store::{Store, Upcoming};
+use abreast_store::{Cold, Store, Upcoming};
 
 use crate::input::{Input, Request};
 use crate::jobs::Queue;
+use crate::read_ahead::{DiskReads, read_ahead};
 
 /// A group ends here even inside a block, so that a connection's list of them stays small.
 const MAX_GROUP: usize = 64;
@@ -14,17 +18,26 @@ const MAX_ARGS: usize = 1024;
 
 /// Parses the next group of requests, and warms `store` for all of them. `open_block` has the
 /// commands since a `MULTI` in an earlier group, which may have come long ago.
-pub(crate) fn parse_group(input: &mut Input, store: &Store, mut open_block: Option<&Queue>) {
-    let mut warmer = Warmer { store, upcoming: Upcoming::default() };
-    let mut in_block = open_block.is_some();
+///
+/// If some of it has to come from a disk, the group should wait for the reads that are returned.
+pub(crate) fn parse_group(
+    input: &mut Input,
+    service: &Arc<Service>,
+    mut open_block: Option<&Queue>,
+) -> Option<DiskReads> {
+    let mut warmer =
+        Warmer { store: &service.store, upcoming: Upcoming::default(), cold: Cold::default() };
+    let (mut in_block, mut ended_block) = (open_block.is_some(), None);
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
         match warmer.add(&request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
-                let queued = open_block.take().into_iter().flat_map(Queue::requests);
-                queued.take(MAX_GROUP).for_each(|request| _ = warmer.add(&request));
+                if let Some(block) = open_block.take() {
+                    block.requests().take(MAX_GROUP).for_each(|request| _ = warmer.add(&request));
+                    ended_block = Some(block);
+                }
             }
             None => {}
         }
@@ -33,6 +46,12 @@ pub(crate) fn parse_group(input: &mut Input, store: &Store, mut open_block: Opti
         }
     }
     warmer.flush();
+    if warmer.cold.is_empty() {
+        return None;
+    }
+    let queued = ended_block.into_iter().flat_map(Queue::requests).take(MAX_GROUP);
+    let requests = queued.chain(input.group()).filter(|request| request.places.len() <= MAX_ARGS);
+    read_ahead(service, &warmer.cold, requests)
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -53,6 +72,7 @@ enum Edge {
 struct Warmer<'a> {
     store: &'a Store,
     upcoming: Upcoming,
+    cold: Cold,
 }
 
 impl Warmer<'_> {
@@ -89,6 +109,6 @@ impl Warmer<'_> {
     }
 
     fn flush(&mut self) {
-        self.store.warm(std::mem::take(&mut self.upcoming));
+        self.store.warm(std::mem::take(&mut self.upcoming), &mut self.cold);
     }
 }

@@ -29,9 +29,10 @@ const HASH_BYTES: usize = 8;
 /// The name of the checkpoint's [`Mark`]. It sorts after every object, and ends in the version of
 /// this format.
 const MARK: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xffmark-2";
-/// A fill reads on past what was asked for, since the seek is most of its cost.
-const FILL_MEMBERS: usize = 64;
-const FILL_BYTES: usize = 16 << 10;
+/// What a fill allows for each member that it is asked for, so that it ends early if they are large.
+const MEMBER_BYTES: usize = 256;
+/// A seek reads a block of every file, and costs about as much as stepping over this many objects.
+const STEPS_A_SEEK: usize = 256;
 /// The column families, in the order of their hashes.
 const FAMILIES: [&str; PARTS] = ["default", "1", "2", "3", "4", "5", "6", "7"];
 /// With this many unmerged files in one part, new checkpoints have to wait.
@@ -141,12 +142,14 @@ impl Engine {
         Ok(value.map(|value| value.to_vec()))
     }
 
-    /// Reads some members of `key`, from the end of `wanted` that a scan in `direction` starts at.
+    /// Reads up to `most` members of `key`, from the end of `wanted` that a scan in `direction`
+    /// starts at. It may go on past the other end, since the seek is most of its cost.
     pub(crate) fn members(
         &self,
         key: Key<'_>,
         wanted: &Window,
         direction: Direction,
+        most: usize,
     ) -> Result<Members, Error> {
         let (mut names, mut window) = (member_names(key), Window::default());
         let field_at = names.start.len() - 1;
@@ -170,7 +173,7 @@ impl Engine {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while let Some((name, value)) = cursor.item() {
             let field = &name[field_at..];
-            if rows.len() == FILL_MEMBERS || bytes >= FILL_BYTES {
+            if rows.len() == most || bytes >= most * MEMBER_BYTES {
                 match direction {
                     Direction::Forward => window.end = Some(Field::from_slice(field)),
                     Direction::Backward => window.start = after(field),
@@ -271,8 +274,7 @@ fn visit_keys(
             |cursor: &DBRawIterator<'_>| cursor.key().is_some_and(|name| name.starts_with(header));
         cursor.next();
         let has_members = at_member(&cursor) || !field.is_empty();
-        // A seek reads a block of every file, which costs more than stepping over a few members.
-        let mut steps = 0..4 * FILL_MEMBERS;
+        let mut steps = 0..STEPS_A_SEEK;
         while at_member(&cursor) && steps.next().is_some() {
             cursor.next();
         }

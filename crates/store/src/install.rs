@@ -121,9 +121,10 @@ fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -
 }
 
 fn apply_group(group: &mut [(ShardGuard<'_>, &[Change<'_>])], context: Context<'_>) {
-    trail::follow(group.iter().flat_map(|(shard, turn)| {
+    let goals = group.iter().flat_map(|(shard, turn)| {
         turn.iter().map(|change| (&**shard, Tag::of(change.hash), change.goal()))
-    }));
+    });
+    trail::follow(goals, |_| {});
     for (shard, turn) in group {
         for change in *turn {
             let key = change.key().expect("a wipe is in no shard's turn");

@@ -66,7 +66,7 @@ pub use reader::Pace;
 pub use scope::Scope;
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
-pub use upcoming::Upcoming;
+pub use upcoming::{Cold, Upcoming};
 
 use crate::engine::Engine;
 use crate::reader::Reader;
@@ -273,8 +273,14 @@ impl Store {
 
     /// Starts bringing keys into the processor's cache, all at once. It changes no result, and
     /// makes the commands that follow quicker and their locks shorter.
-    pub fn warm(&self, keys: Upcoming) {
-        keys.warm(&self.shared.memory);
+    /// Those that are not in memory at all are added to `cold`.
+    pub fn warm(&self, keys: Upcoming, cold: &mut Cold) {
+        keys.warm(&self.shared.memory, cold);
+    }
+
+    /// Whether reads of the engine have had to wait for a disk of late. Quick views then make none.
+    pub fn is_disk_slow(&self) -> bool {
+        !self.shared.disk_speed.is_quick()
     }
 
     /// A view of the readable prefix.

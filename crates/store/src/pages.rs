@@ -144,20 +144,23 @@ impl Pages {
         });
     }
 
+    /// Takes in what the engine has for one field.
+    pub(crate) fn insert_base(&mut self, row: Row<'_>) {
+        self.edit(row.field, |page| {
+            if !page.complete {
+                page.rows.insert_base(row);
+            }
+            place_to_divide(page)
+        });
+    }
+
     /// Takes in `rows`, which are all that the engine has in `window`.
     pub(crate) fn fill<'a>(&mut self, window: &Window, rows: impl Iterator<Item = Row<'a>>) {
         for edge in [Some(&window.start), window.end.as_ref()].into_iter().flatten() {
             let divides = |page: &Page| !page.complete && page.rows.start() != &**edge;
             self.edit(edge, |page| divides(page).then(|| edge.clone()));
         }
-        for row in rows {
-            self.edit(row.field, |page| {
-                if !page.complete {
-                    page.rows.insert_base(row);
-                }
-                place_to_divide(page)
-            });
-        }
+        rows.for_each(|row| self.insert_base(row));
         let mut remaining = Some(window.clone()).filter(|window| !window.is_empty());
         while let Some(window) = remaining {
             remaining = self.leading(&window, Direction::Forward).1();

@@ -9,7 +9,7 @@
 //!   goes only as far as the shard's `checkpointed`, so a fill that finds this changed is dropped.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -35,6 +35,11 @@ const STEP_BYTES: usize = 256;
 
 /// What a read of the engine counts as.
 const FILL_BYTES: usize = 8 << 10;
+/// How many members a scan reads from the engine at a time: few at first, since most scans are
+/// short, and never so many that taking them in would hold their shard for long.
+const FILL_MEMBERS: RangeInclusive<usize> = 32..=256;
+/// With more rows than this, a page that is not complete is worth completing.
+const POPULAR_ROWS: usize = 12;
 
 /// Whether the calling thread has others to serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +48,9 @@ pub enum Pace {
     Quick,
     /// It has not. The view is interrupted only if it outlasts a checkpoint, or the store fails.
     Patient,
+    /// It has not, but the view only brings objects into memory, ahead of their use. It waits as a
+    /// patient one does, and works no longer than a quick one.
+    Ahead,
 }
 
 pub(crate) struct Reader<'a> {
@@ -95,7 +103,7 @@ impl<'a> Reader<'a> {
     /// How many more bytes it may read.
     fn allowance(&self) -> usize {
         match self.pace {
-            Pace::Quick => QUICK_BYTES.saturating_sub(self.bytes_read),
+            Pace::Quick | Pace::Ahead => QUICK_BYTES.saturating_sub(self.bytes_read),
             Pace::Patient => usize::MAX,
         }
     }
@@ -123,10 +131,7 @@ impl<'a> Reader<'a> {
             match found {
                 Ok(len) => return self.spend(len.unwrap_or(0)).map(|()| len.is_some()),
                 Err(Miss) if field == HEADER => self.fill_header(key)?,
-                Err(Miss) => {
-                    let wanted = Window { start: Field::from_slice(field), end: None };
-                    self.fill_members(key, &wanted, Direction::Forward)?;
-                }
+                Err(Miss) => self.fill_member(key, field)?,
             }
         }
     }
@@ -145,6 +150,7 @@ impl<'a> Reader<'a> {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
         let mut remaining = Some(window).filter(|window| !window.is_empty());
+        let mut fill = *FILL_MEMBERS.start();
         while let Some(window) = &remaining {
             let step = self.with_shard(key.shard(), |shard| {
                 let Some(pages) = shard.members(key, self.position)? else { return Ok((0, None)) };
@@ -163,7 +169,10 @@ impl<'a> Reader<'a> {
                     self.spend(cost)?;
                     remaining = rest;
                 }
-                Err(Miss) => self.fill_members(key, window, direction)?,
+                Err(Miss) => {
+                    self.fill_members(key, window, direction, fill)?;
+                    fill = (fill * 2).min(*FILL_MEMBERS.end());
+                }
             }
         }
         Ok(())
@@ -176,7 +185,7 @@ impl<'a> Reader<'a> {
         count: usize,
         out: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        if self.pace == Pace::Quick {
+        if self.pace != Pace::Patient {
             return Err(Interrupted);
         }
         let count = count.max(1);
@@ -237,16 +246,38 @@ impl<'a> Reader<'a> {
         )
     }
 
+    /// One member costs about a tenth of what a range does. So the range is read only once its
+    /// page has shown, by the rows that it has gathered, that it is wanted often.
+    fn fill_member(&mut self, key: Key<'_>, field: &[u8]) -> Result<(), Interrupted> {
+        let position = self.position;
+        let is_popular = self.with_shard(key.shard(), |shard| {
+            let pages = shard.members(key, position).ok().flatten();
+            pages.is_some_and(|pages| pages.page(field).rows.iter().nth(POPULAR_ROWS).is_some())
+        })?;
+        if is_popular {
+            let wanted = Window { start: Field::from_slice(field), end: None };
+            return self.fill_members(key, &wanted, Direction::Forward, *FILL_MEMBERS.start());
+        }
+        self.fill(
+            key,
+            |engine| engine.get(key, field),
+            |shard, prefix, value| {
+                shard.fill_member(key, (position, prefix), field, value.as_deref())
+            },
+        )
+    }
+
     fn fill_members(
         &mut self,
         key: Key<'_>,
         wanted: &Window,
         direction: Direction,
+        most: usize,
     ) -> Result<(), Interrupted> {
         let position = self.position;
         self.fill(
             key,
-            |engine| engine.members(key, wanted, direction),
+            |engine| engine.members(key, wanted, direction, most),
             |shard, prefix, found| {
                 let rows = found.rows.iter().map(|(field, value)| (&field[..], &value[..]));
                 shard.fill_members(key, (position, prefix), &found.window, rows);

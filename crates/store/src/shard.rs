@@ -146,6 +146,19 @@ impl Shard {
         self.headers.insert_base(key, (self.checkpointed, value));
     }
 
+    /// Caches one of the engine's members, or that it has none such, for readers at `position`.
+    pub(crate) fn fill_member(
+        &mut self,
+        key: Key<'_>,
+        (position, prefix): (Position, &Prefix),
+        field: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        let row = Row { field, position: self.checkpointed, value };
+        let number = self.collection_for(key, prefix);
+        self.collections.edit(number, |c| c.at_mut(position).pages.insert_base(row));
+    }
+
     /// Caches all the members that the engine has in `window`, for readers at `position`.
     pub(crate) fn fill_members<'a>(
         &mut self,

@@ -40,6 +40,10 @@ enum Step<'a> {
     Collection(&'a Option<Collection>),
     Heads(&'a Branch),
     Node(&'a Node),
+    /// Memory does not have it, and the filter will say under this tag whether the engine may.
+    Filter(Tag),
+    /// The end: the engine will probably have to be read.
+    Cold,
 }
 
 struct Trail<'a> {
@@ -49,12 +53,21 @@ struct Trail<'a> {
     step: Step<'a>,
 }
 
-/// Brings all that the `goals` lead to into the cache, or at least asks for it.
-pub(crate) fn follow<'a>(goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>) {
+/// Brings all that the `goals` lead to into the cache, or at least asks for it. `cold` is told of
+/// those that are not in memory at all.
+pub(crate) fn follow<'a>(
+    goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>,
+    mut cold: impl FnMut(Tag),
+) {
     let mut trails = SmallVec::<[Trail<'_>; 64]>::new();
     goals.for_each(|(shard, tag, goal)| trails.push(Trail::begin(shard, tag, goal)));
     while !trails.is_empty() {
-        trails.retain(|trail| trail.next_step().map(|step| trail.step = step).is_some());
+        trails.retain(|trail| {
+            if let Step::Cold = trail.step {
+                cold(trail.tag);
+            }
+            trail.next_step().map(|step| trail.step = step).is_some()
+        });
     }
 }
 
@@ -83,10 +96,7 @@ impl<'a> Trail<'a> {
                     Goal::Read | Goal::Member(_) => {}
                 }
                 let Some((_, at)) = headers.index.candidates(self.tag).next() else {
-                    if !matches!(goal, Goal::Replace(_)) {
-                        on_disk.prefetch(self.tag);
-                    }
-                    return None;
+                    return (!matches!(goal, Goal::Replace(_))).then(|| self.ask_filter(self.tag));
                 };
                 headers.chunks.prefetch_chunk(Address(at));
                 Some(Step::Chunk(Address(at)))
@@ -100,8 +110,10 @@ impl<'a> Trail<'a> {
                 None
             }
             (Step::CollectionSlot, _) => {
-                let slot =
-                    collections.slot(collections.index.candidates(self.tag).next()?.1 as u32);
+                let Some((_, number)) = collections.index.candidates(self.tag).next() else {
+                    return Some(self.ask_filter(self.tag.for_members()));
+                };
+                let slot = collections.slot(number as u32);
                 prefetch(slot);
                 Some(Step::Collection(slot))
             }
@@ -113,7 +125,15 @@ impl<'a> Trail<'a> {
             }
             (Step::Heads(_), _) => None,
             (Step::Node(node), _) => enter(node),
+            (Step::Filter(tag), _) => on_disk.may_hold(tag).then_some(Step::Cold),
+            (Step::Cold, _) => None,
         }
+    }
+
+    #[inline]
+    fn ask_filter(&self, tag: Tag) -> Step<'a> {
+        self.shard.on_disk.prefetch(tag);
+        Step::Filter(tag)
     }
 }
 
@@ -122,7 +142,7 @@ fn enter(node: &Node) -> Option<Step<'_>> {
     match node {
         Node::Page(page) => {
             page.rows.prefetch();
-            None
+            (!page.complete).then_some(Step::Cold)
         }
         Node::Branch(branch) => {
             branch.prefetch_heads();

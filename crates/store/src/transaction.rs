@@ -48,7 +48,7 @@ impl<'a> Transaction<'a> {
         }
         let reader = Reader::new(store, locks, pace);
         let log_time_ms = match pace {
-            Pace::Quick => reader.prefix.end.time_ms,
+            Pace::Quick | Pace::Ahead => reader.prefix.end.time_ms,
             Pace::Patient => sequencer.end().time_ms,
         };
         let (writes, change) = (Writes::take_spare(), Totals::default());

@@ -51,7 +51,7 @@ impl Upcoming {
         self.goals.len() >= Self::MOST * 3 / 4
     }
 
-    pub(crate) fn warm(mut self, memory: &Memory) {
+    pub(crate) fn warm(mut self, memory: &Memory, cold: &mut Cold) {
         thread_local!(static RECENT: RefCell<Recent> = const { RefCell::new(Recent([0; 512])) });
         // A key that comes up often is in the cache already, and its shard is wanted by others.
         // Its members may be anywhere, so they are fetched, but with that shard held for no others.
@@ -69,12 +69,28 @@ impl Upcoming {
                 !is_busy
             });
         });
-        fetch(memory, &self.goals);
-        fetch(memory, &of_busy_keys);
+        fetch(memory, &self.goals, cold);
+        fetch(memory, &of_busy_keys, cold);
     }
 }
 
-fn fetch(memory: &Memory, goals: &[(u64, Goal)]) {
+/// The upcoming keys for which the engine will probably have to be read.
+#[derive(Debug, Default)]
+pub struct Cold(SmallVec<[Tag; 16]>);
+
+impl Cold {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether `key` is one. Very rarely it says so of another.
+    pub fn includes(&self, key: &[u8]) -> bool {
+        self.0.contains(&Key::new(key).tag())
+    }
+}
+
+fn fetch(memory: &Memory, goals: &[(u64, Goal)], cold: &mut Cold) {
     if goals.is_empty() {
         return;
     }
@@ -83,7 +99,9 @@ fn fetch(memory: &Memory, goals: &[(u64, Goal)]) {
     for &(hash, goal) in goals {
         locked.extend(memory.try_read(shard_of(hash)).map(|shard| (shard, Tag::of(hash), goal)));
     }
-    trail::follow(locked.iter().map(|(shard, tag, goal)| (&***shard, *tag, *goal)));
+    trail::follow(locked.iter().map(|(shard, tag, goal)| (&***shard, *tag, *goal)), |tag| {
+        cold.0.push(tag)
+    });
 }
 
 /// Some of the hashes that a thread has seen lately.

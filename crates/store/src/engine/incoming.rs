@@ -117,6 +117,9 @@ impl<'a> File<'a> {
     pub(crate) fn finish(mut self) -> Result<Option<PathBuf>, Error> {
         if self.open {
             self.writer.finish()?;
+            // The writer has dropped it from the page cache. A scan of any collection in it will
+            // want it, and so will a merge before long, and only the merge can afford to wait.
+            io::copy(&mut fs::File::open(&self.path)?, &mut io::sink())?;
         }
         Ok(self.open.then_some(self.path))
     }

@@ -1,0 +1,123 @@
+//! Brings into memory what a group of requests will miss there, before any of them runs.
+//!
+//! A command that names a cold key is rehearsed by itself, with no locks, and its reply is thrown
+//! away. While the engine's files are in the page cache, that is done on the spot and only for
+//! writes, which would otherwise fail with their locks held and be rehearsed whole. Once reads wait
+//! for a disk it is done on threads that may block, several at once, and only this connection waits.
+
+use std::sync::Arc;
+
+use abreast_cluster::{Service, wall_ms};
+use abreast_commands::{Access, Command};
+use abreast_resp::{Protocol, Reply};
+use abreast_store::{Cold, Pace};
+use tokio::task::JoinHandle;
+
+use crate::input::Request;
+
+/// Waking a thread costs about as much as a read does, so each is given a few.
+const READS_A_THREAD: usize = 3;
+/// The most threads that one connection takes.
+const MOST_THREADS: usize = 8;
+/// A larger request is not worth copying. It will have a thread of its own.
+const MOST_BYTES: usize = 16 << 10;
+
+/// Rehearsals that are under way on other threads.
+pub(crate) struct DiskReads(Vec<JoinHandle<()>>);
+
+impl DiskReads {
+    pub(crate) async fn finish(self) {
+        for thread in self.0 {
+            thread.await.expect("a request does not panic");
+        }
+    }
+}
+
+/// A command with a copy of its name and arguments.
+type Rehearsal = (&'static Command, Vec<Vec<u8>>);
+
+/// Brings in what `requests` need of the `cold` keys, or starts to.
+pub(crate) fn read_ahead<'a>(
+    service: &Arc<Service>,
+    cold: &Cold,
+    requests: impl Iterator<Item = Request<'a>>,
+) -> Option<DiskReads> {
+    let requests = requests.filter(|request| request.bytes.len() <= MOST_BYTES);
+    let (mut rehearsals, mut scratch) = (Vec::new(), Vec::new());
+    let is_slow = service.store.is_disk_slow();
+    for request in requests.filter_map(data_command) {
+        let command = request.command.expect("it is a data command");
+        if is_slow {
+            request.with_args(|args| plan(command, args, cold, &mut rehearsals));
+        } else if command.access == Access::Write {
+            request.with_args(|args| {
+                let mut is_cold = false;
+                command.keys(args, |key| is_cold |= cold.includes(key));
+                if is_cold {
+                    rehearse(service, command, args, Pace::Quick, &mut scratch);
+                }
+            });
+        }
+    }
+    (!rehearsals.is_empty()).then(|| start(service, rehearsals))
+}
+
+/// The data command that a request is, or that its `AT` wraps.
+fn data_command(mut request: Request<'_>) -> Option<Request<'_>> {
+    if request.command?.name == "at" {
+        request.places = request.places.get(3..)?;
+        request.command = Command::find(&request.bytes[request.places.first()?.clone()]);
+    }
+    let command = request.command?;
+    (command.access != Access::Server && command.accepts(request.places.len())).then_some(request)
+}
+
+fn plan(command: &'static Command, args: &[&[u8]], cold: &Cold, rehearsals: &mut Vec<Rehearsal>) {
+    let mut keys = 0;
+    command.keys(args, |_| keys += 1);
+    command.keys(args, |key| match keys {
+        _ if !cold.includes(key) => {}
+        1 => rehearsals.push((command, args.iter().map(|arg| arg.to_vec()).collect())),
+        // Rehearsed whole, it would read its keys one after another.
+        _ => {
+            let exists = Command::find(b"exists").expect("it is a command");
+            rehearsals.push((exists, vec![exists.name.into(), key.to_vec()]));
+        }
+    });
+}
+
+fn start(service: &Arc<Service>, mut rehearsals: Vec<Rehearsal>) -> DiskReads {
+    let share = rehearsals.len().div_ceil(MOST_THREADS).max(READS_A_THREAD);
+    let mut threads = Vec::new();
+    while !rehearsals.is_empty() {
+        let (service, share) =
+            (service.clone(), rehearsals.split_off(rehearsals.len().saturating_sub(share)));
+        threads.push(tokio::task::spawn_blocking(move || {
+            let mut scratch = Vec::new();
+            for (command, args) in share {
+                let args: Vec<_> = args.iter().map(Vec::as_slice).collect();
+                rehearse(&service, command, &args, Pace::Ahead, &mut scratch);
+            }
+        }));
+    }
+    DiskReads(threads)
+}
+
+/// If it is interrupted, the request itself will read the rest.
+fn rehearse(
+    service: &Service,
+    command: &Command,
+    args: &[&[u8]],
+    pace: Pace,
+    scratch: &mut Vec<u8>,
+) {
+    scratch.clear();
+    let (store, reply) = (&service.store, &mut Reply::new(scratch, Protocol::Resp2));
+    if command.access == Access::Read {
+        _ = command.run(&mut store.snapshot(pace), args, reply);
+    } else if let Some(sequencer) = &service.sequencer
+        && let Ok(mut rehearsal) = store.rehearse(sequencer, wall_ms(), pace)
+    {
+        _ = command.run(&mut rehearsal, args, reply);
+    }
+}
