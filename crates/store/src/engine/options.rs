@@ -29,7 +29,7 @@ pub(super) fn common() -> Result<Options, Error> {
     options.set_compression_type(DBCompressionType::Lz4);
     // Every checkpoint overlaps all the data, so levels would rewrite most of it each time.
     options.set_compaction_style(DBCompactionStyle::Universal);
-    options.set_level_zero_file_num_compaction_trigger(4);
+    options.set_level_zero_file_num_compaction_trigger(8);
     // Checkpoints wait in `is_overloaded` instead.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
@@ -49,7 +49,7 @@ pub(super) fn common() -> Result<Options, Error> {
 pub(super) fn families() -> Result<Vec<ColumnFamilyDescriptor>, Error> {
     let mut common = common()?;
     let family = |(part, name): (usize, &str)| {
-        let (width, growth, most_runs) = (4 + part % 4, 150 + 20 * part, STALL_AFTER / 2);
+        let (width, growth, most_runs) = (8 + part / 2, 200 + 20 * part, STALL_AFTER * 3 / 4);
         let options = common.get_options_from_string(format!(
             "compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize; \
              size_ratio=100; min_merge_width={width}; max_read_amp={most_runs}; \
