@@ -40,7 +40,7 @@ impl Scope {
         match (self.everything, pace) {
             (false, _) => self.shards.sort_unstable(),
             (true, Pace::Patient) => self.shards = (0..SHARDS as u16).collect(),
-            (true, Pace::Quick) => return Err(Interrupted),
+            (true, Pace::Quick | Pace::Ahead) => return Err(Interrupted),
         }
         self.shards.dedup();
         let mut locks = Locks(SmallVec::new());

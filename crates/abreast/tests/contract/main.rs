@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod cold;
 mod connections;
 mod damage;
 mod operating;
