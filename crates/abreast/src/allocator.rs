@@ -5,6 +5,7 @@
 //! that grows by 100 MB a second touches fifty of them a second, mostly with a hot key locked, and
 //! that was its slowest 1% of requests. So a thread of its own touches memory before it is needed.
 
+use std::collections::HashSet;
 use std::hint::black_box;
 use std::time::Duration;
 
@@ -13,13 +14,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Huge pages and the reserve cost some hundreds of MiB, which a smaller node cannot afford.
 const PLENTY: u64 = 2 << 30;
-/// Half of the largest reserve: about a second's growth at full load.
-const MAX_BLOCK: u64 = 128 << 20;
+/// The largest reserve: two seconds' growth at full load.
+const MAX_RESERVE: u64 = 256 << 20;
+/// Just under the 32 MiB in which the allocator gives its address space out.
+const BLOCK: usize = 31 << 20;
 const PAGE: usize = 4 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 /// One thread could not keep up with a slow host.
 const TOUCHERS: usize = 4;
-const POLL: Duration = Duration::from_millis(20);
+const POLL: Duration = Duration::from_millis(10);
 
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
 pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
@@ -30,8 +33,8 @@ pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
         return Ok(());
     }
     set_purge_delay(None);
-    let block = (memory / 64).min(MAX_BLOCK) as usize;
-    std::thread::Builder::new().name("reserve".into()).spawn(move || keep_reserve(block)).map(drop)
+    let blocks = (memory / 32).min(MAX_RESERVE) as usize / BLOCK;
+    std::thread::Builder::new().name("reserve".into()).spawn(move || keep_reserve(blocks)).map(drop)
 }
 
 /// Sets how long freed memory is kept before it goes back to the system. With none it is for ever.
@@ -44,25 +47,21 @@ fn set_purge_delay(delay: Option<Duration>) {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, delay_ms) };
 }
 
-/// The allocator hands out the lowest free addresses first. So a large block lies where the next
-/// allocations will, and a second one where those after them will. The second is touched while
-/// the first is free for others to use. If that guess is wrong, it costs only time.
-fn keep_reserve(block: usize) {
-    touch(&mut Vec::with_capacity(block));
-    let mut last_touched = 0;
+/// The allocator uses addresses that it has used before in preference to new ones. So these blocks
+/// lie where the next allocations will, and once they are touched and freed, those find their
+/// memory ready. If that guess is wrong, it costs only time.
+fn keep_reserve(blocks: usize) {
+    let mut touched = HashSet::new();
     loop {
-        let next = black_box(Vec::<u8>::with_capacity(block));
-        let mut after_that = Vec::with_capacity(block);
-        drop(next);
-        if std::mem::replace(&mut last_touched, after_that.as_ptr() as usize) != last_touched {
-            touch(&mut after_that);
-        }
-        drop(after_that);
+        let mut new: Vec<Vec<u8>> = (0..blocks).map(|_| Vec::with_capacity(BLOCK)).collect();
+        new.retain(|block| touched.insert(block.as_ptr().addr()));
+        // Each is freed as soon as it is ready.
+        new.into_iter().for_each(touch);
         std::thread::sleep(POLL);
     }
 }
 
-fn touch(block: &mut Vec<u8>) {
+fn touch(mut block: Vec<u8>) {
     let huge_pages = parking_lot::Mutex::new(block.spare_capacity_mut().chunks_mut(HUGE_PAGE));
     let work = || {
         while let Some(huge_page) = { huge_pages.lock().next() } {

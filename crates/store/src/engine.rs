@@ -36,7 +36,7 @@ const STEPS_A_SEEK: usize = 256;
 /// The column families, in the order of their hashes.
 const FAMILIES: [&str; PARTS] = ["default", "1", "2", "3", "4", "5", "6", "7"];
 /// With this many unmerged files in one part, new checkpoints have to wait.
-const STALL_AFTER: u64 = 32;
+const STALL_AFTER: u64 = 48;
 
 /// Appends the engine's name for an object.
 pub(crate) fn put_name(out: &mut Vec<u8>, key: Key<'_>, field: &[u8]) {

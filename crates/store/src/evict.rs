@@ -23,6 +23,7 @@ use crate::{Error, Shared};
 /// However small the budget, it may be overrun by this much before writers have to wait.
 const SLACK: u64 = 64 << 20;
 const POLL: Duration = Duration::from_millis(10);
+const COLLECTING_PAUSE: Duration = Duration::from_micros(400);
 /// In this many visits to a shard, the hand passes each collection once and each header twice.
 /// A page costs more to read again than a header does, and holds more.
 const VISITS_A_LAP: usize = 64;
@@ -77,7 +78,10 @@ impl Evictor<'_> {
                 return Ok(());
             }
             self.store.set_overfull(false);
-            if !collected {
+            if collected {
+                // All at once, the copying would take a core from clients on every node together.
+                self.store.pause(COLLECTING_PAUSE)?;
+            } else {
                 self.store.pause(POLL)?;
                 if self.store.memory.bytes() > self.store.budget / 4 {
                     self.budget = room(self.store, self.engine);

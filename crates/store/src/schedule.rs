@@ -11,7 +11,7 @@ use crate::checkpoint::PARTS;
 use crate::key::SHARDS;
 
 /// About what one thread needs to checkpoint one ordinary record.
-const WORK_A_RECORD: Duration = Duration::from_micros(3);
+const WORK_A_RECORD: Duration = Duration::from_micros(2);
 /// Shorter waits are put off until they add up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
 
@@ -55,7 +55,7 @@ mod tests {
     fn threads_follow_the_rate_and_the_backlog() {
         let at_rate = |records| Schedule::new(records, Duration::from_secs(1), false);
         assert_eq!(at_rate(400_000).threads(1), 2);
-        assert_eq!(at_rate(1_500_000).threads(1), 6);
+        assert_eq!(at_rate(2_500_000).threads(1), 6);
         assert_eq!(at_rate(10).threads(3), PARTS);
         assert_eq!(Schedule::new(1, Duration::ZERO, false).threads(1), PARTS);
     }

@@ -29,11 +29,12 @@ pub(super) fn common() -> Result<Options, Error> {
     options.set_compression_type(DBCompressionType::Lz4);
     // Every checkpoint overlaps all the data, so levels would rewrite most of it each time.
     options.set_compaction_style(DBCompactionStyle::Universal);
-    options.set_level_zero_file_num_compaction_trigger(8);
     // Checkpoints wait in `is_overloaded` instead.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
-    options.set_soft_pending_compaction_bytes_limit(0);
+    // With no limit at all here, every compaction would get all the threads. This way they run
+    // one at a time until they fall behind, and take no burst of cores from clients.
+    options.set_soft_pending_compaction_bytes_limit(1 << 60);
     options.set_hard_pending_compaction_bytes_limit(0);
     options.set_target_file_size_base(128 << 20);
     options.set_max_background_jobs(5);
@@ -44,15 +45,18 @@ pub(super) fn common() -> Result<Options, Error> {
     Ok(options.get_options_from_string(INDEX_SEARCH)?)
 }
 
-/// Each part merges files of about one size, several at a time. The parts differ in how many, and
-/// in when they merge everything, so that they do not all want cores and disk space at once.
+/// Each part lets a dozen or more checkpoints pile up, and then merges those of about one size.
+/// Every node pays for a merge, whereas only a miss pays for another file, with one look at a
+/// filter. The parts differ in how long they wait, and in when they merge everything, so that they
+/// do not all want cores and disk space at once.
 pub(super) fn families() -> Result<Vec<ColumnFamilyDescriptor>, Error> {
     let mut common = common()?;
     let family = |(part, name): (usize, &str)| {
-        let (width, growth, most_runs) = (8 + part / 2, 200 + 20 * part, STALL_AFTER * 3 / 4);
+        let (runs, growth, most_runs) = (12 + part * 3 / 2, 200 + 20 * part, STALL_AFTER * 2 / 3);
         let options = common.get_options_from_string(format!(
-            "compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize; \
-             size_ratio=100; min_merge_width={width}; max_read_amp={most_runs}; \
+            "level0_file_num_compaction_trigger={runs}; \
+             compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize; \
+             size_ratio=100; min_merge_width=8; max_read_amp={most_runs}; \
              max_size_amplification_percent={growth}}}"
         ))?;
         Ok(ColumnFamilyDescriptor::new(name, options))
