@@ -44,14 +44,17 @@ An overloaded node should say `TRYAGAIN`, and a bulk load, which retries nothing
 | the queue keeps growing | it grows only until TCP stops the sender. From then on it grows in the client, unseen, and looks just like a loader's |
 | **the client has asked, with `CLIENT MAX-DELAY`, and the node has been behind with it for that long** | chosen: only the client knows which it is |
 
-Offered 130,000 writes a second with their reads, two runs each:
+Offered 130,000 writes a second with their reads, for 10 s:
 
 | | writes/s | longest wait for an ack |
 | --- | --- | --- |
-| by default | 75,512; 57,151 | 5 and 7 s after 10 s, and growing |
-| `--max-delay-ms 500` | 55,587; 41,053 | 0.6 and 0.7 s, and steady |
+| by default | 75,512; 57,151; 56,136; 58,413 | 5 to 7 s, and growing |
+| `--max-delay-ms 500` | 49,318; 60,869; 66,596 | 0.5 to 0.7 s, and steady |
+| the same, with earlier rules for having caught up | 55,587; 41,053; 41,157 | 0.6, 0.7 and 5 s |
 
-So refusing costs a quarter of the throughput. A node that cannot even refuse as fast as requests come does no real work for those connections.
+So refusing costs up to a quarter of the throughput; the noise allows no closer figure. A node that cannot even refuse as fast as requests
+come does no real work for those connections.
 
 **What failed.** At first an empty socket meant that the node had caught up. But refusing outruns the network, and waits still grew to 4 s.
-Now a connection that refuses gives way before it looks, and a large read proves nothing.
+So a connection that refuses now gives way before it looks. A client that always has a few requests under way may never leave its socket
+empty, so a small read was then taken as catching up too, and waits grew to 5 s again. It now takes two small reads in a row.

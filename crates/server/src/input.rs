@@ -20,8 +20,8 @@ use crate::output::KEEP_BYTES;
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
 
-/// A read of less than this that empties the socket shows that the client had no more to send.
-/// After a larger one, it may only have been waiting for room.
+/// A client that sent this much at once may have more, and only be waiting for room. So may one
+/// whose next read is small, since that can be the rest of the same lot.
 const BLOCKED_BYTES: usize = 32 << 10;
 
 /// How many inputs a thread keeps for the connections that have none.
@@ -74,13 +74,15 @@ pub(crate) struct Input {
     error: Option<ProtocolError>,
     /// When work began, if no read has reached the end of the requests since.
     behind_since: Option<Instant>,
+    /// Whether the last read filled the buffer, or was of [`BLOCKED_BYTES`].
+    read_much: bool,
 }
 
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
         let (bytes, start, parsed_to, group, answered, error) = Default::default();
-        let (parser, behind_since) = (Parser::new(limits), None);
-        Self { bytes, start, parsed_to, parser, group, answered, error, behind_since }
+        let (parser, behind_since, read_much) = (Parser::new(limits), None, false);
+        Self { bytes, start, parsed_to, parser, group, answered, error, behind_since, read_much }
     }
 
     /// Applies to the requests that have not been parsed yet.
@@ -160,9 +162,9 @@ impl Input {
                 *self = spare;
             }
             let read = pin!(reader.read_buf(self.buffer())).poll(context);
-            let filled = self.bytes.len() == self.bytes.capacity();
-            if !filled && !matches!(read, Poll::Ready(Ok(BLOCKED_BYTES..))) {
-                self.behind_since = None;
+            match read {
+                Poll::Ready(Ok(len)) => self.note_read(len),
+                _ => (self.behind_since, self.read_much) = (None, false),
             }
             if read.is_pending() && self.bytes.is_empty() {
                 let spare = std::mem::replace(self, Self::new(REQUEST_LIMITS));
@@ -173,6 +175,13 @@ impl Input {
             read
         })
         .await
+    }
+
+    fn note_read(&mut self, len: usize) {
+        let much = len >= BLOCKED_BYTES || self.bytes.len() == self.bytes.capacity();
+        if !std::mem::replace(&mut self.read_much, much) && !much {
+            self.behind_since = None;
+        }
     }
 
     /// The buffer to read more into.
