@@ -147,9 +147,11 @@ impl Driver {
     }
 
     fn send(&mut self, to: Name, envelope: Envelope) {
-        match self.streams.get(&to).and_then(|stream| stream.outflow.as_ref()) {
-            Some(outflow) if envelope.is_commit() => outflow.enclose(envelope),
-            _ => self.peers.send(to, Note::Protocol(envelope)),
+        match self.streams.get(&to).filter(|_| envelope.is_commit()) {
+            Some(Stream { outflow: Some(outflow), .. }) => outflow.enclose(envelope),
+            // A node that waits for a checkpoint has no use for it.
+            Some(Stream { outflow: None, .. }) => {}
+            None => self.peers.send(to, Note::Protocol(envelope)),
         }
     }
 
