@@ -7,8 +7,12 @@
 //! On a full machine a read is also slow whenever its thread loses the core. More threads would make
 //! that worse, so a slow read counts only if the system says that the thread did read a disk.
 
+use std::cell::Cell;
+use std::ffi::c_long;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
+
+use nix::sys::resource::{UsageWho, getrusage};
 
 /// A read that took longer has waited for something.
 const SLOW: Duration = Duration::from_micros(100);
@@ -43,18 +47,10 @@ impl DiskSpeed {
 }
 
 /// Whether this thread has had a disk read for it since it last asked.
-#[cfg(target_os = "linux")]
 fn has_read_a_disk() -> bool {
-    use nix::sys::resource::{UsageWho, getrusage};
-
-    thread_local!(static BLOCKS: std::cell::Cell<std::ffi::c_long> = const { std::cell::Cell::new(0) });
+    thread_local!(static BLOCKS: Cell<c_long> = const { Cell::new(0) });
     let blocks = getrusage(UsageWho::RUSAGE_THREAD).map(|usage| usage.block_reads());
     blocks.ok().is_none_or(|blocks| BLOCKS.replace(blocks) != blocks)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn has_read_a_disk() -> bool {
-    true
 }
 
 #[cfg(test)]
@@ -73,7 +69,6 @@ mod tests {
     }
 
     #[test]
-    #[cfg(target_os = "linux")]
     fn losing_the_core_is_not_taken_for_a_slow_disk() {
         let speed = DiskSpeed::default();
         (0..100).for_each(|_| speed.note(Duration::from_millis(3)));

@@ -246,7 +246,8 @@ impl Engine {
         self.numbers(properties::ESTIMATE_TABLE_READERS_MEM).sum()
     }
 
-    /// The size of the checkpoints that have not been merged yet.
+    /// The size of the sorted runs beyond the oldest six of each part, which is how many RocksDB
+    /// has levels for. It rises and falls as checkpoints come and are merged.
     pub(crate) fn compaction_debt(&self) -> u64 {
         let files = self.db.live_files().unwrap_or_default();
         files.iter().filter(|file| file.level == 0).map(|file| file.size as u64).sum()

@@ -5,17 +5,21 @@
 //! taken. A start that finds the flag takes those that are left. Taking one twice changes nothing,
 //! since it holds final values and nothing newer has come since.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use abreast_log::Mark;
 use rocksdb::{IngestExternalFileOptions, SstFileWriter};
+use rustix::fs::{Advice, fadvise};
 
 use super::{Engine, MARK, PARTS};
 use crate::Error;
 
 const FLAG: &str = "incoming.complete";
+/// The system may ignore what is asked for at once beyond its read-ahead, of which this is the default.
+const READ_BACK_STEP: NonZeroU64 = NonZeroU64::new(128 << 10).unwrap();
 
 impl Engine {
     fn incoming(&self, part: usize) -> PathBuf {
@@ -117,12 +121,21 @@ impl<'a> File<'a> {
     pub(crate) fn finish(mut self) -> Result<Option<PathBuf>, Error> {
         if self.open {
             self.writer.finish()?;
-            // The writer has dropped it from the page cache. A scan of any collection in it will
-            // want it, and so will a merge before long, and only the merge can afford to wait.
-            io::copy(&mut fs::File::open(&self.path)?, &mut io::sink())?;
+            read_back(&self.path)?;
         }
         Ok(self.open.then_some(self.path))
     }
+}
+
+/// The writer drops its file from the page cache. A scan of any collection in it will want it, and
+/// so will a merge before long, and only the merge can afford to wait.
+fn read_back(path: &Path) -> io::Result<()> {
+    let file = fs::File::open(path)?;
+    for offset in (0..file.metadata()?.len()).step_by(READ_BACK_STEP.get() as usize) {
+        // It is only advice.
+        _ = fadvise(&file, offset, Some(READ_BACK_STEP), Advice::WillNeed);
+    }
+    Ok(())
 }
 
 #[cfg(test)]
