@@ -144,12 +144,22 @@ impl Chunk {
     }
 }
 
+/// The two kinds of version, which never share a chunk. One write keeps its whole chunk until the
+/// next checkpoint, so a trickle of them would otherwise keep everything that is read meanwhile.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    /// After the checkpoint.
+    Written,
+    /// The engine has it: it was read from there, or is being moved.
+    Saved,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Chunks {
     /// By number.
     all: Vec<Chunk>,
-    /// The number of the one that is appended to.
-    open: Option<u32>,
+    /// For each [`Kind`], the number of the one that is appended to.
+    open: [Option<u32>; 2],
     last_serial: u32,
     bytes: usize,
     free: Vec<u32>,
@@ -170,11 +180,13 @@ impl Chunks {
     }
 
     #[inline]
-    pub(crate) fn append(&mut self, version: Version<'_>) -> Address {
+    pub(crate) fn append(&mut self, version: Version<'_>, kind: Kind) -> Address {
         let size = version.size();
         let fits = |chunk: &Chunk| chunk.capacity() - chunk.bytes.len() >= size;
-        let open = self.open.map(|number| number as usize).filter(|at| fits(&self.all[*at]));
-        let number = open.unwrap_or_else(|| self.begin_chunk(size));
+        let open = self.open[kind as usize]
+            .map(|number| number as usize)
+            .filter(|at| fits(&self.all[*at]));
+        let number = open.unwrap_or_else(|| self.begin_chunk(size, kind));
         let Chunk { bytes, newest, replaced_bytes, .. } = &mut self.all[number];
         let address = Address::new(number, bytes.len());
         bytes.extend_from_slice(&version.links.encode());
@@ -189,7 +201,7 @@ impl Chunks {
 
     /// Makes a chunk with room for a version of `size`.
     #[cold]
-    fn begin_chunk(&mut self, size: usize) -> usize {
+    fn begin_chunk(&mut self, size: usize, kind: Kind) -> usize {
         let usual = (self.bytes / 12).next_power_of_two().clamp(MIN_CHUNK, MAX_CHUNK);
         let is_shared = size <= usual / 4;
         let bytes = Vec::with_capacity(if is_shared { usual } else { size });
@@ -199,7 +211,9 @@ impl Chunks {
         self.all.resize_with(self.all.len().max(number + 1), Chunk::default);
         self.bytes += bytes.capacity() + size_of::<Chunk>();
         self.put_back(number, Chunk { bytes, ..Chunk::default() });
-        self.open = if is_shared { Some(number as u32) } else { self.open };
+        if is_shared {
+            self.open[kind as usize] = Some(number as u32);
+        }
         number
     }
 
@@ -256,7 +270,7 @@ impl Chunks {
     /// it is [put back](Self::put_back) or [released](Self::release).
     pub(crate) fn take(&mut self, number: usize, position: Position) -> Option<Chunk> {
         let chunk = Some(&mut self.all[number]).filter(|chunk| chunk.newest <= position)?;
-        self.open.take_if(|open| *open as usize == number);
+        self.open = self.open.map(|open| open.filter(|open| *open as usize != number));
         Some(std::mem::take(chunk))
     }
 
@@ -286,7 +300,7 @@ impl Chunks {
     /// Prefetches what [`prefetch_end`](Self::prefetch_end) reads.
     #[inline]
     pub(crate) fn prefetch_open(&self) {
-        if let Some(open) = self.open {
+        if let Some(open) = self.open[Kind::Written as usize] {
             prefetch_for_writing(&raw const self.all[open as usize], size_of::<Chunk>());
         }
     }
@@ -294,7 +308,7 @@ impl Chunks {
     /// Prefetches where a version with `payload` bytes of key and value will go.
     #[inline]
     pub(crate) fn prefetch_end(&self, payload: usize) {
-        if let Some(open) = self.open {
+        if let Some(open) = self.open[Kind::Written as usize] {
             let end = self.all[open as usize].bytes.as_ptr_range().end;
             prefetch_for_writing(end, LENGTHS + 2 + payload);
         }

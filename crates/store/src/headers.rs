@@ -9,15 +9,21 @@
 
 use abreast_log::Position;
 
-use crate::chunks::{Address, Chunk, Chunks, Links, Version};
+use crate::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
 use crate::index::{Index, Place};
 use crate::key::Key;
+
+#[cfg(test)]
+mod tests;
 
 #[derive(Debug, Default)]
 pub(crate) struct Headers {
     pub(crate) index: Index,
     pub(crate) chunks: Chunks,
 }
+
+/// Is shown each key that is evicted, with its last version.
+type OnEvict<'a> = &'a mut dyn FnMut(Key<'_>, Version<'_>);
 
 /// Where among a key's versions a position falls.
 struct Gap {
@@ -89,23 +95,29 @@ impl Headers {
             gap.older = outdone.links.older.map(|at| (at, self.chunks.read(at).links.position));
             self.chunks.relink(at, |links| *links = Links::VOID);
         }
-        self.link(key, (position, value), &gap);
+        self.link(key, (position, value), &gap, Kind::Written);
     }
 
     /// Adds the engine's version, as of the checkpoint, unless one that old is here already.
     pub(crate) fn insert_base(&mut self, key: Key<'_>, base: (Position, Option<&[u8]>)) {
         let gap = self.gap(key, base.0);
         if gap.older.is_none() {
-            self.link(key, base, &gap);
+            self.link(key, base, &gap, Kind::Saved);
         }
     }
 
     #[inline]
-    fn link(&mut self, key: Key<'_>, (position, value): (Position, Option<&[u8]>), gap: &Gap) {
+    fn link(
+        &mut self,
+        key: Key<'_>,
+        (position, value): (Position, Option<&[u8]>),
+        gap: &Gap,
+        kind: Kind,
+    ) {
         let (older, newer) = (gap.older.map(|(at, _)| at), gap.newer.map(|(at, _)| at));
         let replaced = gap.newer.map_or(Position::MAX, |(_, position)| position);
         let links = Links { position, replaced, older, newer };
-        let at = self.chunks.append(Version { key: key.bytes, value, links });
+        let at = self.chunks.append(Version { key: key.bytes, value, links }, kind);
         if let Some(older) = older {
             self.chunks.relink(older, |links| (links.replaced, links.newer) = (position, Some(at)));
         }
@@ -145,13 +157,13 @@ impl Headers {
     }
 
     /// Empties a chunk, unless it has a version after `checkpointed`, and returns it to be freed.
-    /// What is still wanted moves to the open chunk. With `evict`, a key is wanted only if it has
+    /// What is still wanted moves to another. With `evict`, a key is wanted only if it has
     /// been read since the last time, and `evict` is shown the others.
     pub(crate) fn clean(
         &mut self,
         number: usize,
         checkpointed: Position,
-        mut evict: Option<&mut dyn FnMut(Key<'_>, Version<'_>)>,
+        mut evict: Option<OnEvict<'_>>,
     ) -> Option<Chunk> {
         let chunk = self.chunks.take(number, checkpointed)?;
         let (mut wanted, mut count) = (Vec::new(), 0);
@@ -178,7 +190,7 @@ impl Headers {
         }
         for (from, key, version) in wanted {
             let links = Links { older: None, ..version.links };
-            let to = self.chunks.append(Version { links, ..version });
+            let to = self.chunks.append(Version { links, ..version }, Kind::Saved);
             match links.newer {
                 Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
                 None => self.index.set(self.index.place_of(key.tag(), from.0), to.0),

@@ -1,0 +1,186 @@
+//! One shard's headers against a plain map, at every position that may be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::prelude::*;
+
+use super::*;
+
+const KEYS: u32 = 40;
+
+type Value = Option<Vec<u8>>;
+
+#[derive(Default)]
+struct Model {
+    headers: Headers,
+    /// Every version that has not been rolled back, by key and position.
+    log: BTreeMap<(Vec<u8>, Position), Value>,
+    /// The checkpoint, and the end of each batch since.
+    ends: Vec<Position>,
+    /// The filter, with no false positives to hide a version that was lost.
+    on_disk: BTreeSet<Vec<u8>>,
+    evictions: usize,
+}
+
+/// Pairs of keys that the index cannot tell apart, some of them long.
+fn keys() -> Vec<Vec<u8>> {
+    let mut seen = BTreeMap::new();
+    let pairs = (0_u32..).filter_map(|number| {
+        let key = number.to_le_bytes().repeat(if number % 8 == 0 { 50 } else { 1 });
+        let twin = seen.insert(Key::new(&key).tag().bits() >> 8, key.clone())?;
+        Some([twin, key])
+    });
+    pairs.flatten().take(KEYS as usize).collect()
+}
+
+fn any_value(rng: &mut SmallRng) -> Value {
+    let len = match rng.random_range(0..200) {
+        0 => 70_000,
+        1..30 => return None,
+        30..60 => rng.random_range(0..300),
+        _ => 8,
+    };
+    Some(vec![rng.random(); len])
+}
+
+impl Model {
+    fn checkpointed(&self) -> Position {
+        self.ends[0]
+    }
+
+    fn expected(&self, key: &[u8], position: Position) -> Value {
+        let mut versions =
+            self.log.range((key.to_vec(), Position::ZERO)..=(key.to_vec(), position));
+        versions.next_back().and_then(|(_, value)| value.clone())
+    }
+
+    /// Installs a few batches in any order, with cleaning and reads of older positions in between.
+    fn write(&mut self, keys: &[Vec<u8>], rng: &mut SmallRng) {
+        let (mut writes, mut ends) = (Vec::new(), Vec::new());
+        let mut end = *self.ends.last().unwrap();
+        for _ in 0..rng.random_range(1..4) {
+            let batch = (end.next(), end + rng.random_range(1..12));
+            let among = &keys[..rng.random_range(1..=keys.len())];
+            for position in (batch.0.0..=batch.1.0).map(Position) {
+                writes.push((among.choose(rng).unwrap(), position, any_value(rng), batch));
+            }
+            end = batch.1;
+            ends.push(end);
+        }
+        writes.shuffle(rng);
+        for (key, position, value, batch) in writes {
+            self.headers.insert(Key::new(key), (position, value.as_deref()), batch);
+            self.log.insert((key.clone(), position), value);
+            match rng.random_range(0..10) {
+                0 => self.clean(rng),
+                1 => self.read(key),
+                _ => {}
+            }
+        }
+        self.ends.extend(ends);
+    }
+
+    /// Reads as a reader does, with a fill where memory cannot answer.
+    fn read(&mut self, bytes: &[u8]) {
+        let (key, checkpointed) = (Key::new(bytes), self.checkpointed());
+        for &position in self.ends.iter().rev() {
+            if self.headers.get(key, position).is_none() && self.on_disk.contains(bytes) {
+                let saved = self.expected(bytes, checkpointed);
+                self.headers.insert_base(key, (checkpointed, saved.as_deref()));
+            }
+            let found = self.headers.get(key, position).and_then(|version| version.value);
+            assert!(found == self.expected(bytes, position).as_deref(), "{bytes:?} at {position}");
+        }
+    }
+
+    fn clean(&mut self, rng: &mut SmallRng) {
+        let (checkpointed, chunks) = (self.checkpointed(), &self.headers.chunks);
+        if rng.random() {
+            for number in chunks.wasteful(checkpointed).collect::<Vec<_>>() {
+                self.headers.clean(number, checkpointed, None);
+            }
+        } else if let Some(oldest) = chunks.oldest(checkpointed) {
+            let mut evict = |key: Key<'_>, version: Version<'_>| {
+                self.on_disk.extend(version.value.map(|_| key.bytes.to_vec()));
+                self.evictions += 1;
+            };
+            self.headers.clean(oldest, checkpointed, Some(&mut evict));
+        }
+    }
+
+    /// Checks that a checkpoint would find each key that has changed, once.
+    fn checkpoint(&mut self, index: usize) {
+        let (from, to, chunks) = (self.checkpointed(), self.ends[index], &self.headers.chunks);
+        let is_in_span = |position| position > from && position <= to;
+        let versions =
+            chunks.newer_than(from).flat_map(|number| chunks.get(number).versions(number));
+        let mut saved: Vec<_> = versions
+            .filter(|(_, version)| {
+                is_in_span(version.links.position) && version.links.replaced > to
+            })
+            .map(|(_, version)| (version.key.to_vec(), version.value.map(<[u8]>::to_vec)))
+            .collect();
+        saved.sort();
+        let changed = self.log.iter().filter(|((_, position), _)| is_in_span(*position));
+        let changed: BTreeMap<_, _> =
+            changed.map(|((key, _), value)| (key.clone(), value.clone())).collect();
+        assert!(saved == Vec::from_iter(changed), "the checkpoint from {from} to {to}");
+        self.ends.drain(..index);
+    }
+
+    fn roll_back(&mut self, index: usize) {
+        self.ends.truncate(index + 1);
+        self.headers.roll_back(self.ends[index]);
+        self.log.retain(|(_, position), _| *position <= self.ends[index]);
+    }
+
+    /// Evicts all that can be.
+    fn evict_all(&mut self) {
+        while let Some(oldest) = self.headers.chunks.oldest(self.checkpointed()) {
+            self.headers.clean(oldest, self.checkpointed(), Some(&mut |_, _| {}));
+        }
+    }
+}
+
+#[test]
+fn they_match_a_plain_map() {
+    let keys = keys();
+    for seed in 0..100 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut model = Model { ends: vec![Position::ZERO], ..Model::default() };
+        for _ in 0..500 {
+            match rng.random_range(0..20) {
+                0..4 => model.write(&keys, rng),
+                4..7 => model.checkpoint(rng.random_range(0..model.ends.len())),
+                7 => model.roll_back(rng.random_range(0..model.ends.len())),
+                8..12 => keys.iter().filter(|_| rng.random_ratio(1, 8)).for_each(|k| model.read(k)),
+                _ => (0..5).for_each(|_| model.clean(rng)),
+            }
+        }
+        keys.iter().for_each(|key| model.read(key));
+        assert!(model.evictions > 50, "seed {seed} shows little");
+
+        // A chunk with versions that were rolled back waits for their positions to be passed.
+        model.ends = vec![Position(1 << 40)];
+        model.evict_all();
+        assert_eq!(model.headers.chunks.bytes(), 0, "seed {seed}");
+        assert!(keys.iter().all(|key| model.headers.get(Key::new(key), Position::MAX).is_none()));
+    }
+}
+
+/// The next checkpoint may be ten seconds off, and reads are never held back.
+#[test]
+fn a_trickle_of_writes_does_not_pin_what_is_read() {
+    let mut model = Model { ends: vec![Position::ZERO], ..Model::default() };
+    for number in 1..=20_000_u64 {
+        let (key, position) = (number.to_le_bytes(), Position(number));
+        if number % 100 == 0 {
+            model.headers.insert(Key::new(&key), (position, None), (position, position));
+        } else {
+            model.headers.insert_base(Key::new(&key), (Position::ZERO, Some(&[0; 100])));
+        }
+    }
+    let before = model.headers.bytes();
+    model.evict_all();
+    assert!(model.headers.bytes() < before / 10, "{} of {before} are left", model.headers.bytes());
+}

@@ -1,0 +1,50 @@
+//! A small data set stays small however long it is written to, with no budget to force that.
+
+use std::time::{Duration, Instant};
+
+use abreast_log::{Batch, Mark, Point, Record, Write};
+use abreast_store::{Change, Options, Store};
+use abreast_view::HEADER;
+
+const ROUNDS: u64 = 20;
+const BATCHES_A_ROUND: u64 = 100;
+const WRITES_A_BATCH: u64 = 100;
+const VALUE: &[u8] = &[7; 200];
+
+/// Writes 40 MB of values. `write` installs the write of each number in turn.
+fn stays_small(write: impl Fn(u64, &dyn Fn(Write<'_>))) {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::default(), |_| {}).unwrap();
+    for number in 0..ROUNDS * BATCHES_A_ROUND {
+        let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+        let ends_round = (number + 1) % BATCHES_A_ROUND == 0;
+        let point = if ends_round { Point::Checkpoint } else { Point::Plain };
+        let batch = Batch::new([Record::default()], end, point);
+        let install = |w: Write<'_>| store.install(batch.header(), &[Change::new(end.position, w)]);
+        (0..WRITES_A_BATCH).for_each(|at| write(number * WRITES_A_BATCH + at, &install));
+        store.publish(batch.header());
+    }
+    let started = Instant::now();
+    while store.stats().checkpoints_due > 0 || store.stats().memory_bytes > 4 << 20 {
+        assert!(started.elapsed() < Duration::from_secs(120), "{:?}", store.stats());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(store.stats().evictions, 0);
+}
+
+#[test]
+fn keys_that_are_overwritten() {
+    stays_small(|number, install| {
+        let key = &(number % WRITES_A_BATCH).to_be_bytes();
+        install(Write::Object { key, field: HEADER, value: Some(VALUE) });
+    });
+}
+
+#[test]
+fn a_queue() {
+    stays_small(|number, install| {
+        let (key, pushed, popped) = (b"queue", (number + 1000).to_be_bytes(), number.to_be_bytes());
+        install(Write::Object { key, field: &pushed, value: Some(VALUE) });
+        install(Write::Object { key, field: &popped, value: None });
+    });
+}
