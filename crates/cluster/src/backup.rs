@@ -22,7 +22,7 @@ use crate::folder::{Folder, read_json, write_json};
 use crate::shared::Shared;
 use crate::{Error, RequestError, Tuning, Url, Verification, clock, coordination, requests};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
 const CHUNK_SIZE: u64 = 1 << 20;

@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, clock};
 
-const FORMAT: u32 = 1;
+/// Rises with the store's format too, or an older store would be set aside as damaged.
+const FORMAT: u32 = 2;
 const OWNER: &str = "node.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
