@@ -50,3 +50,20 @@ A test may be replaced only by one as strict. Somebody who wrote none of these c
 | `watch_notices_expiry` sleeps instead of polling | **Less strict.** Polling could now delete the key, so it had to go. But nothing showed that the key was gone, or that the sweeper had not come first, which leaves nothing to test. | It tries until it has watched a key that is both expired and not yet swept. |
 | The silent coordinator hangs on a FIFO | As strict. The lock that it hung on is gone. Its last write returns only if a reader really is stuck, so an early error does not pass. | |
 | The store's stress test has lulls, and a staged slow fill | Stricter. It was changed for passing with a guard removed. Its assertions and least counts are the same, and half of each second is as before. | |
+| Forged handshakes carry version 2 | As strict. Only the protocol's number changed. The seed and the rounds are the same, and so is the demand that over 100 reach the proof, which the old number could not meet. | |
+| The check takes `--nodes` | As strict. With four nodes every random draw has the range that it had, so each seed gives the same faults, and no limit moved. The run with seven is added. | |
+| `hostile.rs` gives its receiver `Blocks` | As strict. The field is new; the frames, the seed and the assertions are not. | |
+
+## A test that failed and was not changed
+
+`a_deposed_primary_calls_its_unconfirmed_write_uncertain` failed once on a crowded machine. With eight copies on two
+cores it failed 23 times in 24. In 21 of those, the read behind the unconfirmed write got `-MASTERDOWN` for `-TRYAGAIN`.
+
+*The cause.* The read was judged as soon as the 32 MiB write had run. If the lease had lapsed by then, it was refused
+on the spot, although its reply could not leave before the write's. That broke no promise, but it was needless: had
+the lease come back and the write been confirmed, the client would have got `+OK` and then a refusal. Such a read now
+waits for the writes before it, and is judged then. Under the same crowding that failure came 0 times in 24.
+
+*What is left.* Two of those 24 still failed, both with a refusal that the contract allows. In one the write itself got
+`-NOREPLICAS`, as in two runs before the fix: the test needs it to arrive within one lease of the backups' pause. In the
+other, the last read got `-MASTERDOWN` from the old primary, by then a backup. That it was starved of a core is inferred.

@@ -5,6 +5,7 @@ use abreast_cluster::Unavailable;
 
 pub(crate) const READ_ONLY: &str = "READONLY You can't write against a read only replica.";
 pub(crate) const LOADING: &str = "LOADING this node is catching up";
+pub(crate) const STALE: &str = "MASTERDOWN this node cannot show that it is less than 2 s behind";
 pub(crate) const NOT_REACHED: &str = "TRYAGAIN this node has not reached that position";
 pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on one prefix";
 pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
@@ -22,7 +23,7 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::ReadOnly => READ_ONLY,
         Unavailable::Ended if writes => READ_ONLY,
         Unavailable::Ended => ROLE_CHANGED,
-        Unavailable::Stale => "MASTERDOWN this node cannot show that it is less than 2 s behind",
+        Unavailable::Stale => STALE,
         Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
         Unavailable::Overloaded => OVERLOADED,
     }

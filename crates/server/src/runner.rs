@@ -91,6 +91,10 @@ impl Runner<'_> {
         let (position, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position), _) => (position, false),
             (Outcome::Tentative(position), _) => (position, true),
+            // Its reply cannot leave before theirs. By then the lease is back, or the role has gone.
+            (Outcome::Refused(errors::STALE), Some(last)) => {
+                return Err(Pause::Position(last, None));
+            }
             (Outcome::Refused(error), _) => {
                 reply.error(error);
                 return Ok(None);
