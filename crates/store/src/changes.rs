@@ -229,3 +229,41 @@ struct Visit<'a> {
     resume: Option<Vec<u8>>,
     unread: Vec<Generation>,
 }
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Mark;
+
+    use super::*;
+    use crate::prefix::Prefixes;
+    use crate::rows::{Context, Row};
+
+    /// Too narrow a race for a stress test. A member copied twice would fail the checkpoint.
+    #[test]
+    fn pages_that_are_joined_between_turns_are_not_copied_again() {
+        let prefix = Prefixes::new(Mark::default()).current();
+        let (from, to, wiped) = (Position::ZERO, Position(1), Position::ZERO);
+        let span = Span { from, to, wiped, urgent: false };
+        let mut collection = Collection::new(b"key", true);
+        // Each has a page. Half will be rolled back, and the rest are deletions, which stay untidy.
+        for number in 0..200_u8 {
+            let (position, value) = match number % 2 {
+                0 => (Position(2), Some(&[0; 1000][..])),
+                _ => (to, None),
+            };
+            let row = Row { field: &[number; 1000], position, value };
+            collection.insert(row, Context { batch: (position, position), prefix: &prefix });
+        }
+        let mut changes = Changes::default();
+        let mut visit = Visit { listed: &[], resume: None, unread: Vec::new() };
+        changes.copy_collection(&mut collection, &mut visit, span, &prefix);
+        collection.roll_back(to);
+        while visit.resume.is_some() {
+            changes.copy_collection(&mut collection, &mut visit, span, &prefix);
+        }
+        let mut run = &changes.bytes[..];
+        varint::take_bytes(&mut run);
+        let copied = std::iter::from_fn(|| take_object(&mut run)).map(|(field, _)| field[0]);
+        assert!(copied.eq((1..200).step_by(2)));
+    }
+}
