@@ -79,6 +79,13 @@ impl Upcoming {
 pub struct Cold(SmallVec<[Tag; 16]>);
 
 impl Cold {
+    /// Each key of a group is looked for among them, and a block may have tens of thousands.
+    const MOST: usize = 1024;
+
+    fn add(&mut self, tag: Tag) {
+        self.0.extend((self.0.len() < Self::MOST).then_some(tag));
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -100,7 +107,7 @@ fn fetch(memory: &Memory, goals: &[(u64, Goal)], cold: &mut Cold) {
         locked.extend(memory.try_read(shard_of(hash)).map(|shard| (shard, Tag::of(hash), goal)));
     }
     trail::follow(locked.iter().map(|(shard, tag, goal)| (&***shard, *tag, *goal)), |tag| {
-        cold.0.push(tag)
+        cold.add(tag)
     });
 }
 
