@@ -142,7 +142,13 @@ fn write_part(
     if part == PARTS - 1 {
         file.add_mark(&end)?;
     }
-    Ok((file.finish()?, digest))
+    let path = file.finish()?;
+    // A scan of any collection in the file will want it, once memory no longer holds everything.
+    // Until then, reading it would only hold up the log's syncs.
+    if let Some(path) = path.as_ref().filter(|_| store.evictions.load(Ordering::Relaxed) > 0) {
+        engine::read_back(path)?;
+    }
+    Ok((path, digest))
 }
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.

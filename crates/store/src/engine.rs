@@ -17,7 +17,7 @@ use abreast_log::{Mark, varint};
 use abreast_view::Direction;
 use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properties};
 
-pub(crate) use incoming::File;
+pub(crate) use incoming::{File, read_back};
 
 use crate::Error;
 use crate::checkpoint::PARTS;

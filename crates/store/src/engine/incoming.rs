@@ -121,7 +121,6 @@ impl<'a> File<'a> {
     pub(crate) fn finish(mut self) -> Result<Option<PathBuf>, Error> {
         if self.open {
             self.writer.finish()?;
-            read_back(&self.path)?;
         }
         Ok(self.open.then_some(self.path))
     }
@@ -129,7 +128,7 @@ impl<'a> File<'a> {
 
 /// The writer drops its file from the page cache. A scan of any collection in it will want it, and
 /// so will a merge before long, and only the merge can afford to wait.
-fn read_back(path: &Path) -> io::Result<()> {
+pub(crate) fn read_back(path: &Path) -> io::Result<()> {
     let file = fs::File::open(path)?;
     for offset in (0..file.metadata()?.len()).step_by(READ_BACK_STEP.get() as usize) {
         // It is only advice.
