@@ -5,6 +5,7 @@
 //! plus one (0 is a tombstone), the position, the field and the value. Rows are sorted by field
 //! and then by position.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use abreast_log::{Position, varint};
@@ -80,6 +81,9 @@ pub(crate) struct Context<'a> {
 pub(crate) struct Rows {
     bytes: Vec<u8>,
     start_len: u32,
+    /// Where the last row starts, if the last change added it. Lists, and sets that are sorted by
+    /// time, grow at their end, and this spares them the search.
+    appended_at: Option<NonZeroU32>,
 }
 
 /// The allocator's next size from `len` on, so that an insertion mostly finds room.
@@ -89,7 +93,7 @@ fn room_for(len: usize) -> usize {
 
 impl Rows {
     pub(crate) fn new(start: &[u8]) -> Self {
-        Self { bytes: start.to_vec(), start_len: start.len() as u32 }
+        Self { bytes: start.to_vec(), start_len: start.len() as u32, appended_at: None }
     }
 
     fn from_parts(start: &[u8], rows: &[u8]) -> Self {
@@ -99,7 +103,7 @@ impl Rows {
         let mut bytes = Vec::with_capacity(room_for(start.len() + rows.len()));
         bytes.extend_from_slice(start);
         bytes.extend_from_slice(rows);
-        Self { bytes, start_len: start.len() as u32 }
+        Self { bytes, start_len: start.len() as u32, appended_at: None }
     }
 
     #[inline]
@@ -132,6 +136,10 @@ impl Rows {
 
     /// Where the versions of `field` lie, or would.
     fn locate(&self, field: &[u8]) -> Range<usize> {
+        let last = self.appended_at.and_then(|at| Iter(&self.bytes[at.get() as usize..]).next());
+        if last.is_some_and(|last| compare(last.field, field).is_lt()) {
+            return self.bytes.len()..self.bytes.len();
+        }
         let offset = |rows: &Iter<'_>| self.bytes.len() - rows.0.len();
         let mut rows = self.iter();
         let mut found = offset(&rows)..offset(&rows);
@@ -197,6 +205,8 @@ impl Rows {
         if new_len > self.bytes.capacity() {
             self.bytes.reserve_exact(room_for(new_len) - old_len);
         }
+        let appended_at = u32::try_from(old_len).ok().filter(|_| place.start == old_len);
+        self.appended_at = appended_at.and_then(NonZeroU32::new);
         // What this adds is only for its length.
         self.bytes.extend_from_slice(&with[..new_len.saturating_sub(old_len)]);
         self.bytes.copy_within(place.end..old_len, place.start + with.len());

@@ -127,8 +127,7 @@ impl<'a> File<'a> {
 }
 
 /// The writer drops its file from the page cache. A scan of any collection in it will want it, and
-/// so will a merge before long, and only the merge can afford to wait.
-pub(crate) fn read_back(path: &Path) -> io::Result<()> {
+/// Brings a finished file into the page cache, from which its writer has dropped it.
     let file = fs::File::open(path)?;
     for offset in (0..file.metadata()?.len()).step_by(READ_BACK_STEP.get() as usize) {
         // It is only advice.
