@@ -126,8 +126,8 @@ impl<'a> File<'a> {
     }
 }
 
-/// The writer drops its file from the page cache. A scan of any collection in it will want it, and
 /// Brings a finished file into the page cache, from which its writer has dropped it.
+pub(crate) fn read_back(path: &Path) -> io::Result<()> {
     let file = fs::File::open(path)?;
     for offset in (0..file.metadata()?.len()).step_by(READ_BACK_STEP.get() as usize) {
         // It is only advice.
