@@ -100,10 +100,10 @@ def sustained():
 PRIMARY = ("0-11", "--threads 10")
 BACKUPS = {
     "serial": ("12-15", "--threads 1 --replay serial"),
-    "sharded 1": ("16-19", "--threads 1 --replay-threads 4"),
-    "sharded 2": ("20-23", "--threads 1 --replay-threads 4"),
+    "sharded on 5 cores": ("16-20", "--threads 1 --replay-threads 5"),
+    "sharded on 8 cores": ("21-28", "--threads 1 --replay-threads 8"),
 }
-LOAD_CORES = set(range(24, 32))
+LOAD_CORES = set(range(29, 32))
 
 
 @contextlib.contextmanager
@@ -119,7 +119,7 @@ def cluster():
             for n, (cores, options) in enumerate([PRIMARY, *BACKUPS.values()]):
                 command = (f"taskset -c {cores} {ABREAST} node --name n{n} --dir {folder}/n{n}"
                            f" --listen 127.0.0.1:{base + n} --peer-listen 127.0.0.1:{base + 10 + n}"
-                           f" {coordinator} --memory 8GiB {options}")
+                           f" {coordinator} --memory 16GiB {options}")
                 nodes[base + n] = subprocess.Popen(command.split(), **quiet)
             os.sched_setaffinity(0, LOAD_CORES)
             yield nodes
@@ -162,7 +162,7 @@ def lags(options, stop=None):
         watcher.start()
         try:
             got = abreast(f"bench load 127.0.0.1:{primary} --backups {len(backups)} --warmup 0"
-                          f" --threads 6 --reads-per-write 0 {options}")
+                          f" --threads 2 --reads-per-write 0 {options}")
         finally:
             done.set()
             watcher.join()

@@ -12,8 +12,8 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Huge pages and the reserve cost some hundreds of MiB, which a smaller node cannot afford.
-const PLENTY: u64 = 2 << 30;
+/// Huge pages and the reserve cost up to a gigabyte, which a smaller node cannot afford.
+const PLENTY: u64 = 3 << 30;
 /// The largest reserve: two seconds' growth at full load.
 const MAX_RESERVE: u64 = 256 << 20;
 /// Just under the 32 MiB in which the allocator gives its address space out.

@@ -30,10 +30,12 @@ mod install;
 mod key;
 mod lock;
 mod memory;
+mod options;
 mod pages;
 mod prefetch;
 mod prefix;
 mod reader;
+mod report;
 mod rows;
 mod schedule;
 mod scope;
@@ -57,12 +59,13 @@ use arc_swap::ArcSwapOption;
 use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 pub use checkpoint::inspect;
 pub use digest::Digest;
 pub use install::Change;
+pub use options::Options;
 pub use reader::Pace;
+pub use report::{Error, Event, Stats};
 pub use scope::Scope;
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
@@ -73,100 +76,6 @@ use crate::reader::Reader;
 
 /// With this many checkpoints waiting, writers should wait too. That bounds what cannot be evicted.
 const CONGESTED_AT: usize = 4;
-
-/// How a store is set up.
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The bytes that the whole node may use. The store leaves a share for buffers.
-    pub memory: u64,
-}
-
-impl Options {
-    fn checkpoint_bytes(self) -> u64 {
-        (self.memory / 24).clamp(1 << 20, 512 << 20)
-    }
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { memory: 1 << 30 }
-    }
-}
-
-/// Why the store cannot go on.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// RocksDB failed.
-    #[error("the storage engine failed: {0}")]
-    Engine(#[from] rocksdb::Error),
-    /// A compaction failed.
-    #[error("the storage engine could not compact its files; its LOG file says why")]
-    Compaction,
-    /// A file operation failed.
-    #[error("the store's folder cannot be used: {0}")]
-    Io(#[from] std::io::Error),
-    /// The engine holds something that this version did not write.
-    #[error("the store's data is damaged, or is from another version")]
-    Format,
-    /// The store has been closed.
-    #[error("the store is closed")]
-    Closed,
-}
-
-impl Error {
-    /// Whether the data is at fault, so that a copy from another node would help.
-    pub fn is_damage(&self) -> bool {
-        match self {
-            Self::Engine(error) => error.kind() == rocksdb::ErrorKind::Corruption,
-            Self::Format => true,
-            Self::Compaction | Self::Io(_) | Self::Closed => false,
-        }
-    }
-}
-
-/// What the store tells its owner, from any thread.
-#[derive(Debug)]
-pub enum Event {
-    /// The readable position moved.
-    Readable(Mark),
-    /// A checkpoint is on disk, and the log up to it is no longer needed here.
-    Checkpointed {
-        /// Its end.
-        mark: Mark,
-        /// Covers the objects that changed since the one before.
-        digest: Digest,
-    },
-    /// The whole state was digested, as a [`Point::Verify`] asked.
-    Verified {
-        /// Where.
-        mark: Mark,
-        /// Covers every live object.
-        digest: Digest,
-    },
-    /// The disk failed, or holds damaged data. The node must stop serving from this store.
-    Failed(Error),
-}
-
-/// Figures for operators.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stats {
-    /// What the memory layer holds.
-    pub memory_bytes: u64,
-    /// What it may hold.
-    pub memory_budget: u64,
-    /// The size of the engine's files.
-    pub disk_bytes: u64,
-    /// The size of the checkpoints that the engine has yet to merge.
-    pub compaction_debt_bytes: u64,
-    /// Checkpoints that are under way or waiting.
-    pub checkpoints_due: usize,
-    /// Reads of the engine since the start.
-    pub fills: u64,
-    /// Headers and pages evicted since the start.
-    pub evictions: u64,
-    /// The keys written most of late, each with its share of the records.
-    pub hot_keys: Vec<(String, f64)>,
-}
 
 /// A view that also knows when keys were written, as `WATCH` needs.
 pub trait Versioned: View {
@@ -214,9 +123,7 @@ impl Store {
         options: Options,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
-        // A quarter is left for the log's and the clients' buffers, and the allocator's slack.
-        let share = |sixteenths: u64| options.memory / 16 * sixteenths;
-        let (budget, filter_bytes) = (share(11), share(1));
+        let (budget, filter_bytes) = (options.budget(), options.filter_bytes());
         let engine = Arc::new(Engine::open(dir)?);
         let mark = engine.mark()?;
         let shared = Arc::new(Shared {

@@ -1,0 +1,81 @@
+//! What a store tells its owner.
+
+use abreast_log::Mark;
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+/// Why the store cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// RocksDB failed.
+    #[error("the storage engine failed: {0}")]
+    Engine(#[from] rocksdb::Error),
+    /// A compaction failed.
+    #[error("the storage engine could not compact its files; its LOG file says why")]
+    Compaction,
+    /// A file operation failed.
+    #[error("the store's folder cannot be used: {0}")]
+    Io(#[from] std::io::Error),
+    /// The engine holds something that this version did not write.
+    #[error("the store's data is damaged, or is from another version")]
+    Format,
+    /// The store has been closed.
+    #[error("the store is closed")]
+    Closed,
+}
+
+impl Error {
+    /// Whether the data is at fault, so that a copy from another node would help.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Engine(error) => error.kind() == rocksdb::ErrorKind::Corruption,
+            Self::Format => true,
+            Self::Compaction | Self::Io(_) | Self::Closed => false,
+        }
+    }
+}
+
+/// What the store tells its owner, from any thread.
+#[derive(Debug)]
+pub enum Event {
+    /// The readable position moved.
+    Readable(Mark),
+    /// A checkpoint is on disk, and the log up to it is no longer needed here.
+    Checkpointed {
+        /// Its end.
+        mark: Mark,
+        /// Covers the objects that changed since the one before.
+        digest: Digest,
+    },
+    /// The whole state was digested, as a [`Point::Verify`](abreast_log::Point::Verify) asked.
+    Verified {
+        /// Where.
+        mark: Mark,
+        /// Covers every live object.
+        digest: Digest,
+    },
+    /// The disk failed, or holds damaged data. The node must stop serving from this store.
+    Failed(Error),
+}
+
+/// Figures for operators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// What the memory layer holds.
+    pub memory_bytes: u64,
+    /// What it may hold.
+    pub memory_budget: u64,
+    /// The size of the engine's files.
+    pub disk_bytes: u64,
+    /// The size of the checkpoints that the engine has yet to merge.
+    pub compaction_debt_bytes: u64,
+    /// Checkpoints that are under way or waiting.
+    pub checkpoints_due: usize,
+    /// Reads of the engine since the start.
+    pub fills: u64,
+    /// Headers and pages evicted since the start.
+    pub evictions: u64,
+    /// The keys written most of late, each with its share of the records.
+    pub hot_keys: Vec<(String, f64)>,
+}
