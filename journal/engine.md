@@ -1,0 +1,75 @@
+# RocksDB, once the data outgrows memory
+
+**Problem.** 250,000 writes a second fell to 100,000 when memory filled, and nobody had profiled it. Merges also needed as much free disk as there was data,
+on all nodes at once. [docs/large-data.md](../docs/large-data.md) has the results; this is how the settings were chosen.
+
+**How it was measured.** A throwaway program took the 14.3 million objects that ten million writes of the photo workload leave (960 MB), fed them to the engine
+as 45 checkpoints, let it merge, and then read them at random from the page cache, on one thread. The machines were 8-core virtual ones, on which the same run
+differed by up to 30% from one minute to the next. **Only figures in one row or table compare, and differences under 10% mean nothing.**
+
+## One column family, or eight
+
+A checkpoint is eight files, so that eight threads can write it. Tiered compaction counts each file as a sorted run: a scan opened up to a hundred of them.
+Two runs each, in turn:
+
+| | write, ns an object | merges, ns an object | a header, µs | an absent member | a scan of 64 members |
+| --- | --- | --- | --- | --- | --- |
+| one family, no filters in the oldest run | 550, 567 | 1,062, 1,031 | 10.0, 12.0 | 9.6, 8.1 | 68, 52 |
+| eight, merging 4 to 7 runs at a time | 609, 550 | 1,354, 1,293 | 7.7, 8.5 | 2.4, 3.3 | 43, 48 |
+| eight, merging 8 to 11 | 669, 538 | 1,396, 1,281 | 7.8, 8.1 | 2.4, 2.5 | 34, 34 |
+
+Eight were kept. Reads are cheaper, and **merges are dearer by a quarter**; the filters for the oldest run are part of that. The larger gain is room: the families merge
+at different times, and stores of 10 to 19 GB were seen at most 3 GB above their settled size (looked at now and then, not watched). The price is that RocksDB's C interface cannot ingest into
+several families at once, so [a flag file](../crates/store/src/engine/incoming.rs) makes the eight steps one. Merges were later put off further, to 12 to 22 runs,
+because their bursts took the clients' cores. That was not run through this program.
+
+## Settings
+
+Each beside the default, on one machine.
+
+| | effect | |
+| --- | --- | --- |
+| interpolation search in indexes | a header in 6.4 → 6.5 and 6.7 → 6.0 µs | kept, on weak evidence: real files are larger than these, so it should save more |
+| mmap | 6.5 → 5.3 µs | no: mapped pages count as resident, filters could be paged out, and a bad sector would be a signal |
+| no compression | write 416 → 306 ns, merges 1,180 → 892, a header 6.9 → 5.7 µs; disk +27% | no: the disk already ends long runs |
+| faster LZ4 (level −8) | nearly the same as none: disk +22% | no |
+| blocks of 2 KiB | a header 6.5 → 5.7 µs; merges +17%, disk +7% | no |
+| blocks of 8 KiB | 8.3 → 10.2 µs; disk −4% | no |
+| a hash index in each block | within the noise; disk +2% | no |
+| 48 levels, so that no run is one huge file | the same peak memory at 2 billion objects | no |
+
+No setting halves anything. The profile is flat, and led by the filters, LZ4 and the index; that these mostly wait for memory is inferred.
+
+## What a miss reads
+
+A lookup of one member used to read a range of 64, at 30 µs or more. Most such lookups are for a new like, which the filters rule out in 2 µs with no file read.
+So one member is read by itself, and cached as a row. A page that has gathered 13 rows that way gets a range after all, or a small busy set would never be complete again.
+A scan reads 32 members at first, and twice as many each time, up to 256.
+
+## Reading ahead
+
+With a slow disk, each miss of a pipeline went to another thread in turn. The store's prefetcher already visits every upcoming key, so it now reports those that memory lacks, and
+[their commands are rehearsed](../crates/server/src/read_ahead.rs), three to a thread. Rehearsing needs no knowledge of what a command reads, and so covers scans too.
+RocksDB's `MultiGet` was not tried: it overlaps reads only when built with io_uring, and does no scans.
+
+| page cache empty, 2 billion objects | before | after |
+| --- | --- | --- |
+| one connection, 128 reads at a time, on the primary | 1,800 and 2,000 a second | 12,600 |
+| the same on a backup | 3,900 and 3,600 | 22,900 |
+| a warm `GET` beside 16 such connections, p99 | 1.7 to 2.7 ms | 2.2 and 3.6 |
+
+"Before" is also before the memory layer's rewrite. With many connections, which kept the disk busy anyway, the gain was 11 and 15% (`--memory 512MiB` within 800 MiB, the last 30 s
+of 80, two machines).
+
+A slow read counts against the disk only if the thread did read one. On a full machine, losing the core looked the same, and sent every miss to another thread, which made
+the machine fuller. That was seen in profiles with `patient` threads and no limit on the page cache; that this was the whole cause is inferred, and the last wrong guess below may be part of it.
+
+## Wrong guesses
+
+- *Point lookups and reading ahead would cut the CPU while the files are cached.* At 50,000 writes a second with `--memory 512MiB`, the primary took 43.1 µs a write before and
+  43.6 after on one machine, and 50.8 and 48.7 on another. It made 0.3 fills a write over the run, and the cheaper ones were evidently not where the time went.
+- *Fewer sorted runs are always worth it.* Merging 4 to 7 at a time raised compaction from 2.5 to 3.8 µs a write on every node, and no saving in reads showed.
+- *Free memory means that the files are cached.* `SstFileWriter` drops what it writes, so checkpoints are now read back. And these virtual machines run the kernel's DAMON reclaim:
+  files began to leave the page cache after about 40 s, with over 20 GB free.
+
+**Not measured:** whether merges delay the log's syncs, and whether merges at the lowest priority starve on a full machine. If they do, checkpoints wait at 48 unmerged files, and then writers.
