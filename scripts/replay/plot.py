@@ -45,7 +45,7 @@ def rates(axes, group, kinds):
 
 def lags(axes, group):
     found = rows(group)
-    for name, style in {"serial": "-", "sharded 1": "-", "sharded 2": "--"}.items():
+    for name, style in {"serial": "-", "sharded on 5 cores": "-", "sharded on 8 cores": "--"}.items():
         axes.plot([max(int(row[name]), 1) for row in found], style, color=COLOURS[name.split()[0]], label=name)
     axes.axhline(100, color="black", linewidth=0.6, linestyle=":", label="the 100 ms target")
     axes.set_yscale("log")

@@ -13,10 +13,10 @@ use crate::index::VALUE_BITS;
 use crate::prefetch::{prefetch, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
-/// A chunk is about an eighth of what its shard holds, so that the empty ends of 4,096 of them
-/// are a small share of any budget. A version that would take much of one has its own.
+/// The bounds on the size of a chunk that versions share. One that would take much of such a chunk
+/// has its own.
 const MIN_CHUNK: usize = 256;
-const MAX_CHUNK: usize = 1 << OFFSET_BITS;
+const MAX_CHUNK: usize = 32 << 10;
 
 const POSITION: usize = 0;
 const REPLACED: usize = 8;
@@ -42,7 +42,7 @@ impl Address {
     }
 
     fn offset(self) -> usize {
-        self.0 as usize % MAX_CHUNK
+        self.0 as usize % (1 << OFFSET_BITS)
     }
 }
 
@@ -154,18 +154,27 @@ pub(crate) enum Kind {
     Saved,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Chunks {
     /// By number.
     all: Vec<Chunk>,
     /// For each [`Kind`], the number of the one that is appended to.
     open: [Option<u32>; 2],
     last_serial: u32,
+    /// The size of those that are shared. With one size, each that is freed can be used again at once.
+    usual: u32,
     bytes: usize,
     free: Vec<u32>,
 }
 
 impl Chunks {
+    /// With chunks of up to about `size` bytes.
+    pub(crate) fn new(size: usize) -> Self {
+        let usual = 1 << size.clamp(MIN_CHUNK, MAX_CHUNK).ilog2();
+        let (all, open, last_serial, bytes, free) = Default::default();
+        Self { all, open, last_serial, usual, bytes, free }
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -202,11 +211,11 @@ impl Chunks {
     /// Makes a chunk with room for a version of `size`.
     #[cold]
     fn begin_chunk(&mut self, size: usize, kind: Kind) -> usize {
-        let usual = (self.bytes / 12).next_power_of_two().clamp(MIN_CHUNK, MAX_CHUNK);
+        let usual = self.usual as usize;
         let is_shared = size <= usual / 4;
         let bytes = Vec::with_capacity(if is_shared { usual } else { size });
         let number = self.free.pop().map_or(self.all.len(), |number| number as usize);
-        // That many would be over a hundred gigabytes in one shard of 4,096.
+        // That many would be far more than the budget, or 64 GB, all in one shard of 4,096.
         assert!(number >> (VALUE_BITS - OFFSET_BITS) == 0, "a shard has run out of addresses");
         self.all.resize_with(self.all.len().max(number + 1), Chunk::default);
         self.bytes += bytes.capacity() + size_of::<Chunk>();

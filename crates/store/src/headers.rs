@@ -16,7 +16,7 @@ use crate::key::Key;
 #[cfg(test)]
 mod tests;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Headers {
     pub(crate) index: Index,
     pub(crate) chunks: Chunks,
@@ -35,6 +35,10 @@ struct Gap {
 }
 
 impl Headers {
+    pub(crate) fn new(chunk_bytes: usize) -> Self {
+        Self { index: Index::default(), chunks: Chunks::new(chunk_bytes) }
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.index.bytes() + self.chunks.bytes()
     }

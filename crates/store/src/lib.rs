@@ -123,12 +123,11 @@ impl Store {
         options: Options,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
-        let (budget, filter_bytes) = (options.budget(), options.filter_bytes());
         let engine = Arc::new(Engine::open(dir)?);
         let mark = engine.mark()?;
         let shared = Arc::new(Shared {
-            memory: memory::Memory::new(mark.position, filter_bytes as usize),
-            budget,
+            memory: memory::Memory::new(mark.position, options),
+            budget: options.budget(),
             prefixes: prefix::Prefixes::new(mark).into(),
             engine: Some(engine.clone()).into(),
             oldest_readable: mark.position.0.into(),

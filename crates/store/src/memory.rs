@@ -7,11 +7,11 @@ use std::time::Duration;
 use abreast_log::Position;
 use crossbeam_utils::CachePadded;
 
-use crate::Pace;
 use crate::filter::Filter;
 use crate::key::SHARDS;
 use crate::lock::{Lock, ReadGuard, WriteGuard};
 use crate::shard::Shard;
+use crate::{Options, Pace};
 
 pub(crate) struct Memory {
     shards: Box<[Lock<Shard>]>,
@@ -22,10 +22,14 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub(crate) fn new(checkpointed: Position, filter_bytes: usize) -> Self {
-        let filter = || Filter::new(filter_bytes / SHARDS, checkpointed == Position::ZERO);
-        let shards = (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter())));
-        let step = (filter_bytes / SHARDS / 4).max(256) as isize;
+    pub(crate) fn new(checkpointed: Position, options: Options) -> Self {
+        let share = |bytes: u64| bytes as usize / SHARDS;
+        let (filter_bytes, chunk_bytes) =
+            (share(options.filter_bytes()), share(options.memory / 32));
+        let filter = || Filter::new(filter_bytes, checkpointed == Position::ZERO);
+        let shards =
+            (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter(), chunk_bytes)));
+        let step = (filter_bytes / 4).max(256) as isize;
         Self { shards: shards.collect(), bytes: CachePadded::default(), step }
     }
 

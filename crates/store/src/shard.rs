@@ -43,9 +43,9 @@ pub(crate) fn touch(used: &AtomicBool) {
 }
 
 impl Shard {
-    pub(crate) fn new(checkpointed: Position, on_disk: Filter) -> Self {
+    pub(crate) fn new(checkpointed: Position, on_disk: Filter, chunk_bytes: usize) -> Self {
         Self {
-            headers: Headers::default(),
+            headers: Headers::new(chunk_bytes),
             collections: Collections::default(),
             checkpointed,
             wipes: Vec::new(),

@@ -10,7 +10,6 @@ const KEYS: u32 = 40;
 
 type Value = Option<Vec<u8>>;
 
-#[derive(Default)]
 struct Model {
     headers: Headers,
     /// Every version that has not been rolled back, by key and position.
@@ -44,6 +43,11 @@ fn any_value(rng: &mut SmallRng) -> Value {
 }
 
 impl Model {
+    fn new() -> Self {
+        let (log, on_disk, evictions) = Default::default();
+        Self { headers: Headers::new(1024), log, ends: vec![Position::ZERO], on_disk, evictions }
+    }
+
     fn checkpointed(&self) -> Position {
         self.ends[0]
     }
@@ -147,7 +151,7 @@ fn they_match_a_plain_map() {
     let keys = keys();
     for seed in 0..100 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut model = Model { ends: vec![Position::ZERO], ..Model::default() };
+        let mut model = Model::new();
         for _ in 0..500 {
             match rng.random_range(0..20) {
                 0..4 => model.write(&keys, rng),
@@ -171,7 +175,7 @@ fn they_match_a_plain_map() {
 /// The next checkpoint may be ten seconds off, and reads are never held back.
 #[test]
 fn a_trickle_of_writes_does_not_pin_what_is_read() {
-    let mut model = Model { ends: vec![Position::ZERO], ..Model::default() };
+    let mut model = Model::new();
     for number in 1..=20_000_u64 {
         let (key, position) = (number.to_le_bytes(), Position(number));
         if number % 100 == 0 {
