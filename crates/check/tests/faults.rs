@@ -22,6 +22,7 @@ fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, f
         replay: replay.into(),
         memory: "32MiB".into(),
         faults: faults.to_vec(),
+        crowd: None,
         node_options: Vec::new(),
     };
     let load = Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0 };

@@ -64,6 +64,8 @@ pub enum Fault {
     DuringElection,
     /// Kill a node just as it starts a new table file
     DuringCheckpoint,
+    /// Kill a node while its engine takes a checkpoint's files, and again as it starts
+    DuringIngestion,
     /// Hit nodes while an empty one is being filled
     DuringRebuild,
     /// Kill one primary after another, down to two nodes
@@ -100,6 +102,7 @@ impl Scene<'_> {
             Fault::Membership => self.membership(),
             Fault::DuringElection => self.during_election(),
             Fault::DuringCheckpoint => self.during_checkpoint(),
+            Fault::DuringIngestion => self.during_ingestion(),
             Fault::DuringRebuild => self.during_rebuild(),
             Fault::Cascade => self.cascade(),
             Fault::Storm => self.storm(),
@@ -313,6 +316,22 @@ impl Scene<'_> {
             sleep(Duration::from_millis(1));
         }
         self.rest(0..30);
+        self.kill(&[node])
+    }
+
+    /// `docs/formats.md` names the flag, which is there only while the files are being taken.
+    fn during_ingestion(&mut self) -> Result<()> {
+        let node = self.anyone();
+        let flag = self.cluster.disk(node).join("store/incoming.complete");
+        let start = Instant::now();
+        while !flag.exists() && start.elapsed() < Duration::from_secs(10) {
+            sleep(Duration::from_micros(100));
+        }
+        sleep(Duration::from_micros(self.rng.random_range(0..4000)));
+        self.kill(&[node])?;
+        self.say(if flag.exists() { "caught an ingestion on" } else { "missed it on" }, &[node]);
+        self.start(node)?;
+        self.rest(0..150);
         self.kill(&[node])
     }
 

@@ -1,6 +1,7 @@
 //! The whole check on one machine: starts a cluster, records clients, and injects faults.
 
 mod cluster;
+mod crowd;
 mod disk;
 mod faults;
 mod network;
@@ -18,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use crate::history::{Episode, History, MILLISECOND};
 use crate::record::{Load, Recorder};
 use cluster::Cluster;
+use crowd::Crowd;
 pub use faults::Fault;
 use scene::Scene;
 
@@ -52,6 +54,9 @@ pub struct Setup {
     /// time is up]
     #[arg(long, value_enum, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Also run `abreast bench load` with these options, as "--rate 200000". It checks its answers
+    #[arg(long, value_name = "OPTIONS", allow_hyphen_values = true)]
+    pub crowd: Option<String>,
     /// More options for every node
     #[arg(last = true)]
     pub node_options: Vec<String>,
@@ -65,6 +70,15 @@ pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     println!("{:9.3} seed {}, at Unix time {unix_time:.3}", 0.0, load.seed);
 
+    let gather = |options| {
+        recorder.await_health().context("at the start")?;
+        let crowd = Crowd::start(&cluster, options, load.seconds, folder)?;
+        // It must find the cluster before the first fault hides it.
+        std::thread::sleep(Duration::from_secs(1));
+        anyhow::Ok(crowd)
+    };
+    let crowd = setup.crowd.as_deref().map(gather).transpose()?;
+
     let mut episodes = Vec::new();
     let mut results = vec![inject(&mut cluster, &recorder, setup, load, &mut episodes)];
     if results[0].is_err() {
@@ -75,6 +89,7 @@ pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
         // The history is worth judging even so, and that takes reading it back.
         results.push(cluster.restore());
     }
+    results.extend(crowd.map(Crowd::finish));
     let mut history = History { episodes, ..recorder.finish() };
     results.push(cluster.abreast(&["verify", &cluster.addresses[0].to_string()]).map(drop));
     let failures = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
