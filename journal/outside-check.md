@@ -33,6 +33,31 @@ failed `Saved`, `Monotonic`, `Fresh`, `OneWriter` and `Linearizable`.
 6. *Trusting the final `verify`.* A backup whose digest differs rebuilds itself, which would hide it. An
    error in an undamaged node's log now fails the run. Only the last 11 runs had this check.
 
+## Under heavy load
+
+**Problem.** The recorded clients make 10,000 to 30,000 operations a second, and the store is built for ten times that.
+
+| option | why not, or why |
+| --- | --- |
+| record faster | 600 bytes an operation is 180 MB a second at 300,000; not tried |
+| more ballast | plain `SET`s that nobody reads: no hot key, collection or cold read; not tried |
+| **run `abreast bench load` beside them** | chosen: it checks its own answers, and the recorded clients share its log, memory and faults |
+
+`during-checkpoint` waits for a new table file, which a merge makes too. `during-ingestion` waits for the flag that
+marks a checkpoint's files as being taken, and found it still there after all 41 of its kills. It makes the deck 27,
+so a seed without `--faults` deals other faults than it did. A power cut cannot be timed so finely: the node was frozen
+at the flag, and then lost power, 54 times of 63 with the flag still there.
+
+**Totals,** on `2217d07` and `b1c3d23`: 24 runs, 22,287,423 recorded operations, 90,782,687 writes by the crowd,
+426 faults, 307 changes of primary, no wrong reply, and one failed run. The crowd never got the 300,000 a second
+that it asked for; its best median second, with faults, was 131,000.
+
+**The failure** was seed 131, with `--memory 3GiB --crowd "--rate 250000 --max-delay-ms 1000"`. `damaged-disk` deleted
+the engine's `MANIFEST`. RocksDB calls that an I/O error and not corruption, and only corruption counted as damage, so
+the node exited at each of some 1,600 starts. Load had nothing to do with it: deleting that file on an idle node does the
+same, and did so before the rewrite too. The fault picks up to three files of dozens, and had evidently never deleted
+this one. A shortened `MANIFEST`, and a deleted `CURRENT` or `OPTIONS`, did not keep a node from starting.
+
 ## Tests that were changed after failing
 
 A test may be replaced only by one as strict. Somebody who wrote none of these changes read each.
