@@ -79,6 +79,18 @@ fn parse_name(name: &[u8]) -> Result<(Key<'_>, &[u8]), Error> {
     Ok((Key { bytes, hash: u64::from_be_bytes(*hash) }, rest))
 }
 
+/// RocksDB takes the loss of its list of files for a failure of the disk, or for a new database.
+fn has_lost_manifest(dir: &Path) -> std::io::Result<bool> {
+    let files = std::fs::read_dir(dir)?.map(|entry| Ok(entry?.path()));
+    let files = files.collect::<std::io::Result<Vec<_>>>()?;
+    let current = dir.join("CURRENT");
+    if !files.contains(&current) {
+        return Ok(files.iter().any(|file| file.extension().is_some_and(|end| end == "sst")));
+    }
+    let manifest = dir.join(String::from_utf8_lossy(&std::fs::read(current)?).trim_end());
+    Ok(!files.contains(&manifest))
+}
+
 /// All the members that the engine has within `window`.
 pub(crate) struct Members {
     pub(crate) window: Window,
@@ -96,6 +108,9 @@ pub(crate) struct Engine {
 impl Engine {
     pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
         std::fs::create_dir_all(dir)?;
+        if has_lost_manifest(dir)? {
+            return Err(Error::Format);
+        }
         let mut options = options::common()?;
         // Compaction is never urgent.
         let mut env = rocksdb::Env::new()?;
@@ -313,6 +328,24 @@ impl Part<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lost_manifest_is_reported_as_damage() {
+        for lost in ["MANIFEST", "CURRENT"] {
+            let dir = tempfile::tempdir().unwrap();
+            let engine = Engine::open(dir.path()).unwrap();
+            let mut file = engine.file(0).unwrap();
+            file.add(&[0; HASH_BYTES], Some(b"value")).unwrap();
+            engine.ingest(file.finish().unwrap().into_iter().collect()).unwrap();
+            drop(engine);
+            for entry in std::fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
+                if entry.file_name().to_string_lossy().starts_with(lost) {
+                    std::fs::remove_file(entry.path()).unwrap();
+                }
+            }
+            assert!(Engine::open(dir.path()).is_err_and(|error| error.is_damage()), "{lost}");
+        }
+    }
 
     #[test]
     fn damage_that_a_compaction_meets_is_reported_as_damage() {
