@@ -14,6 +14,7 @@ receiver syncs and confirms by itself, on the same connection.
 
 **Pace.** A fixed wait between seals would slow a lone client. The wait is in proportion to the rate instead, up to 2 ms at
 250,000 records a second. It began as 0.75 ms at 200,000, and the figures here were taken with that.
+Since then the limit has become 4 ms at 500,000, and the sealer [does send small batches itself](commit-path.md).
 
 **Measured** once, with four nodes in one process, writes of 180 bytes straight into the store, and a load average near 100 from other work:
 
