@@ -58,6 +58,40 @@ the node exited at each of some 1,600 starts. Load had nothing to do with it: de
 same, and did so before the rewrite too. The fault picks up to three files of dozens, and had evidently never deleted
 this one. A shortened `MANIFEST`, and a deleted `CURRENT` or `OPTIONS`, did not keep a node from starting.
 
+## After the last fix
+
+`904b5f9` looks for a lost `MANIFEST` or `CURRENT` before RocksDB opens the folder, and calls it damage, so the node takes a new
+copy. Somebody who wrote neither the store nor the checker repeated the check on it.
+
+**Totals:** 19 runs, 13,796,490 recorded operations, 78,384,729 writes by the crowd, 266 faults, 169 changes of primary,
+no wrong reply, and one failed run.
+
+Seed 131 damaged other files this time, and only one random fault in 69 deleted a `MANIFEST`. So each kind of file was also
+damaged on purpose, in four ways, and all 28 cases ended identical. `health.json` did not exist in those clusters, and was not tried.
+The first attempt at this was void: the script gave its clusters overlapping ports, and most never started. Only the ports were changed.
+
+**The failure** was seed 304, on five machines, with `--memory 48MiB --replay serial` and a crowd of 15,000 writes a second.
+One backup was frozen and cut off early on, and then lost power six times with all the others. Its log kept up, but its checkpoints
+advanced by only 9,000 to 12,000 records a second, while the log grew by about 17,000. It was still `-LOADING` 60 s after the load's
+time was up, and identical soon after. The same machine, options and load were then tried, to find the cause:
+
+| the backup | its replay, records a second | `abreast status` said |
+| --- | --- | --- |
+| in the failed run | about 11,000 | not asked |
+| frozen for 8 s | about 80,000, and caught up within 6 s | |
+| 190,000 behind, and then a power loss | about 80,000, and caught up within 6 s | waiting for its checkpoints |
+| with its disk capped at 400 operations a second | about 7,000, falling behind, while its log kept up | waiting for its checkpoints |
+
+A backup takes every checkpoint that the log marks, however far behind it is. With 48 MiB that is one for each 2 MiB of log, or about five
+a second here, of eight files each. So a slow disk limits replay long before it limits the log. **That the machine was slow during the run is
+inferred.** It was the last of the four to start five times in six, and just afterwards its host was taking 20% of its processor time, against 3%
+in the trials above. But with 17% taken, and the crowd's writes alone, it caught up within 4 s.
+Its disk was not measured during the run, so a fault in the store is not ruled out. Wrong guess: that replay is slow
+after a power loss, when nothing is cached.
+
+Nothing was changed, and the run stands as failed. Two remedies, neither tried: a backup that is far behind could take
+several checkpoints as one, or a small checkpoint could be one file instead of eight.
+
 ## Tests that were changed after failing
 
 A test may be replaced only by one as strict. Somebody who wrote none of these changes read each.
