@@ -61,19 +61,29 @@ fn both_digests_catch_a_fault_in_memory() {
     }
 }
 
-/// Changes a closed store's files through RocksDB, so that its own checksums hold, and returns the
-/// full digest that the store gives after its next start.
-fn digest_after(tamper: impl FnOnce(&rocksdb::DB, [Vec<u8>; 2])) -> Digest {
+/// Sets or deletes objects in a closed store's files through RocksDB, so that its own checksums
+/// hold, and returns the full digest that the store gives after its next start.
+fn digest_after(changes: &[(Object, Option<&[u8]>)]) -> Digest {
     let dir = tempfile::tempdir().unwrap();
     replay_with(dir.path(), Strategy::default(), None);
     {
-        let db = rocksdb::DB::open_default(dir.path()).unwrap();
-        let name = |(key, field): Object| {
-            let mut names = db.iterator(rocksdb::IteratorMode::Start).map(|row| row.unwrap().0);
-            names.find(|name| name.ends_with(&[key, field].concat())).unwrap().into_vec()
-        };
-        tamper(&db, OBJECTS.map(name));
-        db.flush().unwrap();
+        let options = rocksdb::Options::default();
+        let families = rocksdb::DB::list_cf(&options, dir.path()).unwrap();
+        let db = rocksdb::DB::open_cf(&options, dir.path(), &families).unwrap();
+        for &((key, field), value) in changes {
+            let find = |family: &String| {
+                let family = db.cf_handle(family).unwrap();
+                let rows = db.iterator_cf(family, rocksdb::IteratorMode::Start);
+                let mut names = rows.map(|row| row.unwrap().0);
+                Some((family, names.find(|name| name.ends_with(&[key, field].concat()))?))
+            };
+            let (family, name) = families.iter().find_map(find).unwrap();
+            match value {
+                Some(value) => db.put_cf(family, name, value).unwrap(),
+                None => db.delete_cf(family, name).unwrap(),
+            }
+            db.flush_cf(family).unwrap();
+        }
     }
     let backup = Backup::open(dir.path(), 1 << 30, || {});
     let verify = batch(backup.store.readable().position, &[record([])], Point::Verify);
@@ -83,13 +93,11 @@ fn digest_after(tamper: impl FnOnce(&rocksdb::DB, [Vec<u8>; 2])) -> Digest {
 
 #[test]
 fn the_full_digest_catches_a_fault_in_the_engine() {
-    let right = digest_after(|db, [name, _]| db.put(name, "new").unwrap());
+    let right = digest_after(&[(OBJECTS[0], Some(b"new"))]);
     assert_eq!(right, OBJECTS.iter().map(|(key, field)| Digest::of(key, field, b"new")).sum());
     for (index, fault) in (0..2).flat_map(|index| Fault::ALL.map(|fault| (index, fault))) {
-        let found = digest_after(|db, names| match fault.values().into_iter().flatten().last() {
-            Some(value) => db.put(&names[index], value).unwrap(),
-            None => db.delete(&names[index]).unwrap(),
-        });
+        let value = fault.values().into_iter().flatten().last();
+        let found = digest_after(&[(OBJECTS[index], value)]);
         assert_ne!(found, right, "{fault:?} in {:?}", OBJECTS[index]);
     }
 }
@@ -97,8 +105,6 @@ fn the_full_digest_catches_a_fault_in_the_engine() {
 /// A digest that added up names and values separately would miss this.
 #[test]
 fn the_full_digest_catches_values_swapped_between_objects() {
-    let with = |values: [&'static str; 2]| {
-        digest_after(|db, names| names.iter().zip(values).for_each(|(n, v)| db.put(n, v).unwrap()))
-    };
-    assert_ne!(with(["one", "two"]), with(["two", "one"]));
+    let with = |[a, b]: [&[u8]; 2]| digest_after(&[(OBJECTS[0], Some(a)), (OBJECTS[1], Some(b))]);
+    assert_ne!(with([b"one", b"two"]), with([b"two", b"one"]));
 }
