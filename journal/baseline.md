@@ -37,3 +37,7 @@ Valkey's ceiling, at any latency (`scripts/bench-valkey.sh --ceiling --seconds 4
 | `--replay serial --records 500000` | 472,990 | 521,677 |
 
 The last two have a third of the first one's records, so compare along a row.
+
+## Since then
+
+[docs/performance.md](../docs/performance.md) has a later comparison, with runs of 30 s. In it the baseline was fresh at 60,000 and not at 120,000, three times of three.

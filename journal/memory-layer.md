@@ -21,3 +21,5 @@ bit that flips in a cached object after its checkpoint is seen by neither, until
 
 **Known costs.** A deleted member stays as a tombstone until the checkpoint after next, so popping from one end of a large sorted set
 walks over recent pops. The hash is fixed, since cursors and files depend on it, so a client that can choose keys can make them collide.
+
+**Since changed.** Headers are no longer packed rows, and keep every version since the last checkpoint: see [log-structured-headers.md](log-structured-headers.md).

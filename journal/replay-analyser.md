@@ -32,3 +32,6 @@ and replay stood still for 324 ms. It now adds threads as soon as the next is du
 0.74 to 1.22 million/s, and its longest stall to 132 ms. Flat out with 8 GiB, 16 workers held 1.65 million/s for 12 s. A longer run on the
 idle machine was lost to a time limit during its final digest. On a busy one, 60 s gave 1.34 million/s, but compaction debt rose
 throughout and eviction fell behind, so that is not a rate that can be held.
+
+**Later.** The table with its tags in its slots was built, as part of [a new memory layer](log-structured-headers.md). Uniform went to 1.23 / 9.4 million/s and viral to 7.8.
+One worker gained more than sixteen did, so the ratio is still missed, at 7.6 and 8.8 in two runs.

@@ -24,3 +24,6 @@ and the *first* panicked, the second published it half installed. Finishing is n
 **Testing the tests.** We removed six guards in turn. Three were caught at once. Removing the checkpoint's wait for older readers made the
 stress test hang. Two went unnoticed: evicting unsaved pages, because checkpoints came faster than the evictor goes round, and the slow
 fill, whose window is too narrow. The stress test now has lulls, the fill's race is staged in a test of its own, and both are caught.
+
+**Later.** With [the new memory layer](log-structured-headers.md) and [memory touched ahead](slowest-requests.md), the longest stall is 1 to 1.6 ms in all four cases.
+Flat out, the readers and the digest now cost more: 1.89 → 1.35 million/s in one run, and 1.64 → 1.42 in another.

@@ -30,3 +30,6 @@ four shared counters fell to 0.48 million/s in one run; we suspect holders of a 
 Deleting ten million members starts a new generation, and stalled it for 6 ms. Our first figure for that, 777 ms, went away once the
 benchmark waited for the album's own checkpoints before starting its clock. While a worker is held, the others run up to 128 MiB ahead, so
 a second's backlog was readable a millisecond after it was let go.
+
+**Later.** [A tree that can be prefetched](log-structured-headers.md) took 80% from 1.39 to 2.7 and 3.0 million/s. The uniform rate rose too, so the share is 29%.
+Remembering where a page's last row starts took the stall for 100,000 members from 70 ms to 35, in one run each.

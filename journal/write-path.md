@@ -12,7 +12,7 @@ single runs of 4 to 20 s unless said. Machines of the same kind differed by 20%,
 | optimistic, with retries | not built: a fifth of the transactions write one counter, and would mostly abort |
 | one thread executes | not built: a transaction holds its locks for 3.5 µs on one thread, which caps it near 290,000 |
 | **lock the keys' shards in order** | built: Redis's commands name their keys, so there are no aborts and no deadlocks |
-| order a batch first, then run each key's commands on that key's thread (Calvin, Bohm) | not built, and **the next thing to try**: see the end |
+| order a batch first, then run each key's commands on that key's thread (Calvin, Bohm) | not built: see the end, and [slowest-requests.md](slowest-requests.md) |
 
 ## What was in the way, in the order found
 
@@ -33,7 +33,7 @@ single runs of 4 to 20 s unless said. Machines of the same kind differed by 20%,
 
 ## Options measured
 
-At 300,000 writes/s with reads for 12 s, in one sandbox; CPU seconds, user + system.
+At 300,000 writes/s with reads for 12 s, on one machine; CPU seconds, user + system.
 
 | | primary | a backup | ack p99, ms | |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ At 300,000 writes/s with reads for 12 s, in one sandbox; CPU seconds, user + sys
 | compaction, 330,000/s for 85–90 s | a backup's CPU | disk, four nodes | |
 | --- | --- | --- | --- |
 | levelled | 421 + 81 | 23 GB | |
-| tiered | 359 + 74 | 21 GB | kept. Two sandboxes, and step 4 came between, so this is weak evidence; the argument is that files in hash order overlap everything |
+| tiered | 359 + 74 | 21 GB | kept. Two machines, and step 4 came between, so this is weak evidence; the argument is that files in hash order overlap everything |
 
 ## Wrong guesses
 
@@ -55,10 +55,12 @@ At 300,000 writes/s with reads for 12 s, in one sandbox; CPU seconds, user + sys
   fell over a second behind; that was one run each, and a later pair with seven and twelve differed much less. The default is now a quarter of the cores.
 - *The first slow run was the busy machine's fault.* The idle one was barely better.
 - *Lower priority for replay and checkpoints would protect the acknowledgements.* At 400,000/s it gave 369,000, against 324,000 to 377,000 without, and made the lag worse. Not kept.
-- *Spreading each checkpoint over time* removes a burst that the per-second figures showed clearly. It was only run on a slower sandbox, where 400,000 was out of reach
+- *Spreading each checkpoint over time* removes a burst that the per-second figures showed clearly. It was only run on a slower machine, where 400,000 was out of reach
   anyway, so its gain is **not shown**.
 
-## The bottleneck as it stands
+## The bottleneck as it then stood
+
+[slowest-requests.md](slowest-requests.md) goes on from here. The stalls below were first touches of memory, not checkpoints.
 
 At 400,000/s the machine is full: about 20 µs a write on the primary, 12 on each backup and 7 in the load generator, or 25 of 32 vCPUs before
 compaction and eviction begin. The profile is flat; no function has 6%.
