@@ -36,7 +36,7 @@ None was kept. A low priority helped a little at best, and lets a starved thread
 
 ## 3. The disk (**not fixed: this is the bottleneck**)
 
-After 35 to 100 s, acks stall for 0.1 to 5 s at a time, with cores idle. A separate process that overwrote and synced 4 KiB every 3 ms stalled in the same seconds: its syncs took
+After 35 to 120 s, acks stall for 0.1 to 5 s at a time, with cores idle. A separate process that overwrote and synced 4 KiB every 3 ms stalled in the same seconds: its syncs took
 50 to 180 ms on average, where they usually take 1, and up to 720. It began before the first merge, and at as little as 300 to 600 MB/s. We infer that the host is
 writing back what it had cached; we cannot see it. Four nodes share that disk, and each writes about 230 bytes of log, 145 of checkpoints and as much again in merges for each write.
 
