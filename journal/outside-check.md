@@ -126,3 +126,6 @@ waits for the writes before it, and is judged then. Under the same crowding that
 *What is left.* Two of those 24 still failed, both with a refusal that the contract allows. In one the write itself got
 `-NOREPLICAS`, as in two runs before the fix: the test needs it to arrive within one lease of the backups' pause. In the
 other, the last read got `-MASTERDOWN` from the old primary, by then a backup. That it was starved of a core is inferred.
+
+**Two digest tests were changed** (`f14dddc`). They plant faults in RocksDB's files, and could no longer open a store with eight column families. A second reader found the same
+faults and the same assertions in them as before.
