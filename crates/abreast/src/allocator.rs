@@ -1,7 +1,7 @@
 //! The allocator, and a reserve of memory for it that is ready to be used.
 //!
-//! The system provides a page only when it is first touched. For a huge page that takes 200 µs on
-//! real hardware, and we measured 5 to 60 ms in a virtual machine whose host does the same. A store
+//! The system provides a page only when it is first touched. In a virtual machine a huge page took
+//! 200 µs if the host had the memory ready, and 5 to 60 ms if the host had to find it too. A store
 //! that grows by 100 MB a second touches fifty of them a second, mostly with a hot key locked, and
 //! that was its slowest 1% of requests. So a thread of its own touches memory before it is needed.
 
