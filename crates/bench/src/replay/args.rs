@@ -60,6 +60,11 @@ pub struct Args {
     /// Keep everything in memory while the clock runs, to show replay's own limit
     #[arg(long, conflicts_with_all = ["seconds", "memory_mib"], help_heading = "Store")]
     pub(super) no_checkpoints: bool,
+    /// A control: replay the log into this many stores at once, each with workers of its own. They
+    /// share only the machine, so their total rate is what it can give to that many workers
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    #[arg(requires = "no_checkpoints", conflicts_with = "upset", help_heading = "Store")]
+    pub(super) stores: u16,
 
     /// Submit this many records a second, not as many as possible, and report the lag
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Conditions")]
@@ -70,6 +75,10 @@ pub struct Args {
     /// Threads that run the workload's reads flat out, each on a new snapshot
     #[arg(long, default_value_t = 0, help_heading = "Conditions")]
     pub(super) readers: u16,
+    /// EMULATE the classic design, which keeps one version of each object: drain replay for a
+    /// snapshot this often, and pause it while a full digest is read. At 0 reads are as fresh as ours
+    #[arg(long, value_name = "MS", conflicts_with = "seconds", help_heading = "Conditions")]
+    pub(super) classic_snapshots: Option<u32>,
     /// Give each write an EMULATED cost, as of a slower engine
     #[arg(long, conflicts_with = "upset", help_heading = "Conditions")]
     pub(super) emulate: Option<Cost>,

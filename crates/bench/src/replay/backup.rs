@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use abreast_commands::Command;
-use abreast_log::{Batch, Position};
+use abreast_log::{Batch, BatchHeader, Position};
 use abreast_replay::{Hook, Replay};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Digest, Event, Pace, Store};
@@ -66,12 +66,12 @@ impl Backup {
         Ok(Self { replay: Replay::start(store.clone(), options), store, news, _dir: dir })
     }
 
-    /// Checks a batch's bytes and submits it. Returns how many records it has.
-    pub(super) fn receive(&self, bytes: Bytes) -> anyhow::Result<u32> {
+    /// Checks a batch's bytes and submits it.
+    pub(super) fn receive(&self, bytes: Bytes) -> anyhow::Result<BatchHeader> {
         let batch = Batch::decode(bytes)?;
-        let records = batch.header().records;
+        let header = *batch.header();
         self.replay.submit(batch);
-        Ok(records)
+        Ok(header)
     }
 
     /// Waits until all that was received is readable, and says when each batch since the last call

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use super::Args;
 use super::backup::Backup;
 use super::cpu::{Cpu, UNCOUNTED};
+use super::hooks::ClassicSnapshots;
 use super::log::{Placer, renamed};
 use super::report::{Delays, Figures, Sample};
 use crate::workload::{Dataset, Workload};
@@ -51,10 +52,10 @@ impl Log<'_> {
     }
 }
 
-/// Replays `log`, with readers beside it if they are asked for.
+/// Replays `log` into `backup` and any `controls`, with readers beside it if they are asked for.
 pub(super) fn time(
     args: &Args,
-    backup: &Backup,
+    (backup, controls): (&Backup, &[Backup]),
     data: &Arc<Dataset>,
     log: Log<'_>,
 ) -> anyhow::Result<Figures> {
@@ -79,7 +80,7 @@ pub(super) fn time(
             spawn(scope, move || backup.read_until(workload, stop))
         };
         let readers: Vec<_> = (0..args.readers).map(reader).collect();
-        let figures = submit_all(args, backup, batches);
+        let figures = submit_all(args, (backup, controls), batches);
         stop.store(true, Ordering::Relaxed);
         let reads: u64 = readers.into_iter().map(|r| r.join().expect("a reader panicked")).sum();
         figures.map(|f| Figures { reads_per_second: (reads as f64 / f.seconds) as u64, ..f })
@@ -95,21 +96,26 @@ fn spawn<'scope, T: Send + 'scope>(
 
 fn submit_all(
     args: &Args,
-    backup: &Backup,
+    (backup, controls): (&Backup, &[Backup]),
     batches: impl Iterator<Item = Bytes>,
 ) -> anyhow::Result<Figures> {
     let (mut records, mut due, mut series) = (0, Vec::new(), Vec::new());
     let (cpu, started) = (Cpu::now(), Instant::now());
+    let mut classic = args.classic_snapshots.map(ClassicSnapshots::every_ms);
     for bytes in batches {
         let now = Instant::now();
         let at = args.rate.map_or(now, |rate| started + Duration::from_secs(records) / rate);
         std::thread::sleep(at - now);
         due.push(at);
-        records += u64::from(backup.receive(bytes)?);
+        let header = backup.receive(bytes.clone())?;
+        controls.iter().try_for_each(|control| control.receive(bytes.clone()).map(drop))?;
+        records += u64::from(header.records) * u64::from(args.stores);
+        classic.as_mut().map_or(Ok(()), |classic| classic.pause_after(&header, backup))?;
         while series.len() < (now - started).as_secs() as usize {
             series.push(Sample::new(records, &backup.store.stats()));
         }
     }
+    controls.iter().for_each(|control| control.replay.finish());
     let readable = backup.finish();
     let readable_seconds = started.elapsed().as_secs_f64();
     if !args.no_checkpoints {

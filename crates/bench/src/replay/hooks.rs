@@ -1,14 +1,15 @@
-//! Ways to slow a worker down. They exist in the benchmark alone.
+//! Ways to slow replay down. They exist in the benchmark alone.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use abreast_log::Position;
+use abreast_log::{BatchHeader, Point, Position};
 use abreast_replay::Hook;
 
 use super::args::Cost;
+use super::backup::Backup;
 
 const HOLD: Duration = Duration::from_secs(1);
 /// A sleep cannot be much shorter than this, so a worker saves up what it owes until then.
@@ -45,4 +46,34 @@ pub(super) fn emulate(cost: Cost, time: Duration) -> Hook {
         // Time that the thread lost to others is not credit, beyond what a sleep overshoots by.
         OWED_NS.set((owed - paid()).max(-SHORTEST_SLEEP_NS));
     })
+}
+
+/// The pauses of a store that keeps one version of each object. Its workers run out of order, so
+/// it is at a whole prefix only when they have all been drained. This flatters it, since taking the
+/// snapshot and keeping it for its readers cost nothing here.
+pub(super) struct ClassicSnapshots {
+    interval: Duration,
+    last: Instant,
+}
+
+impl ClassicSnapshots {
+    pub(super) fn every_ms(interval: u32) -> Self {
+        Self { interval: Duration::from_millis(interval.into()), last: Instant::now() }
+    }
+
+    /// Pauses, if it is time to, after `batch` has been submitted.
+    pub(super) fn pause_after(
+        &mut self,
+        batch: &BatchHeader,
+        backup: &Backup,
+    ) -> anyhow::Result<()> {
+        if batch.point == Point::Verify {
+            backup.wait_for_digest(batch.end.position)?;
+        }
+        if self.last.elapsed() >= self.interval {
+            backup.replay.finish();
+            self.last = Instant::now();
+        }
+        Ok(())
+    }
 }

@@ -68,7 +68,9 @@ fn measure(args: &Args) -> anyhow::Result<Report> {
 
     let digest_at = (args.upset == Some(Upset::FullDigest)).then_some(upset_at);
     let log = feed::Log { batches, digest_at, placer: &mut placer };
-    let figures = feed::time(args, &backup, &data, log)?;
+    let controls: Vec<_> =
+        (1..args.stores).map(|_| Backup::start(args, None)).collect::<Result<_, _>>()?;
+    let figures = feed::time(args, (&backup, &controls), &data, log)?;
     backup.receive(placer.tick(Point::Verify))?;
     let found = backup.wait_for_digest(placer.end.position)?;
     Ok(Report {
@@ -77,7 +79,9 @@ fn measure(args: &Args) -> anyhow::Result<Report> {
         replay_threads: args.replay_threads,
         seed: args.seed,
         checkpoints: !args.no_checkpoints,
+        stores: args.stores,
         emulated: args.emulate,
+        classic_snapshots_ms: args.classic_snapshots,
         upset: args.upset,
         writes_per_record,
         bytes_per_record,

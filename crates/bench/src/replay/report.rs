@@ -20,8 +20,11 @@ pub(super) struct Report {
     pub(super) replay_threads: u16,
     pub(super) seed: u64,
     pub(super) checkpoints: bool,
-    /// If this is set, the figures are not those of the real store.
+    /// The figures are the total of this many.
+    pub(super) stores: u16,
+    /// If either of these is set, the figures are not those of the real store.
     pub(super) emulated: Option<Cost>,
+    pub(super) classic_snapshots_ms: Option<u32>,
     pub(super) upset: Option<Upset>,
     pub(super) writes_per_record: f64,
     pub(super) bytes_per_record: u64,
@@ -106,7 +109,8 @@ impl fmt::Display for Report {
         let Cpu { submit, analyse, replay: workers, store } = figures.cpu_ns_per_record;
         let Delays { longest_stall_ms, lag_p99_ms, lag_max_ms, .. } = figures.delays;
         let checkpoints = if self.checkpoints { "with" } else { "without" };
-        let emulated = if self.emulated.is_some() { ", at an EMULATED cost" } else { "" };
+        let is_emulated = self.emulated.is_some() || self.classic_snapshots_ms.is_some();
+        let emulated = if is_emulated { ", at an EMULATED cost" } else { "" };
         writeln!(
             f,
             "replay   {replay} on {replay_threads} threads, {checkpoints} checkpoints{emulated}"
@@ -120,6 +124,9 @@ impl fmt::Display for Report {
             f,
             "rate     {records_per_second} records/s; {readable_per_second} until readable"
         )?;
+        if self.stores > 1 {
+            writeln!(f, "control  these are the totals of {} separate stores", self.stores)?;
+        }
         if figures.reads_per_second > 0 {
             writeln!(f, "reads    {} a second", figures.reads_per_second)?;
         }
