@@ -18,37 +18,25 @@ use std::sync::{Arc, Weak};
 
 use abreast_log::Position;
 use abreast_store::Change;
-use crossbeam_channel::Sender;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
-use crate::{Hook, Options, Scheduler, Workers};
+use crate::{Hook, Options};
 
 /// Ready records are handed out this many at a time, so that the queue is not the bottleneck.
 const RECORDS_A_JOB: usize = 16;
 /// The table of last writers is not swept while it is smaller than this, which fits a core's cache.
 const SWEEP_FROM: usize = 16 << 10;
 
-pub(crate) struct Graph(Sender<Ticket>);
-
-pub(crate) fn start(options: Options, workers: &mut Workers) -> Graph {
-    let Options { threads, before_write, .. } = options;
-    // The window bounds both.
-    let (batches, unanalysed) = crossbeam_channel::unbounded();
-    let (ready, jobs) = crossbeam_channel::unbounded();
-    let mut analyser = Analyser::new(ready);
-    workers.spawn_one("analyse", unanalysed, move |ticket| analyser.analyse(ticket));
-    workers.spawn(threads, &jobs, move |job: Job| job.run(before_write.as_ref()));
-    Graph(batches)
-}
-
-impl Scheduler for Graph {
-    fn schedule(&self, ticket: Ticket) {
-        self.0.send(ticket).expect("the analyser is running");
-    }
+pub(crate) fn start(options: Options, workers: &mut Workers) -> Queue<Ticket> {
+    let run = move |job: Job| job.run(options.before_write.as_ref());
+    let ready = workers.spawn("replay", std::iter::repeat_n(run, options.threads.max(1)));
+    let mut analyser = Analyser::new(ready.into());
+    workers.spawn("analyse", std::iter::once(move |ticket| analyser.analyse(ticket)))
 }
 
 /// One batch's records, as nodes of the graph.
@@ -57,7 +45,7 @@ struct Nodes {
     nodes: Box<[Node]>,
     unfinished: AtomicU32,
     /// Kept here and not by the workers, so that they end when the last batch has.
-    ready: Sender<Job>,
+    ready: Arc<Queue<Job>>,
 }
 
 struct Node {
@@ -86,8 +74,7 @@ impl Nodes {
     }
 
     fn offer(self: &Arc<Self>, records: SmallVec<[u32; RECORDS_A_JOB]>) {
-        let job = Job { batch: self.clone(), records };
-        self.ready.send(job).expect("the replay threads are running");
+        self.ready.push(Job { batch: self.clone(), records });
     }
 }
 
@@ -98,11 +85,11 @@ struct Analyser {
     last_wipe: Position,
     /// Each batch that may be unfinished, by its first position, oldest first.
     batches: VecDeque<(Position, Weak<Nodes>)>,
-    ready: Sender<Job>,
+    ready: Arc<Queue<Job>>,
 }
 
 impl Analyser {
-    fn new(ready: Sender<Job>) -> Self {
+    fn new(ready: Arc<Queue<Job>>) -> Self {
         let (last_writers, last_wipe, batches) = Default::default();
         Self { last_writers, sweep_at: SWEEP_FROM, last_wipe, batches, ready }
     }

@@ -12,14 +12,13 @@ mod window;
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 
 use abreast_log::{Batch, Position};
 use abreast_store::Store;
-use crossbeam_channel::Receiver;
 
 pub use window::Holdup;
 
+use crate::queue::{Queue, Workers};
 use crate::window::{Ticket, Window};
 
 /// How the work is shared out.
@@ -91,6 +90,13 @@ trait Scheduler: Send + Sync {
     fn schedule(&self, ticket: Ticket);
 }
 
+/// One thread takes every batch, in the log's order.
+impl Scheduler for Queue<Ticket> {
+    fn schedule(&self, ticket: Ticket) {
+        self.push(ticket);
+    }
+}
+
 /// Replays one log into one store. Dropping it waits for what has been submitted.
 pub struct Replay {
     window: Arc<Window>,
@@ -125,38 +131,5 @@ impl Replay {
     /// What the readable position is waiting for, if anything.
     pub fn holdup(&self) -> Option<Holdup> {
         self.window.holdup()
-    }
-}
-
-/// Threads that are joined when this is dropped.
-#[derive(Default)]
-struct Workers(Vec<JoinHandle<()>>);
-
-impl Workers {
-    /// Starts `count` threads that share `jobs` between them, oldest first.
-    fn spawn<Job: Send + 'static>(
-        &mut self,
-        count: usize,
-        jobs: &Receiver<Job>,
-        work: impl FnMut(Job) + Clone + Send + 'static,
-    ) {
-        (0..count.max(1)).for_each(|_| self.spawn_one("replay", jobs.clone(), work.clone()));
-    }
-
-    fn spawn_one<Job: Send + 'static>(
-        &mut self,
-        name: &str,
-        jobs: impl IntoIterator<Item = Job> + Send + 'static,
-        work: impl FnMut(Job) + Send + 'static,
-    ) {
-        let thread = std::thread::Builder::new().name(name.into());
-        let thread = thread.spawn(move || jobs.into_iter().for_each(work));
-        self.0.push(thread.expect("a replay thread can be started"));
-    }
-}
-
-impl Drop for Workers {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(|thread| thread.join().expect("a replay thread panicked"));
     }
 }

@@ -18,13 +18,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use abreast_log::{Batch, Write};
 use abreast_store::Change;
 
-use crate::queue::Queue;
+use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
-use crate::{Hook, Options, Scheduler, Workers};
+use crate::{Hook, Options, Scheduler};
 
 pub(crate) struct Sharded {
-    /// The window bounds it.
-    pieces: Arc<Queue<Piece>>,
+    pieces: Queue<Piece>,
     threads: usize,
 }
 
@@ -43,19 +42,8 @@ struct Piece {
 
 pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
     let threads = options.threads.max(1);
-    let pieces = Arc::new(Queue::new(threads));
-    for worker in 0..threads {
-        let (pieces, hook) = (pieces.clone(), options.before_write.clone());
-        let jobs = std::iter::from_fn(move || pieces.pop(worker));
-        workers.spawn_one("replay", jobs, move |piece: Piece| piece.replay(hook.as_ref()));
-    }
-    Sharded { pieces, threads }
-}
-
-impl Drop for Sharded {
-    fn drop(&mut self) {
-        self.pieces.close();
-    }
+    let replay = move |piece: Piece| piece.replay(options.before_write.as_ref());
+    Sharded { pieces: workers.spawn("replay", std::iter::repeat_n(replay, threads)), threads }
 }
 
 impl Scheduler for Sharded {

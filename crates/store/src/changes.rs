@@ -9,6 +9,7 @@ use crate::collection::{Collection, Collections, Generation};
 use crate::digest::Digest;
 use crate::engine::{self, File};
 use crate::key::Key;
+use crate::pair;
 use crate::prefetch::prefetch;
 use crate::prefix::Prefix;
 use crate::tree::Page;
@@ -45,7 +46,7 @@ impl Span {
 pub(crate) struct Changes {
     bytes: Vec<u8>,
     /// Each run's key's hash, and where in `bytes` the run lies. A run is a key, and then either
-    /// its header or some of its members in order, each as a field and a value.
+    /// its header or some of its members in order, each as a [`pair`] of field and value.
     runs: Vec<(u64, Range<usize>)>,
     clears: Vec<Range<Vec<u8>>>,
     /// The size of the pages read in this turn.
@@ -181,9 +182,7 @@ impl Changes {
     }
 
     fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
-        varint::put_bytes(&mut self.bytes, field);
-        varint::put(&mut self.bytes, value.map_or(0, |value| value.len() as u64 + 1));
-        self.bytes.extend_from_slice(value.unwrap_or_default());
+        pair::put(&mut self.bytes, (field, value));
         self.runs.last_mut().expect("a run has begun").1.end = self.bytes.len();
     }
 
@@ -203,7 +202,7 @@ impl Changes {
         for (hash, run) in self.runs.drain(..) {
             let mut rest = bytes(&run);
             let key = Key { bytes: varint::take_bytes(&mut rest).expect("it has a key"), hash };
-            while let Some((field, value)) = take_object(&mut rest) {
+            while let Some((field, value)) = pair::take(&mut rest) {
                 name.clear();
                 engine::put_name(&mut name, key, field);
                 digest.add_object(&name, value);
@@ -213,12 +212,6 @@ impl Changes {
         self.bytes.clear();
         Ok(())
     }
-}
-
-fn take_object<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
-    let field = varint::take_bytes(bytes)?;
-    let len = (varint::take(bytes)? as usize).checked_sub(1);
-    Some((field, len.and_then(|len| bytes.split_off(..len))))
 }
 
 /// How far a checkpoint has come through a shard's collections.
@@ -263,7 +256,7 @@ mod tests {
         }
         let mut run = &changes.bytes[..];
         varint::take_bytes(&mut run);
-        let copied = std::iter::from_fn(|| take_object(&mut run)).map(|(field, _)| field[0]);
+        let copied = std::iter::from_fn(|| pair::take(&mut run)).map(|(field, _)| field[0]);
         assert!(copied.eq((1..200).step_by(2)));
     }
 }

@@ -4,12 +4,12 @@
 //! newest chunks from end to end, and the evictor gives up the oldest whole.
 //!
 //! A version is its position, the position that replaced it, the addresses of the versions before
-//! and after it, the key's length, the value's length plus one (0 is a tombstone), the key and the
-//! value. The first four have fixed sizes, and are changed in place.
+//! and after it, and a [`pair`] of key and value. The first four have fixed sizes, and are changed in place.
 
-use abreast_log::{Position, varint};
+use abreast_log::Position;
 
 use crate::index::VALUE_BITS;
+use crate::pair;
 use crate::prefetch::{prefetch, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
@@ -102,18 +102,15 @@ impl<'a> Version<'a> {
     #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let (links, mut rest) = bytes.split_first_chunk()?;
-        let key_len = varint::take(&mut rest)? as usize;
-        let value_len = (varint::take(&mut rest)? as usize).checked_sub(1);
-        let (key, rest) = rest.split_at(key_len);
-        let (value, rest) = rest.split_at(value_len.unwrap_or(0));
+        let (key, value) = pair::take(&mut rest)?;
         *bytes = rest;
-        Some(Self { key, value: value_len.map(|_| value), links: Links::decode(links) })
+        Some(Self { key, value, links: Links::decode(links) })
     }
 
     /// No less than its encoded size, and hardly more.
+    #[inline]
     fn size(&self) -> usize {
-        let payload = self.key.len() + self.value.map_or(0, <[u8]>::len);
-        LENGTHS + payload + if payload < 127 { 2 } else { 10 }
+        LENGTHS + pair::size((self.key, self.value))
     }
 }
 
@@ -199,10 +196,7 @@ impl Chunks {
         let Chunk { bytes, newest, replaced_bytes, .. } = &mut self.all[number];
         let address = Address::new(number, bytes.len());
         bytes.extend_from_slice(&version.links.encode());
-        varint::put(bytes, version.key.len() as u64);
-        varint::put(bytes, version.value.map_or(0, |value| value.len() as u64 + 1));
-        bytes.extend_from_slice(version.key);
-        bytes.extend_from_slice(version.value.unwrap_or_default());
+        pair::put(bytes, (version.key, version.value));
         *newest = version.links.position.max(*newest);
         *replaced_bytes += if version.links.is_replaced() { size as u32 } else { 0 };
         address

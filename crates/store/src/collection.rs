@@ -1,5 +1,7 @@
 //! Keys' members in memory.
 
+use std::collections::BTreeSet;
+
 use abreast_log::Position;
 use smallvec::{SmallVec, smallvec};
 
@@ -118,7 +120,8 @@ pub(crate) struct Collections {
     bytes: usize,
     /// Those that the next checkpoint has to visit.
     pub(crate) listed: Vec<u32>,
-    free: Vec<u32>,
+    /// The lowest is used first, so that `all` empties from its end and can shrink.
+    free: BTreeSet<u32>,
 }
 
 impl Collections {
@@ -134,7 +137,7 @@ impl Collections {
     /// A collection's place, found without reading it.
     #[inline]
     pub(crate) fn slot(&self, number: u32) -> &Option<Collection> {
-        &self.all[number as usize]
+        self.all.get(number as usize).unwrap_or(&None)
     }
 
     #[inline]
@@ -146,7 +149,7 @@ impl Collections {
     }
 
     pub(crate) fn insert(&mut self, key: Key<'_>, collection: Collection) -> u32 {
-        let number = self.free.pop().unwrap_or_else(|| {
+        let number = self.free.pop_first().unwrap_or_else(|| {
             if self.all.len() == self.all.capacity() {
                 self.all.reserve_exact(self.all.len() / 4 + 1);
             }
@@ -163,7 +166,13 @@ impl Collections {
         let collection = self.all[number as usize].take().expect("it is here");
         self.index.remove(self.index.place_of(Key::new(&collection.key).tag(), number.into()));
         self.bytes -= collection.bytes();
-        self.free.push(number);
+        self.free.insert(number);
+        while self.all.pop_if(|last| last.is_none()).is_some() {
+            self.free.pop_last();
+        }
+        if self.all.len() <= self.all.capacity() / 2 {
+            self.all.shrink_to_fit();
+        }
         collection
     }
 
@@ -174,7 +183,7 @@ impl Collections {
         number: u32,
         change: impl FnOnce(&mut Collection) -> T,
     ) -> Option<T> {
-        let collection = self.all[number as usize].as_mut()?;
+        let collection = self.all.get_mut(number as usize)?.as_mut()?;
         let before = collection.bytes();
         let result = change(collection);
         if collection.bytes() != before {
@@ -193,5 +202,25 @@ impl Collections {
         if was_listed == Some(false) {
             self.listed.push(number);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_for_collections_that_have_gone_is_given_back() {
+        let mut collections = Collections::default();
+        let mut add = |name: u32| {
+            let key = name.to_le_bytes();
+            collections.insert(Key::new(&key), Collection::new(&key, true))
+        };
+        let numbers: Vec<_> = (0..1000).map(&mut add).collect();
+        let full = collections.bytes();
+        numbers[10..].iter().for_each(|number| drop(collections.remove(*number)));
+        assert!(collections.bytes() < full / 20);
+        assert!(collections.slot(999).is_none() && collections.edit(999, |_| ()).is_none());
+        assert_eq!(collections.insert(Key::new(b"new"), Collection::new(b"new", true)), 10);
     }
 }

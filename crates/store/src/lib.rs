@@ -32,6 +32,7 @@ mod lock;
 mod memory;
 mod options;
 mod pages;
+mod pair;
 mod prefetch;
 mod prefix;
 mod reader;

@@ -1,15 +1,15 @@
 //! Versions of members, packed into one allocation.
 //!
 //! Most members are a few dozen bytes, so a pointer and an allocation for each would cost more
-//! than the data, in memory and in cache misses. A row is the field's length, the value's length
-//! plus one (0 is a tombstone), the position, the field and the value. Rows are sorted by field
-//! and then by position.
+//! than the data, in memory and in cache misses. A row is a position and a [`pair`] of field and
+//! value. Rows are sorted by field and then by position.
 
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use abreast_log::{Position, varint};
+use abreast_log::Position;
 
+use crate::pair;
 use crate::prefetch::prefetch;
 use crate::prefix::Prefix;
 
@@ -24,11 +24,8 @@ pub(crate) struct Row<'a> {
 impl Row<'_> {
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
-        varint::put(out, self.field.len() as u64);
-        varint::put(out, self.value.map_or(0, |value| value.len() as u64 + 1));
         out.extend_from_slice(&self.position.0.to_le_bytes());
-        out.extend_from_slice(self.field);
-        out.extend_from_slice(self.value.unwrap_or_default());
+        pair::put(out, (self.field, self.value));
     }
 }
 
@@ -41,14 +38,10 @@ impl<'a> Iterator for Iter<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Row<'a>> {
-        let field_len = varint::take(&mut self.0)? as usize;
-        let value_len = (varint::take(&mut self.0)? as usize).checked_sub(1);
-        let (position, rest) = self.0.split_first_chunk()?;
-        let (field, rest) = rest.split_at(field_len);
-        let (value, rest) = rest.split_at(value_len.unwrap_or(0));
+        let (position, mut rest) = self.0.split_first_chunk()?;
+        let (field, value) = pair::take(&mut rest)?;
         self.0 = rest;
-        let position = Position(u64::from_le_bytes(*position));
-        Some(Row { field, position, value: value_len.map(|_| value) })
+        Some(Row { field, position: Position(u64::from_le_bytes(*position)), value })
     }
 }
 
