@@ -7,8 +7,9 @@ use abreast_view::HEADER;
 
 use crate::collection::{Collection, Collections, Generation};
 use crate::digest::Digest;
-use crate::engine::{self, File};
+use crate::engine;
 use crate::key::Key;
+use crate::output::Output;
 use crate::pair;
 use crate::prefetch::prefetch;
 use crate::prefix::Prefix;
@@ -25,6 +26,8 @@ const ROOM: usize = 128 << 10;
 /// The part of the log that a checkpoint covers.
 #[derive(Clone, Copy)]
 pub(crate) struct Span {
+    /// What the engine holds. It is before `from` if checkpoints are being taken together.
+    pub(crate) saved: Position,
     /// The last checkpoint.
     pub(crate) from: Position,
     /// This one.
@@ -166,8 +169,8 @@ impl Changes {
         }
         // Once the engine has a deletion, no reader is older than it, and memory can forget it.
         page.rows.retain(|row, replaced| {
-            let saved_deletion = row.value.is_none() && row.position <= span.from;
-            let unreadable = replaced.is_some_and(|at| at <= span.from);
+            let saved_deletion = row.value.is_none() && row.position <= span.saved;
+            let unreadable = replaced.is_some_and(|at| at <= span.saved);
             !saved_deletion && !unreadable && prefix.may_read(row.position, replaced)
         });
         page.untidy = page.newest > span.to
@@ -188,12 +191,12 @@ impl Changes {
 
     pub(crate) fn drain_into(
         &mut self,
-        file: &mut File<'_>,
+        output: &mut Output<'_, '_>,
         digest: &mut Digest,
     ) -> Result<(), Error> {
         for names in self.clears.drain(..) {
             digest.add_clear(&names.start);
-            file.delete_range(&names)?;
+            output.delete_range(names)?;
         }
         // Keys with one hash sort as their runs' bytes do, and a header's field is the shortest.
         let bytes = |run: &Range<usize>| &self.bytes[run.clone()];
@@ -206,7 +209,7 @@ impl Changes {
                 name.clear();
                 engine::put_name(&mut name, key, field);
                 digest.add_object(&name, value);
-                file.add(&name, value)?;
+                output.add(&name, value)?;
             }
         }
         self.bytes.clear();
@@ -236,7 +239,7 @@ mod tests {
     fn pages_that_are_joined_between_turns_are_not_copied_again() {
         let prefix = Prefixes::new(Mark::default()).current();
         let (from, to, wiped) = (Position::ZERO, Position(1), Position::ZERO);
-        let span = Span { from, to, wiped, urgent: false };
+        let span = Span { saved: from, from, to, wiped, urgent: false };
         let mut collection = Collection::new(b"key", true);
         // Each has a page. Half will be rolled back, and the rest are deletions, which stay untidy.
         for number in 0..200_u8 {

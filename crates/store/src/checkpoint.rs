@@ -4,6 +4,9 @@
 //! changed since the last one, as of that position. The copies are sorted into files, which the
 //! engine takes in one atomic step together with the position. They are digested on the way, so
 //! the digest that nodes compare is of what memory held and what the disk now holds.
+//!
+//! A set of files costs some forty syncs, however small. So small checkpoints that have piled up
+//! share one set. Each is still copied and digested by itself, as it is on every other node.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,12 +20,15 @@ use crate::changes::{Changes, Span};
 use crate::digest::Digest;
 use crate::engine::{self, Engine, File};
 use crate::key::{SHARDS, first_hash};
+use crate::output::Output;
 use crate::prefix::Prefix;
 use crate::schedule::Schedule;
 use crate::{Error, Event, Shared};
 
 /// The files in a checkpoint, and so the most threads that can work on it.
 pub(crate) const PARTS: usize = 8;
+/// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
+pub(crate) const WORTHWHILE_BYTES: u64 = 16 << 20;
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 const VERIFY_THREADS: u64 = 4;
@@ -32,6 +38,8 @@ pub(crate) struct Request {
     pub(crate) prefix: Arc<Prefix>,
     pub(crate) point: Point,
     pub(crate) made: Instant,
+    /// The size of all that the store had published by then.
+    pub(crate) published_bytes: u64,
 }
 
 /// Takes checkpoints until the store closes.
@@ -42,13 +50,19 @@ pub(crate) fn run(
 ) -> Result<(), Error> {
     std::thread::scope(|scope| {
         let mut last_made = Instant::now();
-        for Request { prefix, point, made } in requests {
+        for first in requests {
+            let group = gather(store, first, requests);
+            let marks: Vec<_> = group.iter().map(|request| request.prefix.end).collect();
+            let Request { ref prefix, point, made, .. } = group[group.len() - 1];
             let mark = prefix.end;
             let records = mark.position.0 - store.checkpointed.lock().position.0;
             let interval = made - std::mem::replace(&mut last_made, made);
             let schedule = Schedule::new(records, interval, point == Point::Verify);
-            let digest = take(store, engine, mark, &schedule)?;
-            (store.on_event)(Event::Checkpointed { mark, digest });
+            let (files, digests) = write_files(store, engine, &marks, &schedule)?;
+            take(store, engine, files, group)?;
+            for (mark, digest) in marks.into_iter().zip(digests) {
+                (store.on_event)(Event::Checkpointed { mark, digest });
+            }
             if point == Point::Verify {
                 let parts = engine.everything(VERIFY_THREADS);
                 scope.spawn(move || verify(store, parts, mark));
@@ -58,8 +72,27 @@ pub(crate) fn run(
     })
 }
 
-fn take(store: &Shared, engine: &Engine, mark: Mark, schedule: &Schedule) -> Result<Digest, Error> {
-    let (files, digest) = write_files(store, engine, mark, schedule)?;
+/// The requests that go into one set of files. The engine must come to hold exactly a state that is
+/// to be verified, so nothing follows that one. The newest is left, since memory is rid of a set's
+/// deletions only by the next.
+fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Request> {
+    let enough = store.saved_bytes.load(Ordering::Relaxed) + WORTHWHILE_BYTES;
+    let has_room = |last: &Request| last.point != Point::Verify && last.published_bytes < enough;
+    let next =
+        |last: &Request| (has_room(last) && waiting.len() > 1).then(|| waiting.try_recv().ok())?;
+    std::iter::successors(Some(first), next).collect()
+}
+
+/// Has the engine take the files that were written for `group`.
+fn take(
+    store: &Shared,
+    engine: &Engine,
+    files: Vec<PathBuf>,
+    group: Vec<Request>,
+) -> Result<(), Error> {
+    // The earlier prefixes are let go, or they would count as readers to wait for.
+    let (count, last) = (group.len(), group.into_iter().next_back().expect("it has a request"));
+    let mark = last.prefix.end;
     while engine.is_overloaded()? {
         store.pause(Duration::from_millis(20))?;
     }
@@ -79,21 +112,23 @@ fn take(store: &Shared, engine: &Engine, mark: Mark, schedule: &Schedule) -> Res
         let last_wipe = shard.wiped_at(mark.position);
         shard.wipes.retain(|wipe| *wipe >= last_wipe);
     }
-    store.checkpoints_due.fetch_sub(1, Ordering::Relaxed);
-    Ok(digest)
+    store.saved_bytes.store(last.published_bytes, Ordering::Relaxed);
+    store.checkpoints_due.fetch_sub(count, Ordering::Relaxed);
+    Ok(())
 }
 
+/// Writes what changed up to the last of `ends`, and digests what changed before each.
 fn write_files(
     store: &Shared,
     engine: &Engine,
-    end: Mark,
+    ends: &[Mark],
     schedule: &Schedule,
-) -> Result<(Vec<PathBuf>, Digest), Error> {
+) -> Result<(Vec<PathBuf>, Vec<Digest>), Error> {
     let next = AtomicUsize::new(0);
     let work = || -> Result<Vec<_>, Error> {
         let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         let parts = parts.take_while(|part| *part < PARTS);
-        parts.map(|part| write_part(store, engine.file(part)?, part, end, schedule)).collect()
+        parts.map(|part| write_part(store, engine.file(part)?, part, ends, schedule)).collect()
     };
     std::thread::scope(|scope| {
         let mut workers = vec![scope.spawn(work)];
@@ -102,14 +137,14 @@ fn write_files(
             workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
             std::thread::sleep(Duration::from_millis(2));
         }
-        let (mut files, mut total) = (Vec::new(), Digest::default());
+        let (mut files, mut totals) = (Vec::new(), vec![Digest::default(); ends.len()]);
         for worker in workers {
-            for (file, digest) in worker.join().expect("a checkpoint thread panicked")? {
+            for (file, digests) in worker.join().expect("a checkpoint thread panicked")? {
                 files.extend(file);
-                total += digest;
+                totals.iter_mut().zip(digests).for_each(|(total, digest)| *total += digest);
             }
         }
-        Ok((files, total))
+        Ok((files, totals))
     })
 }
 
@@ -117,11 +152,12 @@ fn write_part(
     store: &Shared,
     mut file: File<'_>,
     part: usize,
-    end: Mark,
+    ends: &[Mark],
     schedule: &Schedule,
-) -> Result<(Option<PathBuf>, Digest), Error> {
+) -> Result<(Option<PathBuf>, Vec<Digest>), Error> {
     let shards = part * SHARDS / PARTS..(part + 1) * SHARDS / PARTS;
-    let mut digest = Digest::default();
+    let (end, saved) = (ends[ends.len() - 1], store.checkpointed.lock().position);
+    let mut digests = vec![Digest::default(); ends.len()];
     let mut changes = Changes::default();
     for index in shards.clone() {
         store.check_open()?;
@@ -129,15 +165,19 @@ fn write_part(
         if !urgent {
             schedule.wait_for_next_shard();
         }
-        let to = end.position;
-        let (from, wiped) =
-            store.memory.take_turn(index, urgent, |s| (s.checkpointed, s.wiped_at(to)));
-        // A wipe reaches every shard, so the first speaks for them all.
-        if index == shards.start && wiped > from {
-            changes.clear(engine::hash_names(first_hash(shards.start)..first_hash(shards.end)));
+        let (mut output, mut from) = (Output::new(&mut file), saved);
+        for (&Mark { position: to, .. }, digest) in ends.iter().zip(&mut digests) {
+            let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
+            // A wipe reaches every shard, so the first speaks for them all.
+            if index == shards.start && wiped > from {
+                changes.clear(engine::hash_names(first_hash(shards.start)..first_hash(shards.end)));
+            }
+            changes.copy(store, index, Span { saved, from, to, wiped, urgent });
+            output.begin(wiped > from, to == end.position);
+            changes.drain_into(&mut output, digest)?;
+            from = to;
         }
-        changes.copy(store, index, Span { from, to, wiped, urgent });
-        changes.drain_into(&mut file, &mut digest)?;
+        output.finish()?;
     }
     if part == PARTS - 1 {
         file.add_mark(&end)?;
@@ -148,7 +188,7 @@ fn write_part(
     if let Some(path) = path.as_ref().filter(|_| store.evictions.load(Ordering::Relaxed) > 0) {
         engine::read_back(path)?;
     }
-    Ok((path, digest))
+    Ok((path, digests))
 }
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.

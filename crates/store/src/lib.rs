@@ -31,6 +31,7 @@ mod key;
 mod lock;
 mod memory;
 mod options;
+mod output;
 mod pages;
 mod pair;
 mod prefetch;
@@ -77,6 +78,8 @@ use crate::reader::Reader;
 
 /// With this many checkpoints waiting, writers should wait too. That bounds what cannot be evicted.
 const CONGESTED_AT: usize = 4;
+/// Small ones may pile up further, so that a slow disk can take many at once.
+const SMALL_CONGESTED_AT: usize = 16;
 
 /// A view that also knows when keys were written, as `WATCH` needs.
 pub trait Versioned: View {
@@ -107,6 +110,9 @@ struct Shared {
     checkpointed: Mutex<Mark>,
     ingesting: Mutex<()>,
     checkpoints_due: AtomicUsize,
+    /// The size of the batches published since the start, and of those that the engine has.
+    published_bytes: AtomicU64,
+    saved_bytes: AtomicU64,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
     disk_speed: CachePadded<disk_speed::DiskSpeed>,
@@ -135,6 +141,8 @@ impl Store {
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
             checkpoints_due: 0.into(),
+            published_bytes: 0.into(),
+            saved_bytes: 0.into(),
             overfull: false.into(),
             disk_speed: CachePadded::default(),
             fills: CachePadded::default(),
@@ -240,6 +248,8 @@ impl Store {
             "batches are published in order"
         );
         let prefix = self.shared.prefixes.publish(batch.end);
+        let size = batch.batch_size() as u64;
+        let published_bytes = self.shared.published_bytes.fetch_add(size, Ordering::Relaxed) + size;
         if batch.point != Point::Plain
             && let Some(checkpoints) = &*self.checkpoints.lock()
         {
@@ -249,6 +259,7 @@ impl Store {
                 prefix,
                 point: batch.point,
                 made: Instant::now(),
+                published_bytes,
             });
         }
         (self.shared.on_event)(Event::Readable(batch.end));
@@ -264,8 +275,8 @@ impl Store {
     /// bound. It passes by itself.
     pub fn is_congested(&self) -> bool {
         let shared = &self.shared;
-        let behind = shared.checkpoints_due.load(Ordering::Relaxed) >= CONGESTED_AT;
-        (behind || shared.overfull.load(Ordering::Relaxed)) && shared.check_open().is_ok()
+        (shared.is_behind() || shared.overfull.load(Ordering::Relaxed))
+            && shared.check_open().is_ok()
     }
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
@@ -330,6 +341,14 @@ impl std::fmt::Debug for Store {
 impl Shared {
     fn check_open(&self) -> Result<(), Error> {
         if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// There is room for one set of files' worth to arrive while another is written.
+    fn is_behind(&self) -> bool {
+        let due = self.checkpoints_due.load(Ordering::Relaxed);
+        let limit = || self.saved_bytes.load(Ordering::Relaxed) + 2 * checkpoint::WORTHWHILE_BYTES;
+        due >= SMALL_CONGESTED_AT
+            || due >= CONGESTED_AT && self.published_bytes.load(Ordering::Relaxed) >= limit()
     }
 
     /// Every write reads the flag, so it is left alone unless it changes.

@@ -3,6 +3,7 @@
 //! Each seed plays a primary: transactions, batches, checkpoints, roll-backs and restarts, with
 //! snapshots held across them. A second store installs the same log in a shuffled order.
 
+use std::collections::{BTreeSet, HashSet};
 use std::ops::{Bound, ControlFlow};
 use std::path::Path;
 use std::sync::Arc;
@@ -138,7 +139,7 @@ fn replay_shuffled(store: &Store, batches: &[Batch], rng: &mut StdRng) {
 }
 
 /// Runs one epoch's worth of batches between two checkpoints, and returns them.
-fn lead(store: &Store, model: &mut MapView, rng: &mut StdRng) -> Vec<Batch> {
+fn lead(store: &Store, model: &mut MapView, point: Point, rng: &mut StdRng) -> Vec<Batch> {
     let sequencer = Sequencer::new(store.readable(), Epoch(1));
     let (mut batches, mut held) = (Vec::new(), Vec::new());
     for _ in 0..rng.random_range(1..8) {
@@ -154,7 +155,7 @@ fn lead(store: &Store, model: &mut MapView, rng: &mut StdRng) -> Vec<Batch> {
         }
     }
     sequencer.append(Draft::tick(0)).unwrap();
-    let last = sequencer.seal(Point::Verify).remove(0);
+    let last = sequencer.seal(point).remove(0);
     // These are never committed, and the checkpoint runs beneath them.
     let mut doomed = model.clone();
     (0..rng.random_range(0..5)).for_each(|_| transact(store, &sequencer, &mut doomed, rng));
@@ -176,7 +177,7 @@ fn run(seed: u64) -> u64 {
     let (mut model, mut fills) = (MapView::default(), 0);
     for _ in 0..25 {
         let [primary, backup] = &nodes;
-        replay_shuffled(&backup.store, &lead(&primary.store, &mut model, rng), rng);
+        replay_shuffled(&backup.store, &lead(&primary.store, &mut model, Point::Verify, rng), rng);
         for node in &nodes {
             compare(&mut node.store.snapshot(Pace::Patient), &mut model, 20, rng);
         }
@@ -196,6 +197,51 @@ fn run(seed: u64) -> u64 {
         }
     }
     fills
+}
+
+/// The backup's first checkpoint waits for a reader, as it might for a slow disk, and more pile up.
+fn fall_behind(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [primary, backup] = dirs.each_ref().map(|dir| Node::open(dir.path(), seed % 2 * (1 << 30)));
+    let mut model = MapView::default();
+    for _ in 0..4 {
+        let (mut batches, mut expected) = (Vec::new(), Vec::new());
+        for number in 0..12 {
+            let point = if number % 6 == 5 { Point::Verify } else { Point::Checkpoint };
+            batches.extend(lead(&primary.store, &mut model, point, rng));
+            expected.extend(primary.digests.iter().take(if point == Point::Verify {
+                2
+            } else {
+                1
+            }));
+        }
+        let reader = backup.store.snapshot(Pace::Patient);
+        replay_shuffled(&backup.store, &batches, rng);
+        assert!(!backup.store.is_congested(), "replay would wait for twelve small checkpoints");
+        drop(reader);
+        let mut reached = BTreeSet::new();
+        while backup.store.stats().checkpoints_due > 0 {
+            reached.insert(backup.store.checkpointed().position);
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        // One by one there would be thirteen.
+        assert!(reached.len() <= 6, "seed {seed} took them one by one: {reached:?}");
+        // A whole state's digest comes when it is ready.
+        let found: HashSet<_> = backup.digests.iter().take(expected.len()).collect();
+        assert_eq!(found, HashSet::from_iter(expected), "the digests of seed {seed}");
+        compare(&mut backup.store.snapshot(Pace::Patient), &mut model, 50, rng);
+    }
+}
+
+#[test]
+fn small_checkpoints_that_pile_up_are_taken_together_and_keep_their_digests() {
+    let seeds = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in 0..8 {
+            scope.spawn(move || (first..seeds).step_by(8).for_each(fall_behind));
+        }
+    });
 }
 
 #[test]
