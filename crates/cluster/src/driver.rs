@@ -125,7 +125,7 @@ impl Driver {
             Output::Lease(until) => self.renew_lease(shared, until),
             Output::Close => {
                 self.leadership.as_mut().expect("only a leader closes").close();
-                self.seal(shared);
+                self.seal_and_log(shared);
                 self.machine.handle(clock::now(), Input::Closed);
             }
             Output::StopLeading => self.stop_leading(shared),
@@ -172,14 +172,25 @@ impl Driver {
         self.has_news = true;
     }
 
-    /// Moves the sequencer's records, if this node has one, to the log.
-    pub(crate) fn seal(&mut self, shared: &Shared) {
-        let now = clock::now();
-        let batches = self.leadership.as_mut().map(|l| l.seal(now)).unwrap_or_default();
+    /// Takes the sequencer's records, if this node has one. Returns all that waits for [`Self::log`].
+    pub(crate) fn seal(&mut self) -> Vec<Batch> {
+        self.leadership.as_mut().map(|l| l.seal(clock::now())).unwrap_or_default()
+    }
+
+    /// Adds sealed batches to the log, but for those that another thread has added in the meantime,
+    /// or whose epoch has ended.
+    pub(crate) fn log(&mut self, shared: &Shared, mut batches: Vec<Batch>) {
+        batches.retain(|batch| self.leadership.as_mut().is_some_and(|l| l.release(batch)));
         if let Some(last) = batches.last() {
-            self.machine.handle(now, Input::Appended(last.end().into()));
+            self.machine.handle(clock::now(), Input::Appended(last.end().into()));
         }
         batches.into_iter().for_each(|batch| self.append(shared, batch));
+    }
+
+    /// Has every record so far in the log at once, without waiting for it to be packed.
+    pub(crate) fn seal_and_log(&mut self, shared: &Shared) {
+        let batches = self.seal();
+        self.log(shared, batches);
     }
 
     fn lead(&mut self, shared: &Shared, epoch: Epoch, after: LogId) {
@@ -243,7 +254,7 @@ impl Driver {
         let (hubs, confirmed) = (shared.options.tuning.hubs, |name| self.machine.confirmed(name));
         self.routes.update(clock::now(), hubs.get(), self.end.position, confirmed);
         if self.leadership.as_ref().is_some_and(|l| clock::now() > l.sealed_at + MAX_UNSEALED) {
-            self.seal(shared);
+            self.seal();
         }
     }
 

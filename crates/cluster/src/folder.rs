@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Error, clock};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const OWNER: &str = "node.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";

@@ -12,7 +12,7 @@ use crate::relay::inlet::Inlet;
 use crate::shared::Shared;
 use crate::{clock, writing};
 
-/// A backup syncs once it has this many bytes. A few on the wire can stand for very many.
+/// A backup syncs once it has this many bytes.
 const GROUP_SIZE: usize = 8 << 20;
 
 /// Takes a stream of batches for as long as the state machine wants it.

@@ -31,6 +31,8 @@ pub(crate) struct Leadership {
     uncommitted: VecDeque<BatchHeader>,
     uncommitted_bytes: usize,
     sealed: Position,
+    /// Sealed, and not yet in the log. The sealer packs copies of these, without the driver's lock.
+    unlogged: VecDeque<Batch>,
     pub(crate) sealed_at: Time,
     /// What the next seal must end in, at least.
     due: Point,
@@ -57,6 +59,7 @@ impl Leadership {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             sealed: end.position,
+            unlogged: VecDeque::new(),
             sealed_at: clock::now(),
             due: Point::Checkpoint,
             tuning,
@@ -94,8 +97,21 @@ impl Leadership {
         self.sequencer.close();
     }
 
-    /// Takes all records so far. With none, it makes one if a point or an expiry needs it.
+    /// Makes batches of all records so far, and returns every batch that is not yet in the log.
     pub(crate) fn seal(&mut self, now: Time) -> Vec<Batch> {
+        let batches = self.take_records(now);
+        self.unlogged.extend(batches);
+        self.unlogged.iter().cloned().collect()
+    }
+
+    /// Whether `batch`, packed or not, is the next for the log. If so, the caller must add it.
+    pub(crate) fn release(&mut self, batch: &Batch) -> bool {
+        let is_next = self.unlogged.front().is_some_and(|next| next.end() == batch.end());
+        is_next && self.unlogged.pop_front().is_some()
+    }
+
+    /// With no records, it makes one if a point or an expiry needs it.
+    fn take_records(&mut self, now: Time) -> Vec<Batch> {
         if let Some(service) = self.service.as_ref().filter(|_| !self.closed) {
             if self.is_checkpoint_due(service, now) {
                 self.due = self.due.max(Point::Checkpoint);
@@ -113,7 +129,7 @@ impl Leadership {
         let batches = self.sequencer.seal(self.due);
         let Some(last) = batches.last() else { return batches };
         (self.sealed, self.sealed_at) = (last.end().position, now);
-        let bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
+        let bytes: usize = batches.iter().map(|batch| batch.header().batch_size()).sum();
         if self.unchecked_bytes == 0 {
             self.unchecked_since = now;
         }

@@ -16,7 +16,7 @@
 //!
 //! | thread | module | does |
 //! | --- | --- | --- |
-//! | sealer | `writing`, `leadership` | closes batches on the primary, and writes them |
+//! | sealer | `writing`, `leadership` | closes batches on the primary, packs them with the help of the packers, and writes them |
 //! | one for each call made | `peers`, `shipping`, `transfer::send` | sends messages, the log, checkpoints |
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |

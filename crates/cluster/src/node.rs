@@ -85,7 +85,6 @@ impl Node {
             ),
             outlets,
             tail,
-            packer: Default::default(),
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::link::{Packer, Sender};
+use crate::link::Sender;
 use crate::relay::notice::Notice;
 use crate::relay::routes::Route;
 use crate::tail::Tail;
@@ -49,13 +49,13 @@ impl Line {
         }
     }
 
-    fn put(&mut self, batches: &[Batch], packer: &Packer) {
+    fn put(&mut self, batches: &[Batch]) {
         let Some(last) = batches.last() else { return };
         self.after = last.end().position;
         if let Some(hub) = self.hub {
             Notice::covering(batches, hub).for_each(|n| self.sender.put(&Aside::Notice(n)));
         } else {
-            self.sender.put_batches(batches, packer);
+            self.sender.put_batches(batches);
             self.sent_whole = self.after;
         }
     }
@@ -78,28 +78,28 @@ impl Outflow {
     }
 
     /// Sees to it that all that is new gets sent. It waits for nothing.
-    pub(crate) fn push(&self, tail: &Tail, packer: &Packer) {
-        if !self.line.lock().as_mut().is_some_and(|line| self.send_at_once(line, tail, packer)) {
+    pub(crate) fn push(&self, tail: &Tail) {
+        if !self.line.lock().as_mut().is_some_and(|line| self.send_at_once(line, tail)) {
             self.wake_shipper.notify_one();
         }
     }
 
-    fn send_at_once(&self, line: &mut Line, tail: &Tail, packer: &Packer) -> bool {
+    fn send_at_once(&self, line: &mut Line, tail: &Tail) -> bool {
         let Some(batches) = tail.read_memory(line.after) else { return false };
         let size: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
         if line.sender.buffered_bytes() + size > MAX_AT_ONCE || tail.generation() != line.generation
         {
             return false;
         }
-        self.load(line, &batches, packer);
+        self.load(line, &batches);
         line.sender.try_flush()
     }
 
     /// Puts `batches` on the line. The commit goes first, so that it waits for no sync of theirs.
-    pub(crate) fn load(&self, line: &mut Line, batches: &[Batch], packer: &Packer) {
+    pub(crate) fn load(&self, line: &mut Line, batches: &[Batch]) {
         let commit = self.commit.lock().take();
         commit.into_iter().for_each(|commit| line.sender.put(&Aside::Commit(commit)));
-        line.put(batches, packer);
+        line.put(batches);
     }
 
     /// Leaves the line to others, until they need the shipper or `interruption` comes.

@@ -128,7 +128,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             if !driver.leadership.as_mut().is_some_and(|l| l.ask_to_verify()) {
                 return Err(CommandError::NotPrimary);
             }
-            driver.seal(shared);
+            driver.seal_and_log(shared);
             shared.outlets.digests.lock().expect_whole(driver.end.position);
             Ok(Some(driver.end.position))
         }),

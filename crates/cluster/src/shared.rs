@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::disk::Disk;
 use crate::driver::Driver;
 use crate::folder::Folder;
-use crate::link::{Frame, Identity, Packer, Receiver};
+use crate::link::{Frame, Identity, Receiver};
 use crate::outlets::Outlets;
 use crate::replayer::Replayer;
 use crate::tail::Tail;
@@ -31,7 +31,6 @@ pub(crate) struct Shared {
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
     pub(crate) tail: Arc<Tail>,
-    pub(crate) packer: Packer,
     pub(crate) replayer: Arc<Replayer>,
     pub(crate) driver: Mutex<Driver>,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
@@ -71,7 +70,7 @@ impl Shared {
         let diverted = driver.dispatch(self, divert);
         let outflows = driver.take_news();
         drop(driver);
-        outflows.iter().for_each(|outflow| outflow.push(&self.tail, &self.packer));
+        outflows.iter().for_each(|outflow| outflow.push(&self.tail));
         diverted
     }
 

@@ -65,7 +65,7 @@ async fn send_batches(
             return Err(io::Error::other("the log was cut"));
         }
         let batches = read.map_err(|error| give_up_reading(shared, line.after, error))?;
-        outflow.load(&mut line, &batches, &shared.packer);
+        outflow.load(&mut line, &batches);
         line.sender.flush().await?;
         if batches.is_empty() || shared.tail.ends_at(line.after) {
             line = outflow.rest(line, routes.changed()).await;

@@ -28,9 +28,10 @@ struct State {
     generation: u64,
 }
 
-/// What a batch costs in memory, roughly.
+/// What a batch costs in memory, roughly. A packed one counts in full: on the primary it came from
+/// a block that a plain neighbour may still hold.
 fn weight(batch: &Batch) -> usize {
-    batch.bytes().len() + 2 * size_of::<Batch>()
+    batch.header().batch_size() + 2 * size_of::<Batch>()
 }
 
 impl Tail {

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::DiskError;
+use abreast_log::{DiskError, Packer};
 use abreast_replication::{Envelope, Input, Name};
 
 use crate::clock;
 use crate::disk::Job;
+use crate::driver::Driver;
 use crate::leadership::IDLE_TICK;
 use crate::shared::Shared;
 
@@ -45,6 +46,7 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
 
 /// The sealer's thread.
 pub(crate) fn run_sealer(shared: &Arc<Shared>) {
+    let mut packer = Packer::start();
     while shared.is_running() {
         let head = shared.drive(|driver| driver.leadership.as_ref().and_then(|l| l.head()));
         if let Some((sequencer, not_before)) = head {
@@ -54,7 +56,8 @@ pub(crate) fn run_sealer(shared: &Arc<Shared>) {
                     std::thread::sleep(wait);
                 }
             }
-            shared.drive(|driver| driver.seal(shared));
+            let batches = packer.pack(shared.drive(Driver::seal));
+            shared.drive(|driver| driver.log(shared, batches));
         } else {
             shared.disk.wait_for_jobs(IDLE_TICK);
         }

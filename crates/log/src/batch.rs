@@ -7,15 +7,25 @@
 //! | 4 | checksum of the rest of the header |
 //! | 4 | length of the body |
 //! | 8 | checksum of the body |
+//! | 4 | length of the body when it is unpacked |
 //! | 4 | number of records |
 //! | 4 | the [`Point`] |
 //! | 5 × 8 | the end's position, epoch, time, keys and expiring keys |
-//! | the body | each record after its length |
+//! | the body | each record after its length; if it is shorter than that, as Zstandard frames |
+
+use std::cell::RefCell;
+use std::sync::OnceLock;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Blocks, Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, varint};
+use crate::blocks::Arena;
+use crate::{Blocks, Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, packing, varint};
+
+thread_local! {
+    /// Where this thread unpacks batches.
+    static UNPACKED: RefCell<Arena> = RefCell::default();
+}
 
 /// What every node does at the end of a batch. Being in the log, it happens at the same position
 /// everywhere, which is what makes digests comparable.
@@ -55,11 +65,12 @@ pub struct BatchHeader {
     pub records: u32,
     body_len: u32,
     body_checksum: u64,
+    unpacked_len: u32,
 }
 
 impl BatchHeader {
     /// The encoded size in bytes.
-    pub const SIZE: usize = 64;
+    pub const SIZE: usize = 68;
 
     /// Reads and checks the header at the front of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, BatchError> {
@@ -68,7 +79,7 @@ impl BatchHeader {
             return Err(BatchError::Header);
         }
         let (body_len, body_checksum) = (rest.get_u32_le(), rest.get_u64_le());
-        let records = rest.get_u32_le();
+        let (unpacked_len, records) = (rest.get_u32_le(), rest.get_u32_le());
         let point = match rest.get_u32_le() {
             0 => Point::Plain,
             1 => Point::Checkpoint,
@@ -81,8 +92,9 @@ impl BatchHeader {
             time_ms: rest.get_u64_le(),
             totals: Totals { keys: rest.get_i64_le(), expiring: rest.get_i64_le() },
         };
-        let header = Self { end, point, records, body_len, body_checksum };
+        let header = Self { end, point, records, body_len, body_checksum, unpacked_len };
         let sensible = (1..=end.position.0).contains(&u64::from(records))
+            && body_len <= unpacked_len
             && header.batch_size() <= Batch::MAX_SIZE;
         sensible.then_some(header).ok_or(BatchError::Header)
     }
@@ -92,6 +104,7 @@ impl BatchHeader {
         let mut rest = &mut *fields;
         rest.put_u32_le(self.body_len);
         rest.put_u64_le(self.body_checksum);
+        rest.put_u32_le(self.unpacked_len);
         rest.put_u32_le(self.records);
         rest.put_u32_le(self.point as u32);
         rest.put_u64_le(self.end.position.0);
@@ -107,18 +120,41 @@ impl BatchHeader {
         Position(self.end.position.0 - u64::from(self.records) + 1)
     }
 
-    /// The size of the whole batch in bytes, with this header.
+    /// The size of the whole batch in bytes, with this header, when it is not packed. This is what
+    /// bounds on memory must count: a few packed bytes can stand for very many.
     pub fn batch_size(&self) -> usize {
+        Self::SIZE + self.unpacked_len as usize
+    }
+
+    /// Whether the records are compressed.
+    pub fn is_packed(&self) -> bool {
+        self.body_len < self.unpacked_len
+    }
+
+    fn encoded_size(&self) -> usize {
         Self::SIZE + self.body_len as usize
     }
 }
 
 /// A whole batch whose checksums hold. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// A packed one is unpacked by the first thread that asks for its records. So it is received,
+/// synced and passed on as it came, and replay's workers share out the unpacking.
+#[derive(Clone, Debug)]
 pub struct Batch {
     header: BatchHeader,
     bytes: Bytes,
+    /// Not shared with earlier clones, so it is freed as soon as its reader has finished.
+    unpacked: OnceLock<Bytes>,
 }
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Batch {}
 
 impl Batch {
     /// A batch takes no more records once it is this large, so that replay has pieces to share out.
@@ -129,20 +165,20 @@ impl Batch {
     /// Checks that `bytes` are exactly one batch.
     pub fn decode(bytes: Bytes) -> Result<Self, BatchError> {
         let header = BatchHeader::decode(&bytes)?;
-        if bytes.len() != header.batch_size() {
+        if bytes.len() != header.encoded_size() {
             return Err(BatchError::Length);
         }
         if xxh3_64(&bytes[BatchHeader::SIZE..]) != header.body_checksum {
             return Err(BatchError::Body);
         }
-        Ok(Self { header, bytes })
+        Ok(Self { header, bytes, unpacked: OnceLock::new() })
     }
 
     /// Checks that `bytes` are whole batches, one after another.
     pub fn decode_all(mut bytes: Bytes) -> Result<Vec<Self>, BatchError> {
         let mut batches = Vec::new();
         while !bytes.is_empty() {
-            let size = BatchHeader::decode(&bytes)?.batch_size();
+            let size = BatchHeader::decode(&bytes)?.encoded_size();
             batches.push(Self::decode(bytes.split_to(size.min(bytes.len())))?);
         }
         Ok(batches)
@@ -153,6 +189,20 @@ impl Batch {
         let mut open = OpenBatch::default();
         records.into_iter().for_each(|record| open.push(record));
         open.seal(end, point)
+    }
+
+    /// The same records under another encoding, which `bytes` holds behind room for a header.
+    pub(crate) fn with_body(&self, bytes: BytesMut) -> Self {
+        Self::encode(self.header, bytes)
+    }
+
+    /// Fills in what `header` says of the body, and puts it at the front of `bytes`.
+    fn encode(header: BatchHeader, mut bytes: BytesMut) -> Self {
+        let body = &bytes[BatchHeader::SIZE..];
+        let (body_len, body_checksum) = (body.len() as u32, xxh3_64(body));
+        let header = BatchHeader { body_len, body_checksum, ..header };
+        header.encode(&mut bytes);
+        Self { header, bytes: bytes.into(), unpacked: OnceLock::new() }
     }
 
     /// The header.
@@ -175,9 +225,24 @@ impl Batch {
         &self.bytes
     }
 
+    /// Each record after its length.
+    fn plain_body(&self) -> &[u8] {
+        let body = &self.bytes[BatchHeader::SIZE..];
+        if !self.header.is_packed() {
+            return body;
+        }
+        self.unpacked.get_or_init(|| {
+            let size = self.header.unpacked_len as usize;
+            let mut plain = UNPACKED.with_borrow_mut(|arena| arena.take(size));
+            plain.resize(size, 0);
+            packing::unpack(body, &mut plain).expect("a checksummed batch is well formed");
+            plain.freeze()
+        })
+    }
+
     /// Each record with its position. Panics as [`Record::writes`] does.
     pub fn records(&self) -> impl Iterator<Item = (Position, Record<'_>)> {
-        let mut rest = &self.bytes[BatchHeader::SIZE..];
+        let mut rest = self.plain_body();
         (self.header.first().0..=self.header.end.position.0).map(move |position| {
             let record = varint::take_bytes(&mut rest).expect("a checksummed batch is well formed");
             (Position(position), Record(record))
@@ -186,16 +251,19 @@ impl Batch {
 
     /// Where each record starts, for a reader that wants them out of order.
     pub fn offsets(&self) -> impl Iterator<Item = usize> {
-        let mut rest = &self.bytes[BatchHeader::SIZE..];
+        let body = self.plain_body();
+        let mut rest = body;
         std::iter::from_fn(move || {
-            let offset = self.bytes.len() - rest.len();
+            let offset = body.len() - rest.len();
             varint::take_bytes(&mut rest).map(|_| offset)
         })
     }
 
     /// The record that starts at one of the [`offsets`](Self::offsets).
     pub fn record_at(&self, offset: usize) -> Record<'_> {
-        Record(varint::take_bytes(&mut &self.bytes[offset..]).expect("a record starts there"))
+        Record(
+            varint::take_bytes(&mut &self.plain_body()[offset..]).expect("a record starts there"),
+        )
     }
 }
 
@@ -235,17 +303,11 @@ impl OpenBatch {
         self.records
     }
 
-    pub(crate) fn seal(mut self, end: Mark, point: Point) -> Batch {
+    pub(crate) fn seal(self, end: Mark, point: Point) -> Batch {
         assert!(self.records > 0, "a batch has at least one record");
-        let body = &self.bytes[BatchHeader::SIZE..];
-        let header = BatchHeader {
-            end,
-            point,
-            records: self.records,
-            body_len: body.len() as u32,
-            body_checksum: xxh3_64(body),
-        };
-        header.encode(&mut self.bytes);
-        Batch { header, bytes: self.bytes.into() }
+        let (records, unpacked_len) = (self.records, (self.size() - BatchHeader::SIZE) as u32);
+        let header =
+            BatchHeader { end, point, records, unpacked_len, body_len: 0, body_checksum: 0 };
+        Batch::encode(header, self.bytes)
     }
 }

@@ -51,6 +51,27 @@ impl Blocks {
     }
 }
 
+/// Hands out pieces of blocks, for what has a size that is known beforehand.
+#[derive(Debug, Default)]
+pub(crate) struct Arena {
+    blocks: Blocks,
+    /// What is left of the newest block.
+    rest: BytesMut,
+}
+
+impl Arena {
+    /// An empty buffer with room for `size` bytes.
+    pub(crate) fn take(&mut self, size: usize) -> BytesMut {
+        // As `rest`, this much would be kept until the next call, which may never come.
+        if size > Blocks::SIZE {
+            return BytesMut::with_capacity(size);
+        }
+        self.blocks.make_room(&mut self.rest, size);
+        let rest = self.rest.split_off(size);
+        std::mem::replace(&mut self.rest, rest)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

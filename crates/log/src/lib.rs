@@ -3,11 +3,13 @@
 //! A *record* is one transaction's final values, as a list of [`Write`]s. Nobody who reads the
 //! log ever runs a command. Records travel and rest in [`Batch`]es, whose ends are chosen once, by
 //! the primary's [`Sequencer`], and are then the same on every node. Everything that happens
-//! serially (checksums, syncs, shipping, commit) costs per batch, not per record.
+//! serially (checksums, syncs, shipping, commit) costs per batch, not per record. The primary's
+//! [`Packer`] compresses a batch, and it stays so until somebody asks for its records.
 
 mod batch;
 mod blocks;
 mod disk;
+mod packing;
 mod position;
 mod record;
 mod sequencer;
@@ -16,6 +18,7 @@ pub mod varint;
 pub use batch::{Batch, BatchError, BatchHeader, Point};
 pub use blocks::Blocks;
 pub use disk::{DiskError, History, Log, Writer, sync_dir};
+pub use packing::{Packer, pack, unpack};
 pub use position::{Epoch, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};
 pub use sequencer::{Draft, Refusal, Sequencer, Slot};

@@ -48,7 +48,8 @@ pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
 
 impl Scheduler for Sharded {
     fn schedule(&self, ticket: Ticket) {
-        let of = (ticket.batch.bytes().len() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
+        let of =
+            (ticket.batch.header().batch_size() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
         let whole = Arc::new(Whole { ticket, unfinished: of.into() });
         for index in 0..of {
             self.pieces.push(Piece { whole: whole.clone(), index, of });

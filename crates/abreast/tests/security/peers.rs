@@ -65,7 +65,7 @@ fn noise_and_forged_handshakes_learn_nothing_and_move_nothing() {
         // The version; the cluster, from n1, to n0, the purpose and a nonce; a proof; anything.
         let hello = [&[7][..], b"\x02n1\x02n0", &[rng.random_range(0..4), 7]].concat();
         let (proof, more): ([u8; 32], [u8; 32]) = rng.random();
-        let mut payloads = [vec![2], hello, proof.to_vec(), more.to_vec()];
+        let mut payloads = [vec![3], hello, proof.to_vec(), more.to_vec()];
         let altered = &mut payloads[rng.random_range(0..4)];
         let at = rng.random_range(0..altered.len());
         altered[at] = rng.random();

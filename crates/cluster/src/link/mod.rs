@@ -3,7 +3,6 @@
 //! This is the only module that knows what the bytes travel on.
 
 mod handshake;
-mod packing;
 mod transport;
 
 use std::cmp::Ordering;
@@ -20,7 +19,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::handshake::Secret;
 pub(crate) use self::handshake::{Identity, Purpose};
-pub(crate) use self::packing::Packer;
 pub use self::transport::PeerTls;
 use self::transport::{Reading, Socket, Transport, Writing};
 
@@ -64,7 +62,7 @@ pub(crate) struct Sender {
     buffer: Vec<u8>,
     /// How much of `buffer` has gone.
     written: usize,
-    /// Between machines the primary's outgoing bytes run out before its cores do.
+    /// Whether to pack data, which pays only between machines.
     compress: bool,
 }
 
@@ -76,18 +74,12 @@ impl Sender {
 
     /// Sends `data` as one frame.
     pub(crate) async fn send_data(&mut self, data: &[u8]) -> io::Result<()> {
-        let packed = if self.compress { packing::pack(data) } else { None };
-        self.put_frame(packed.as_deref().unwrap_or(data), data.len());
-        self.flush().await
-    }
-
-    /// Sends a frame of data for each batch.
-    pub(crate) async fn send_batches(
-        &mut self,
-        batches: &[Batch],
-        packer: &Packer,
-    ) -> io::Result<()> {
-        self.put_batches(batches, packer);
+        let mut packed = Vec::new();
+        if self.compress {
+            abreast_log::pack(data, &mut packed);
+        }
+        let is_shorter = (1..data.len()).contains(&packed.len());
+        self.put_frame(if is_shorter { &packed } else { data }, data.len());
         self.flush().await
     }
 
@@ -95,11 +87,9 @@ impl Sender {
         self.put_frame(&postcard::to_allocvec(message).expect("plain data"), 0);
     }
 
-    pub(crate) fn put_batches(&mut self, batches: &[Batch], packer: &Packer) {
-        for batch in batches {
-            let packed = if self.compress { packer.pack(batch) } else { None };
-            self.put_frame(packed.as_ref().unwrap_or(batch.bytes()), batch.bytes().len());
-        }
+    /// Puts a frame of data for each batch. The primary has packed those that are worth it.
+    pub(crate) fn put_batches(&mut self, batches: &[Batch]) {
+        batches.iter().for_each(|batch| self.put_frame(batch.bytes(), batch.bytes().len()));
     }
 
     fn put_frame(&mut self, payload: &[u8], data_size: usize) {
@@ -222,7 +212,10 @@ impl Frame {
         match self.data_size.cmp(&self.payload.len()) {
             Ordering::Less => Err(io::Error::other("a message came in place of data")),
             Ordering::Equal => Ok(self.payload),
-            Ordering::Greater => packing::unpack(&self.payload, self.data_size),
+            Ordering::Greater => {
+                let mut data = vec![0; self.data_size];
+                abreast_log::unpack(&self.payload, &mut data).map(|()| data.into())
+            }
         }
     }
 }

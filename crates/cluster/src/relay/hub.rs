@@ -15,7 +15,8 @@ pub(crate) async fn serve(shared: &Arc<Shared>, mut link: Link) -> io::Result<()
         let batches = shared.tail.read_memory(after).unwrap_or_default();
         if let Some(last) = batches.last() {
             after = last.end().position;
-            link.sender.send_batches(&batches, &shared.packer).await?;
+            link.sender.put_batches(&batches);
+            link.sender.flush().await?;
             continue;
         }
         tokio::select! {

@@ -11,6 +11,8 @@ use abreast_replay::Hook;
 use abreast_store::{Pace, Scope};
 use abreast_view::{HEADER, View};
 use parking_lot::RwLock;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -83,8 +85,16 @@ pub(crate) fn get(service: &Service, key: &[u8]) -> Option<Vec<u8>> {
     found.then_some(value)
 }
 
+/// Bytes that no packing makes fewer, for a test that needs them on a disk or a link.
+pub(crate) fn noise(seed: u64, size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Worth packing, and then takes half a kibibyte.
 fn value(key: u64) -> Vec<u8> {
-    key.to_le_bytes().repeat(64)
+    [noise(key, 512), vec![0; 128]].concat()
 }
 
 impl Cluster {

@@ -13,7 +13,7 @@ use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Tuning, Un
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
 use abreast_store::Change;
-use harness::{Cluster, eventually, get, name, put, small};
+use harness::{Cluster, eventually, get, name, noise, put, small};
 
 #[test]
 fn writes_reach_every_backup_and_the_log_is_trimmed() {
@@ -35,7 +35,7 @@ fn writes_reach_every_backup_and_the_log_is_trimmed() {
 #[test]
 fn a_record_larger_than_every_buffer_gets_through() {
     let cluster = Cluster::start();
-    let value = vec![7; 60 << 20];
+    let value = noise(7, 60 << 20);
     eventually(|| {
         let service = cluster.primary().1;
         cluster.is_saved(&service, put(&service, b"large", &value)?).then_some(())

@@ -9,7 +9,7 @@ use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
 use abreast_store::Pace;
 
-use crate::harness::{Cluster, eventually, put, small, unsuspecting};
+use crate::harness::{Cluster, eventually, noise, put, small, unsuspecting};
 
 #[test]
 fn a_record_may_take_longer_to_arrive_than_a_stream_may_stand_still() {
@@ -17,7 +17,7 @@ fn a_record_may_take_longer_to_arrive_than_a_stream_may_stand_still() {
     let cluster = Cluster::start_with(Tuning { timing, ..small() }, Some(1 << 20));
     eventually(|| {
         let service = cluster.primary().1;
-        cluster.is_saved(&service, put(&service, b"large", &vec![7; 3 << 20])?).then_some(())
+        cluster.is_saved(&service, put(&service, b"large", &noise(7, 3 << 20))?).then_some(())
     });
     cluster.check();
 }

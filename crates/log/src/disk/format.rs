@@ -7,7 +7,7 @@ use super::file::BLOCK;
 use crate::{Batch, BatchHeader, Epoch, Mark, Position, Totals};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
 const GROUP_HEADER_SIZE: usize = 32;
 
 /// The first block of a segment.

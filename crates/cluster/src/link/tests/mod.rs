@@ -1,4 +1,3 @@
-use abreast_log::{Mark, Point, Position, RecordBuilder, Write};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -49,26 +48,12 @@ async fn data_arrives_whether_or_not_it_compresses() {
     }
 }
 
-#[tokio::test]
-async fn a_batch_that_was_packed_before_is_not_taken_for_another_at_its_position() {
-    let (mut sender, mut receiver) = pair().await;
-    sender.compress = true;
-    let packer = Packer::default();
-    for byte in 0..100 {
-        let mut record = RecordBuilder::default();
-        record.push(Write::Object { key: b"k", field: b"", value: Some(&[byte; 1000]) });
-        let end = Mark { position: Position(1), ..Mark::default() };
-        let batch = Batch::new([record.record()], end, Point::Plain);
-        sender.send_batches(&[batch.clone(), batch.clone()], &packer).await.unwrap();
-        assert_eq!(next_data(&mut receiver).await.unwrap(), batch.bytes());
-        assert_eq!(next_data(&mut receiver).await.unwrap(), batch.bytes());
-    }
-}
-
 #[test]
-fn data_cannot_unpack_to_more_than_its_frame_said() {
-    let packed = packing::pack(&[7; 5000]).unwrap();
-    assert!(packing::unpack(&packed, 4999).is_err());
+fn data_must_unpack_to_just_what_its_frame_said() {
+    let mut packed = Vec::new();
+    abreast_log::pack(&[7; 5000], &mut packed);
+    let unpacks = |data_size| Frame { payload: packed.clone().into(), data_size }.data().is_ok();
+    assert_eq!([4999, 5000, 5001].map(unpacks), [false, true, false]);
 }
 
 #[tokio::test]
