@@ -61,7 +61,7 @@ impl Default for Tuning {
             max_log_bytes: 4 << 30,
             rebuild_rate: 64 << 20,
             hubs: NonZeroUsize::new(3).expect("it is not 0"),
-            checkpoint_interval: Duration::from_secs(10),
+            checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(6 * 60 * 60),
         }
     }

@@ -86,7 +86,7 @@ impl Window {
         while self.store.is_congested() {
             std::thread::sleep(Duration::from_millis(1));
         }
-        let limit = RUN_AHEAD_BYTES.min(self.store.checkpoint_bytes());
+        let limit = RUN_AHEAD_BYTES.min(self.store.checkpoint_bytes() * 2 / 3);
         let header = *batch.header();
         let mut state = self.state.lock();
         self.moved.wait_while(&mut state, |state| state.bytes >= limit);

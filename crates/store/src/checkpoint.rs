@@ -19,14 +19,12 @@ use crossbeam_channel::Receiver;
 use crate::changes::{Changes, Span};
 use crate::digest::Digest;
 use crate::engine::{self, Engine, File};
-use crate::key::{SHARDS, first_hash};
+use crate::key::{PARTS, SHARDS, hashes_of, shards_of};
 use crate::output::Output;
 use crate::prefix::Prefix;
 use crate::schedule::Schedule;
 use crate::{Error, Event, Shared};
 
-/// The files in a checkpoint, and so the most threads that can work on it.
-pub(crate) const PARTS: usize = 8;
 /// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
 pub(crate) const WORTHWHILE_BYTES: u64 = 16 << 20;
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
@@ -59,6 +57,7 @@ pub(crate) fn run(
             let interval = made - std::mem::replace(&mut last_made, made);
             let schedule = Schedule::new(records, interval, point == Point::Verify);
             let (files, digests) = write_files(store, engine, &marks, &schedule)?;
+            engine.pace_merges(&files, interval)?;
             take(store, engine, files, group)?;
             for (mark, digest) in marks.into_iter().zip(digests) {
                 (store.on_event)(Event::Checkpointed { mark, digest });
@@ -155,7 +154,7 @@ fn write_part(
     ends: &[Mark],
     schedule: &Schedule,
 ) -> Result<(Option<PathBuf>, Vec<Digest>), Error> {
-    let shards = part * SHARDS / PARTS..(part + 1) * SHARDS / PARTS;
+    let shards = shards_of(part);
     let (end, saved) = (ends[ends.len() - 1], store.checkpointed.lock().position);
     let mut digests = vec![Digest::default(); ends.len()];
     let mut changes = Changes::default();
@@ -163,14 +162,16 @@ fn write_part(
         store.check_open()?;
         let urgent = store.checkpoints_due.load(Ordering::Relaxed) > 1;
         if !urgent {
-            schedule.wait_for_next_shard();
+            file.wait_for_disk()?;
+            let arrived = store.prefixes.current().end.position.0 - end.position.0;
+            schedule.wait_for_next_shard(arrived);
         }
         let (mut output, mut from) = (Output::new(&mut file), saved);
         for (&Mark { position: to, .. }, digest) in ends.iter().zip(&mut digests) {
             let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
             // A wipe reaches every shard, so the first speaks for them all.
             if index == shards.start && wiped > from {
-                changes.clear(engine::hash_names(first_hash(shards.start)..first_hash(shards.end)));
+                changes.clear(engine::hash_names(hashes_of(part)));
             }
             changes.copy(store, index, Span { saved, from, to, wiped, urgent });
             output.begin(wiped > from, to == end.position);

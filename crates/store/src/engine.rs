@@ -9,9 +9,11 @@
 
 mod incoming;
 mod options;
+mod pace;
 
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use abreast_log::{Mark, varint};
 use abreast_view::Direction;
@@ -19,10 +21,10 @@ use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properti
 
 pub(crate) use incoming::{File, read_back};
 
+use self::pace::MergePace;
 use crate::Error;
-use crate::checkpoint::PARTS;
 use crate::digest::Digest;
-use crate::key::{Key, SHARDS, first_hash, shard_of};
+use crate::key::{Key, PARTS, hashes_of, part_of};
 use crate::pages::{Field, Window, after};
 
 const HASH_BYTES: usize = 8;
@@ -36,7 +38,7 @@ const STEPS_A_SEEK: usize = 256;
 /// The column families, in the order of their hashes.
 const FAMILIES: [&str; PARTS] = ["default", "1", "2", "3", "4", "5", "6", "7"];
 /// With this many unmerged files in one part, new checkpoints have to wait.
-const STALL_AFTER: u64 = 48;
+const STALL_AFTER: u64 = 64;
 
 /// Appends the engine's name for an object.
 pub(crate) fn put_name(out: &mut Vec<u8>, key: Key<'_>, field: &[u8]) {
@@ -63,14 +65,6 @@ pub(crate) fn member_names(key: Key<'_>) -> Range<Vec<u8>> {
 /// The names of all objects whose keys hash into `hashes`.
 pub(crate) fn hash_names(hashes: Range<u64>) -> Range<Vec<u8>> {
     hashes.start.to_be_bytes().to_vec()..hashes.end.to_be_bytes().to_vec()
-}
-
-fn part_of(hash: u64) -> usize {
-    shard_of(hash) * PARTS / SHARDS
-}
-
-fn hashes_of(part: usize) -> Range<u64> {
-    first_hash(part * SHARDS / PARTS)..first_hash((part + 1) * SHARDS / PARTS)
 }
 
 fn parse_name(name: &[u8]) -> Result<(Key<'_>, &[u8]), Error> {
@@ -100,6 +94,7 @@ pub(crate) struct Members {
 pub(crate) struct Engine {
     db: DB,
     options: rocksdb::Options,
+    pace: MergePace,
     /// Kept, since making them anew is a noticeable share of a read.
     point_read: ReadOptions,
     dir: PathBuf,
@@ -112,25 +107,24 @@ impl Engine {
             return Err(Error::Format);
         }
         let mut options = options::common()?;
-        // Compaction is never urgent.
-        let mut env = rocksdb::Env::new()?;
-        env.lower_thread_pool_cpu_priority();
-        options.set_env(&env);
-        let db = DB::open_cf_descriptors(&options, dir, options::families()?)?;
-        let engine = Self::new(db, options, dir);
+        options::delete_gradually(&mut options)?;
+        let pace = MergePace::default();
+        let db = DB::open_cf_descriptors(&options, dir, options::families(&pace)?)?;
+        let engine = Self::new(db, options, pace, dir);
         engine.finish_ingesting()?;
         Ok(engine)
     }
 
     /// Opens an engine without writing anything to its folder.
     pub(crate) fn open_read_only(dir: &Path) -> Result<Self, Error> {
-        let options = options::common()?;
-        let db = DB::open_cf_descriptors_read_only(&options, dir, options::families()?, false)?;
-        Ok(Self::new(db, options, dir))
+        let (options, pace) = (options::common()?, MergePace::default());
+        let db =
+            DB::open_cf_descriptors_read_only(&options, dir, options::families(&pace)?, false)?;
+        Ok(Self::new(db, options, pace, dir))
     }
 
-    fn new(db: DB, options: rocksdb::Options, dir: &Path) -> Self {
-        Self { db, options, point_read: ReadOptions::default(), dir: dir.to_owned() }
+    fn new(db: DB, options: rocksdb::Options, pace: MergePace, dir: &Path) -> Self {
+        Self { db, options, pace, point_read: ReadOptions::default(), dir: dir.to_owned() }
     }
 
     fn family(&self, part: usize) -> &ColumnFamily {
@@ -242,6 +236,19 @@ impl Engine {
         Ok(rocksdb::checkpoint::Checkpoint::new(&self.db)?.create_checkpoint(dir)?)
     }
 
+    /// Lets merges keep up with checkpoints like the one that is `files`, one every `interval`.
+    pub(crate) fn pace_merges(&self, files: &[PathBuf], interval: Duration) -> Result<(), Error> {
+        let sizes = files.iter().map(|file| Ok(file.metadata()?.len()));
+        let bytes = sizes.sum::<std::io::Result<u64>>()?;
+        let is_behind = self.most_unmerged() > STALL_AFTER * 5 / 8;
+        self.pace.set(bytes, if is_behind { Duration::ZERO } else { interval });
+        Ok(())
+    }
+
+    fn most_unmerged(&self) -> u64 {
+        self.numbers(&properties::num_files_at_level(0)).max().unwrap_or(0)
+    }
+
     /// Whether compaction is so far behind that reads would suffer from another checkpoint.
     pub(crate) fn is_overloaded(&self) -> Result<bool, Error> {
         if self.numbers(properties::BACKGROUND_ERRORS).any(|errors| errors > 0) {
@@ -249,7 +256,7 @@ impl Engine {
             self.db.write_without_wal(WriteBatch::default())?;
             return Err(Error::Compaction);
         }
-        Ok(self.numbers(&properties::num_files_at_level(0)).any(|files| files > STALL_AFTER))
+        Ok(self.most_unmerged() > STALL_AFTER)
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {

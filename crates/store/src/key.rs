@@ -1,10 +1,14 @@
 //! A key's hash, which decides its shard, its place on disk and its place in a scan.
 
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
 pub(crate) const SHARDS: usize = 4096;
+/// The shards are grouped into parts. Each has its own files on disk, and one in every checkpoint.
+pub(crate) const PARTS: usize = 8;
 /// How many of a hash's top bits choose its shard.
 const SHARD_BITS: u32 = 24;
 
@@ -51,6 +55,19 @@ pub(crate) fn first_hash(shard: usize) -> u64 {
     }
     let bits = (0..u64::BITS).rev().map(|bit| 1 << bit);
     bits.fold(0, |last, bit| if shard_of(last | bit) < shard { last | bit } else { last }) + 1
+}
+
+pub(crate) fn part_of(hash: u64) -> usize {
+    shard_of(hash) * PARTS / SHARDS
+}
+
+pub(crate) fn shards_of(part: usize) -> Range<usize> {
+    part * SHARDS / PARTS..(part + 1) * SHARDS / PARTS
+}
+
+pub(crate) fn hashes_of(part: usize) -> Range<u64> {
+    let shards = shards_of(part);
+    first_hash(shards.start)..first_hash(shards.end)
 }
 
 /// The part of a hash that tells keys apart within a shard, nearly always.

@@ -18,7 +18,7 @@ impl Options {
     }
 
     pub(crate) fn checkpoint_bytes(self) -> u64 {
-        (self.memory / 24).clamp(1 << 20, 512 << 20)
+        (self.memory / 16).clamp(1 << 20, 1536 << 20)
     }
 }
 

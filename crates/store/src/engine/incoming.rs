@@ -18,6 +18,8 @@ use super::{Engine, MARK, PARTS};
 use crate::Error;
 
 const FLAG: &str = "incoming.complete";
+/// RocksDB hands a file to the system in pieces of this size.
+const SYNC_STEP: u64 = 1 << 20;
 /// The system may ignore what is asked for at once beyond its read-ahead, of which this is the default.
 const READ_BACK_STEP: NonZeroU64 = NonZeroU64::new(128 << 10).unwrap();
 
@@ -35,7 +37,7 @@ impl Engine {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
-        Ok(File { writer: SstFileWriter::create(&self.options), path, open: false })
+        Ok(File { writer: SstFileWriter::create(&self.options), path, open: false, synced: 0 })
     }
 
     /// Adds all of the finished `files` or, if there is a crash, none.
@@ -91,6 +93,8 @@ pub(crate) struct File<'a> {
     path: PathBuf,
     /// RocksDB takes no empty file, so it is opened for the first entry.
     open: bool,
+    /// Its size when it was last synced.
+    synced: u64,
 }
 
 impl<'a> File<'a> {
@@ -110,6 +114,16 @@ impl<'a> File<'a> {
 
     pub(crate) fn delete_range(&mut self, names: &Range<Vec<u8>>) -> Result<(), Error> {
         Ok(self.writer()?.delete_range(&names.start, &names.end)?)
+    }
+
+    /// Keeps the file from running ahead of the disk, where the log's syncs would queue behind it.
+    pub(crate) fn wait_for_disk(&mut self) -> io::Result<()> {
+        let size = self.writer.file_size();
+        if size >= self.synced + SYNC_STEP {
+            self.synced = size;
+            fs::File::open(&self.path)?.sync_data()?;
+        }
+        Ok(())
     }
 
     /// Must come last.
@@ -141,8 +155,8 @@ mod tests {
     use abreast_log::Position;
 
     use super::*;
-    use crate::engine::{hash_names, hashes_of, name};
-    use crate::key::Key;
+    use crate::engine::{hash_names, name};
+    use crate::key::{Key, hashes_of};
 
     fn key(part: usize) -> Key<'static> {
         Key { bytes: b"key", hash: hashes_of(part).start }

@@ -1,15 +1,25 @@
 //! How RocksDB is set up. `journal/engine.md` has the measurements.
 
+use librocksdb_sys as ffi;
 use rocksdb::{
-    BlockBasedOptions, ColumnFamilyDescriptor, DBCompactionStyle, DBCompressionType, Options,
-    SliceTransform,
+    AsRawPtr, BlockBasedOptions, ColumnFamilyDescriptor, DBCompactionStyle, DBCompressionType,
+    Options, SliceTransform,
 };
 
-use super::{FAMILIES, HASH_BYTES, STALL_AFTER};
+use super::pace::MergePace;
+use super::{FAMILIES, HASH_BYTES, PARTS, STALL_AFTER};
 use crate::Error;
 
-/// Names start with a hash, so their place in an index can be guessed. It saves cache misses.
-const INDEX_SEARCH: &str = "block_based_table_factory={index_block_search_type=kInterpolation}";
+/// What the bindings have no method for. Names start with a hash, so their place in an index can be
+/// guessed, which saves cache misses. And a merge waits for each step that it writes.
+const UNBOUND: &str = "block_based_table_factory={index_block_search_type=kInterpolation}; \
+                       strict_bytes_per_sync=true";
+/// A long merge and a short one for each part. RocksDB gives merges three quarters of its jobs.
+const MERGE_THREADS: i32 = 2 * PARTS as i32;
+/// How much of one file a merge reads or writes at a time.
+const DISK_STEP: usize = 256 << 10;
+/// Bytes a second. If a quarter as much as the data is waiting, RocksDB deletes it at once.
+const DELETE_RATE: i64 = 128 << 20;
 
 /// What the database, its parts and the writers of their files all go by.
 pub(super) fn common() -> Result<Options, Error> {
@@ -32,33 +42,53 @@ pub(super) fn common() -> Result<Options, Error> {
     // Checkpoints wait in `is_overloaded` instead.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
-    // With no limit at all here, every compaction would get all the threads. This way they run
-    // one at a time until they fall behind, and take no burst of cores from clients.
-    options.set_soft_pending_compaction_bytes_limit(1 << 60);
+    // With no limit here, a merge never waits for another to end. Each is held to a `MergePace` instead.
+    options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
+    options.set_max_background_jobs(MERGE_THREADS * 4 / 3);
     options.set_target_file_size_base(128 << 20);
-    options.set_max_background_jobs(5);
-    // Written out in small steps, a large file does not hold up the log's syncs.
-    options.set_bytes_per_sync(1 << 20);
+    // The log's syncs queue behind whatever the disk has been given. A merge reads all its files
+    // in step, so it asks for more of each at about the same moment.
+    options.set_compaction_readahead_size(DISK_STEP);
+    options.set_writable_file_max_buffer_size(DISK_STEP as u64);
+    options.set_bytes_per_sync(DISK_STEP as u64);
     options.set_keep_log_file_num(3);
     options.set_max_log_file_size(16 << 20);
-    Ok(options.get_options_from_string(INDEX_SEARCH)?)
+    Ok(options.get_options_from_string(UNBOUND)?)
+}
+
+/// Has merged files deleted a piece at a time. A disk that is told to discard a gigabyte at once
+/// holds up every sync until it has.
+#[expect(unsafe_code, reason = "the bindings have no safe way to set this")]
+pub(super) fn delete_gradually(options: &mut Options) -> Result<(), Error> {
+    let env = rocksdb::Env::new()?;
+    // SAFETY: `env` and `options` are alive and not shared. The manager goes on using what `env`
+    // points to, which is the process's default and is never freed. The options take a share of
+    // the manager, so destroying this handle to it leaves it alive.
+    unsafe {
+        let manager = ffi::rocksdb_sst_file_manager_create(env.as_raw_ptr());
+        ffi::rocksdb_sst_file_manager_set_delete_rate_bytes_per_second(manager, DELETE_RATE);
+        ffi::rocksdb_options_set_sst_file_manager(options.as_raw_ptr(), manager);
+        ffi::rocksdb_sst_file_manager_destroy(manager);
+    }
+    Ok(())
 }
 
 /// Each part lets a dozen or more checkpoints pile up, and then merges those of about one size.
 /// Every node pays for a merge, whereas only a miss pays for another file, with one look at a
 /// filter. The parts differ in how long they wait, and in when they merge everything, so that they
 /// do not all want cores and disk space at once.
-pub(super) fn families() -> Result<Vec<ColumnFamilyDescriptor>, Error> {
+pub(super) fn families(pace: &MergePace) -> Result<Vec<ColumnFamilyDescriptor>, Error> {
     let mut common = common()?;
     let family = |(part, name): (usize, &str)| {
-        let (runs, growth, most_runs) = (12 + part * 3 / 2, 200 + 20 * part, STALL_AFTER * 2 / 3);
-        let options = common.get_options_from_string(format!(
+        let (runs, growth, most_runs) = (12 + part * 3 / 2, 200 + 20 * part, STALL_AFTER / 2);
+        let mut options = common.get_options_from_string(format!(
             "level0_file_num_compaction_trigger={runs}; \
              compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize; \
              size_ratio=100; min_merge_width=8; max_read_amp={most_runs}; \
              max_size_amplification_percent={growth}}}"
         ))?;
+        options.set_compaction_filter_factory(pace.clone());
         Ok(ColumnFamilyDescriptor::new(name, options))
     };
     FAMILIES.into_iter().enumerate().map(family).collect()

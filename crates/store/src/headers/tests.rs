@@ -172,7 +172,7 @@ fn they_match_a_plain_map() {
     }
 }
 
-/// The next checkpoint may be ten seconds off, and reads are never held back.
+/// The next checkpoint may be a minute off, and reads are never held back.
 #[test]
 fn a_trickle_of_writes_does_not_pin_what_is_read() {
     let mut model = Model::new();
