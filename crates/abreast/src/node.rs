@@ -130,6 +130,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
         },
         peer_secret: args.security.peer_secret()?,
         peer_tls: args.security.peer_tls()?,
+        free_bytes: None,
         tuning: Tuning {
             rebuild_rate: args.rebuild_rate.as_u64(),
             scrub_interval: HOUR * args.scrub_hours.get().into(),

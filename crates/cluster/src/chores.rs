@@ -9,6 +9,7 @@ use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 
 use crate::peers::{Note, Remarks};
+use crate::room::{self, Room};
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -27,11 +28,28 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
     let status = shared.driver.lock().machine.status();
+    watch_room(shared, &status)?;
     compare_digests(shared, &status)?;
-    if report_of(&status, shared.name).is_some_and(|own| own.trusted) {
+    if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
         shared.folder.forget_loss()?;
+        if own.lag.is_some_and(|lag| lag < INTERVAL) {
+            // It is up to date, so it needs no copy any more.
+            *shared.snag.lock() = None;
+        }
     }
     trim(shared, &status, held)
+}
+
+/// A write needs room here and on a backup.
+fn watch_room(shared: &Shared, status: &Status) -> io::Result<()> {
+    let own = Room::measure(shared)?;
+    *shared.room.lock() = own;
+    let driver = shared.driver.lock();
+    let backups = status.members.iter().filter(|m| m.in_sync_set && m.name != shared.name);
+    let short = backups.map(|member| driver.peers.remarks(member.name).room.is_short());
+    let is_full = own.is_short() || short.min().unwrap_or_default();
+    driver.leadership.iter().for_each(|leadership| leadership.set_full(is_full));
+    Ok(())
 }
 
 fn report_of(status: &Status, name: Name) -> Option<Report> {
@@ -47,7 +65,7 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
 }
 
 fn announce(shared: &Shared) {
-    let digests = shared.outlets.digests.lock().own.clone();
+    let digests = shared.outlets.digests.lock().own.latest();
     let remarks = Remarks::own(shared);
     shared
         .driver
@@ -95,7 +113,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     let needed_after = held.values().copied().min().unwrap_or_default();
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
-    log.trim(Position::ZERO, checkpointed, shared.room_for_log()?)?;
+    log.trim(Position::ZERO, checkpointed, room::for_log(shared))?;
     shared.handle(Input::Trimmed(log.history().start.position));
     Ok(())
 }

@@ -12,17 +12,33 @@ use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
-/// How many digests of each kind a node remembers. One that is further behind cannot compare.
-const REMEMBERED: usize = 32;
+/// How many digests of each kind a node tells the others, and compares.
+const ANNOUNCED: usize = 32;
+/// How many it remembers of each node. One that is further behind than that cannot compare.
+const REMEMBERED: usize = 4096;
+
+/// Stands for one store in one process. Its digests say nothing about the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Series(u64);
+
+impl Default for Series {
+    fn default() -> Self {
+        Self(rand::random())
+    }
+}
+
+/// In the order of their positions.
+type List = VecDeque<(LogId, Digest)>;
 
 /// A node's last digests, oldest first. Each names its epoch too, because after a loss has been
 /// accepted a position may be used again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Bulletin {
+    series: Series,
     /// Of what changed before each checkpoint.
-    changes: VecDeque<(LogId, Digest)>,
+    changes: List,
     /// Of the whole state.
-    wholes: VecDeque<(LogId, Digest)>,
+    wholes: List,
     /// The last position at which it has begun to digest the whole state.
     pub(crate) verifying: Position,
 }
@@ -32,16 +48,38 @@ impl Bulletin {
         self.wholes.iter().find(|(at, _)| at.position == position).map(|(_, digest)| *digest)
     }
 
-    /// Each digest, under a key that only comparable ones share.
-    fn entries(&self) -> impl Iterator<Item = ((LogId, bool), Digest)> {
-        let changes = self.changes.iter().map(|(at, digest)| ((*at, false), *digest));
-        changes.chain(self.wholes.iter().map(|(at, digest)| ((*at, true), *digest)))
+    /// As much as is announced.
+    pub(crate) fn latest(&self) -> Self {
+        let latest =
+            |list: &List| list.range(list.len().saturating_sub(ANNOUNCED)..).copied().collect();
+        Self { changes: latest(&self.changes), wholes: latest(&self.wholes), ..*self }
     }
 
-    /// Each position at which both have a digest of one kind, and whether those agree.
+    fn add(&mut self, later: Self) {
+        later.changes.into_iter().for_each(|entry| remember(&mut self.changes, entry));
+        later.wholes.into_iter().for_each(|entry| remember(&mut self.wholes, entry));
+        self.verifying = later.verifying;
+    }
+
+    fn list(&self, is_whole: bool) -> &List {
+        if is_whole { &self.wholes } else { &self.changes }
+    }
+
+    fn find(&self, (at, is_whole): (LogId, bool)) -> Option<Digest> {
+        let list = self.list(is_whole);
+        let (found, digest) = list.get(search(list, at.position).ok()?)?;
+        (*found == at).then_some(*digest)
+    }
+
+    /// The last positions at which both have a digest of one kind, and whether those agree.
     fn compare(&self, other: &Self) -> impl Iterator<Item = ((LogId, bool), bool)> {
-        self.entries().filter_map(|(key, own)| {
-            other.entries().find(|(at, _)| *at == key).map(|(_, theirs)| (key, own == theirs))
+        [false, true].into_iter().flat_map(move |is_whole| {
+            let reached = other.list(is_whole).back().map(|(at, _)| at.position);
+            let own = self.list(is_whole);
+            let shared = own.partition_point(|(at, _)| Some(at.position) <= reached);
+            own.range(shared.saturating_sub(ANNOUNCED)..shared).filter_map(move |(at, own)| {
+                other.find((*at, is_whole)).map(|theirs| ((*at, is_whole), *own == theirs))
+            })
         })
     }
 }
@@ -84,7 +122,10 @@ impl Digests {
     }
 
     pub(crate) fn heard(&mut self, from: Name, bulletin: Bulletin) {
-        self.others.insert(from, bulletin);
+        match self.others.get_mut(&from).filter(|known| known.series == bulletin.series) {
+            Some(known) => known.add(bulletin),
+            None => drop(self.others.insert(from, bulletin)),
+        }
     }
 
     /// The last bulletin of `name`, on the node `me`.
@@ -107,7 +148,7 @@ impl Digests {
         let mut differences = self.own.compare(reference).filter(|(_, agree)| !agree).peekable();
         let is_witnessed = |(key, _)| {
             let mut backups = self.others.iter().filter(|(name, _)| **name != primary);
-            backups.any(|(_, other)| other.compare(reference).any(|found| found == (key, true)))
+            backups.any(|(_, other)| other.find(key) == reference.find(key))
         };
         match differences.peek() {
             None => StoreHealth::Sound,
@@ -119,11 +160,17 @@ impl Digests {
     }
 }
 
-fn remember(digests: &mut VecDeque<(LogId, Digest)>, entry: (LogId, Digest)) {
-    if digests.len() == REMEMBERED {
+fn search(digests: &List, position: Position) -> Result<usize, usize> {
+    digests.binary_search_by_key(&position, |(at, _)| at.position)
+}
+
+fn remember(digests: &mut List, entry: (LogId, Digest)) {
+    if let Err(index) = search(digests, entry.0.position) {
+        digests.insert(index, entry);
+    }
+    if digests.len() > REMEMBERED {
         digests.pop_front();
     }
-    digests.push_back(entry);
 }
 
 #[cfg(test)]
@@ -148,5 +195,24 @@ mod tests {
         digests.heard(other, bulletin(5, 2));
         assert_eq!(digests.judge(primary), StoreHealth::Wrong);
         assert_eq!(digests.check(other, primary, me), DigestCheck::Agrees(Position(5)));
+    }
+
+    #[test]
+    fn a_backup_that_is_far_behind_is_compared_with_what_it_heard_earlier() {
+        let [me, primary] = ["a", "b"].map(|name| name.parse::<Name>().unwrap());
+        let mut digests = Digests { own: bulletin(5, 5), ..Digests::default() };
+        let mut ahead = Digests::default();
+        for position in 1..1000 {
+            let at = LogId { position: Position(position), ..LogId::default() };
+            ahead.checkpointed(at, Digest(position.into()));
+            digests.heard(primary, ahead.own.latest());
+        }
+        assert_eq!(digests.check(me, primary, me), DigestCheck::Agrees(Position(5)));
+        ahead.heard(me, bulletin(6, 0));
+        assert_eq!(ahead.check(me, primary, primary), DigestCheck::Differs(Position(6)));
+
+        ahead.forget_own();
+        digests.heard(primary, ahead.own.latest());
+        assert_eq!(digests.check(me, primary, me), DigestCheck::Unknown);
     }
 }

@@ -10,7 +10,7 @@ use abreast_replication::{Input, Name, StreamId};
 use crate::link::{Link, Sender};
 use crate::relay::inlet::Inlet;
 use crate::shared::Shared;
-use crate::{clock, writing};
+use crate::{clock, room, writing};
 
 /// A backup syncs once it has this many bytes.
 const GROUP_SIZE: usize = 8 << 20;
@@ -33,6 +33,7 @@ async fn save_batches(
     mut sender: Sender,
 ) -> io::Result<Infallible> {
     loop {
+        room::wait_while_out(shared).await;
         let batches = next_group(&mut inlet).await?;
         let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
         for confirmation in writing::flush(shared, Some(from)) {

@@ -181,9 +181,16 @@ impl Leadership {
         self.update_overload();
     }
 
+    /// Refuses writes for as long as there is no room for them.
+    pub(crate) fn set_full(&self, is_full: bool) {
+        self.service.iter().for_each(|service| service.set_full(is_full));
+    }
+
     /// Why writes are being refused, if they are.
     pub(crate) fn overload(&self) -> Option<&'static str> {
-        if self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
+        if self.service.as_ref().is_some_and(|service| service.is_full()) {
+            Some("the primary's disk is nearly full, or every backup's is: make room")
+        } else if self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
             Some("the log's disks or the network are not keeping up: check them, or write less")
         } else if self.replay_is_behind {
             Some("every backup's replay is over a second behind: give them more replay threads")

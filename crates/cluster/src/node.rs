@@ -18,6 +18,7 @@ use crate::link::Identity;
 use crate::outlets::Outlets;
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
@@ -88,9 +89,12 @@ impl Node {
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
+            room: Mutex::default(),
+            snag: Mutex::default(),
             stopping: false.into(),
             options,
         });
+        *shared.room.lock() = Room::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
         let workers = vec![
             shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),

@@ -2,6 +2,8 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use crate::{PeerTls, Secret, Timing, Url};
@@ -29,6 +31,8 @@ pub struct Options {
     pub peer_secret: Option<Secret>,
     /// Without it, peers talk in the clear.
     pub peer_tls: Option<PeerTls>,
+    /// None on a real node. Tests put this in the place of what the disk has free.
+    pub free_bytes: Option<Arc<AtomicU64>>,
     /// Normally the default.
     pub tuning: Tuning,
 }

@@ -15,7 +15,9 @@ use tokio::sync::mpsc;
 
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
+use crate::room::Room;
 use crate::shared::Shared;
+use crate::transfer::Snag;
 use crate::worker::Worker;
 
 /// Messages that may wait for one peer. Later ones are dropped, as a network might.
@@ -36,6 +38,8 @@ pub(crate) struct Remarks {
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
     pub(crate) usual_sync: Option<Duration>,
+    pub(crate) room: Room,
+    pub(crate) snag: Option<Snag>,
 }
 
 /// A member, and where to call it.

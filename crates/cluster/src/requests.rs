@@ -184,7 +184,8 @@ pub(crate) async fn gather_digests(shared: &Shared, position: Position) -> Verif
         let members = members(shared);
         for (wait, outcome) in waits.iter_mut().filter(|(_, outcome)| outcome.is_none()) {
             let member = members.iter().find(|m| m.name == wait.name && m.reachable);
-            let bulletin = shared.outlets.digests.lock().of(wait.name, shared.name).cloned();
+            let bulletin =
+                shared.outlets.digests.lock().of(wait.name, shared.name).map(Bulletin::latest);
             let report = member.and_then(|member| member.report);
             *outcome = wait.look(position, report, &bulletin.unwrap_or_default());
         }

@@ -31,6 +31,9 @@ pub enum Unavailable {
     /// Disks or replay are not keeping up.
     #[error("writes are coming faster than they can be saved")]
     Overloaded,
+    /// The primary's disk is nearly full, or every backup's is.
+    #[error("there is no room for more writes")]
+    Full,
     /// Ask the node for its next service.
     #[error("this node's role has changed")]
     Ended,
@@ -57,6 +60,7 @@ pub struct Service {
     ended: AtomicBool,
     read_only: AtomicBool,
     overloaded: AtomicBool,
+    full: AtomicBool,
     progress: watch::Sender<Progress>,
 }
 
@@ -77,6 +81,7 @@ impl Service {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(_) => Err(Unavailable::NoReplicas),
+            _ if self.is_full() => Err(Unavailable::Full),
             _ if self.overloaded.load(SeqCst) || self.store.is_congested() => {
                 Err(Unavailable::Overloaded)
             }
@@ -107,6 +112,14 @@ impl Service {
         if self.overloaded.load(SeqCst) != overloaded {
             self.overloaded.store(overloaded, SeqCst);
         }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.full.load(SeqCst)
+    }
+
+    pub(crate) fn set_full(&self, full: bool) {
+        self.full.store(full, SeqCst);
     }
 
     fn advance(&self, readable: Position) {
@@ -184,6 +197,7 @@ impl Services {
             valid_until: (until.as_nanos() as u64).into(),
             ended: false.into(),
             overloaded: false.into(),
+            full: false.into(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

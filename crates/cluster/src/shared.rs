@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use abreast_log::Position;
 use abreast_replication::{Envelope, Input, Name, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -14,13 +13,11 @@ use crate::folder::Folder;
 use crate::link::{Frame, Identity, Receiver};
 use crate::outlets::Outlets;
 use crate::replayer::Replayer;
+use crate::room::Room;
 use crate::tail::Tail;
+use crate::transfer::Snag;
 use crate::worker::{Launcher, Worker};
 use crate::{Error, Options, clock};
-
-/// The most log that is kept for a member that is following, or is being rebuilt and would
-/// otherwise have to start again.
-const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
 
 pub(crate) struct Shared {
     pub(crate) name: Name,
@@ -35,6 +32,9 @@ pub(crate) struct Shared {
     pub(crate) driver: Mutex<Driver>,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
+    /// As it was last measured.
+    pub(crate) room: Mutex<Room>,
+    pub(crate) snag: Mutex<Option<Snag>>,
     pub(crate) stopping: AtomicBool,
 }
 
@@ -113,11 +113,5 @@ impl Shared {
                 self.handle(Input::StreamProgress(stream));
             }
         }
-    }
-
-    /// The most log that is kept for any member. No other's need is worth filling this one's disk.
-    pub(crate) fn room_for_log(&self) -> io::Result<u64> {
-        let room = self.tail.log.bytes_after(Position::ZERO) + self.folder.free_bytes()?;
-        Ok(MAX_FOLLOWED_BYTES.min(room / 2))
     }
 }

@@ -1,4 +1,4 @@
-//! A primary whose disk is slow, and not stuck, hands over.
+//! A primary whose disk is slow, and not stuck, hands over. So does one whose disk is nearly full.
 //!
 //! Every write waits for the primary's sync, but only for the quickest backup's. So the same disk
 //! that slows the whole cluster under its primary costs nothing under a backup. The remedy is an
@@ -10,6 +10,7 @@ use std::time::Duration;
 use abreast_replication::{Command, Name, StoreHealth, Time};
 
 use crate::clock;
+use crate::driver::Driver;
 use crate::requests::{self, Request};
 use crate::shared::Shared;
 
@@ -24,6 +25,26 @@ const PERSISTENCE: Duration = Duration::from_secs(10);
 /// own work that slows its disk, and then the role would go round and round.
 const HOLD_OFF: Duration = Duration::from_secs(600);
 
+/// On a primary, the backups that could take over and have the room, best replayed first.
+fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
+    let status = driver.leadership.as_ref().map(|_| driver.machine.status())?;
+    let mut members = status.members;
+    members.retain(|member| {
+        let is_sound = member.report.is_some_and(|report| report.store == StoreHealth::Sound);
+        let has_room = driver.peers.remarks(member.name).room.is_ample();
+        is_sound && has_room && member.reachable && member.in_sync_set && member.name != status.name
+    });
+    members.sort_by_key(|member| std::cmp::Reverse(member.report.map(|r| r.readable)));
+    Some(members.into_iter().map(|member| member.name))
+}
+
+/// If this primary is short of room, a backup that has some. It needs another, to save writes on.
+fn roomier_primary(shared: &Shared) -> Option<Name> {
+    let is_short = shared.room.lock().is_short();
+    let roomy: Vec<_> = successors(&shared.driver.lock())?.collect();
+    (is_short && roomy.len() >= 2).then(|| roomy[0])
+}
+
 /// The usual time of a sync, here and on each backup that could take over, best replayed first.
 #[derive(Debug)]
 struct Syncs {
@@ -36,14 +57,8 @@ impl Syncs {
     fn gather(shared: &Shared) -> Option<Self> {
         let own = shared.disk.usual_sync(clock::now())?;
         let driver = shared.driver.lock();
-        let mut members = driver.leadership.as_ref().map(|_| driver.machine.status().members)?;
-        members.retain(|member| {
-            let is_sound = member.report.is_some_and(|report| report.store == StoreHealth::Sound);
-            is_sound && member.reachable && member.in_sync_set
-        });
-        members.sort_by_key(|member| std::cmp::Reverse(member.report.map(|r| r.readable)));
         let timed = |name| Some((name, driver.peers.remarks(name).usual_sync?));
-        Some(Self { own, backups: members.iter().filter_map(|m| timed(m.name)).collect() })
+        Some(Self { own, backups: successors(&driver)?.filter_map(timed).collect() })
     }
 
     /// A backup under which writes would be far quicker. It needs a quick backup of its own.
@@ -83,13 +98,22 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
         tokio::time::sleep(INTERVAL).await;
         let changed_at = shared.driver.lock().failovers.last_at;
         changed_at.into_iter().for_each(|time| watch.hold_off(time));
+        if let Some(to) = roomier_primary(shared) {
+            tracing::warn!(%to, "this disk is nearly full; handing over");
+            hand_over(shared, to).await;
+            tokio::time::sleep(PERSISTENCE).await;
+        }
         let syncs = Syncs::gather(shared);
         let Some(to) = watch.judge(clock::now(), syncs.as_ref()) else { continue };
         tracing::warn!(%to, ?syncs, "this disk is far slower than the backups'; handing over");
-        let request = Request::Command(Command::Switchover { to: Some(to) });
-        if let Err(error) = requests::ask(shared, shared.name, request).await {
-            tracing::warn!("could not hand over: {error}");
-        }
+        hand_over(shared, to).await;
+    }
+}
+
+async fn hand_over(shared: &Arc<Shared>, to: Name) {
+    let request = Request::Command(Command::Switchover { to: Some(to) });
+    if let Err(error) = requests::ask(shared, shared.name, request).await {
+        tracing::warn!("could not hand over: {error}");
     }
 }
 

@@ -73,7 +73,10 @@ pub struct MemberStatus {
 impl Remarks {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
+        let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
         Self {
+            room,
+            snag,
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
             usual_sync: shared.disk.usual_sync(clock::now()),
@@ -100,11 +103,22 @@ impl Status {
             primary: seen.primary.map(|name| name.to_string()),
             members: members.map(|member| describe(shared, &driver, &seen, member, &own)).collect(),
             failovers: driver.failovers.recent.iter().cloned().collect(),
-            troubles: seen.troubles.iter().map(ToString::to_string).collect(),
+            troubles: troubles(&driver, &seen, &own),
             throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
             log_bytes,
         }
     }
+}
+
+fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {
+    let mut troubles: Vec<_> = seen.troubles.iter().map(ToString::to_string).collect();
+    for member in seen.members.iter().filter(|member| member.reachable) {
+        let name = member.name;
+        let remarks = if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
+        troubles.extend(remarks.room.trouble(name));
+        troubles.extend(remarks.snag.map(|snag| snag.trouble(name)));
+    }
+    troubles
 }
 
 fn describe(

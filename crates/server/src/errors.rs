@@ -26,5 +26,8 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::Stale => STALE,
         Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
         Unavailable::Overloaded => OVERLOADED,
+        Unavailable::Full => {
+            "TRYAGAIN a disk is nearly full, so writes are refused until there is room"
+        }
     }
 }

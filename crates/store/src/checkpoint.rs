@@ -207,6 +207,11 @@ pub fn inspect(dir: &Path) -> Result<(Mark, Digest), Error> {
     Ok((engine.mark()?, digest_all(engine.everything(VERIFY_THREADS), &|| Ok(()))?))
 }
 
+/// The end of the exported checkpoint in `dir`. It opens every table, but reads none through.
+pub fn end_of(dir: &Path) -> Result<Mark, Error> {
+    Engine::open_read_only(dir)?.mark()
+}
+
 fn digest_all(
     parts: Vec<engine::Part<'_>>,
     go_on: &(impl Fn() -> Result<(), Error> + Sync),

@@ -62,7 +62,7 @@ use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
-pub use checkpoint::inspect;
+pub use checkpoint::{end_of, inspect};
 pub use digest::Digest;
 pub use install::Change;
 pub use options::Options;
@@ -283,6 +283,12 @@ impl Store {
     /// write less in all, but pin more memory and make a start longer.
     pub fn checkpoint_bytes(&self) -> u64 {
         self.options.checkpoint_bytes()
+    }
+
+    /// About the most disk that one of the engine's merges needs while it runs.
+    pub fn largest_merge_bytes(&self) -> u64 {
+        self.shared.engine.load().as_deref().map_or(0, Engine::disk_bytes)
+            / checkpoint::PARTS as u64
     }
 
     /// Figures for operators.

@@ -1,26 +1,64 @@
 //! A checkpoint's way to a node that the log cannot bring up to date, and into its store's place.
+//!
+//! A copy is of use only if the sender still has the log that follows it, and a long transfer may
+//! outlast that. So it goes in *rounds*. Each brings the copy up to the sender's last checkpoint,
+//! and since tables never change, it sends only those that are new. The rounds get shorter, until
+//! one ends with the log still there.
 
 pub(crate) mod receive;
 pub(crate) mod send;
 
 use abreast_log::Mark;
+use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
 const CHUNK_SIZE: u64 = 1 << 20;
+/// With more rounds than this, something is wrong.
+const USUAL_ROUNDS: u32 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Part {
+    /// A file of an earlier round is to be deleted.
+    Obsolete(String),
+    /// The size of this round's files.
+    Begin(u64),
     /// Frames of data follow, until there are `size` bytes.
-    File {
-        name: String,
-        size: u64,
-    },
+    File { name: String, size: u64 },
+    /// The files now make up this checkpoint.
     End(Mark),
+    /// There will be no further round.
+    Install,
 }
 
-/// The receiver's answer. If it no longer wants the checkpoint, it hangs up instead.
+/// The receiver's answer to the stream's id, and to the last three parts. If it no longer wants the
+/// checkpoint, or has no room, it hangs up instead.
 #[derive(Debug, Serialize, Deserialize)]
 enum Receipt {
-    Installed,
+    Done,
     Damaged,
+}
+
+/// What keeps a node's rebuild from ending.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Snag {
+    /// For a copy of so many bytes.
+    NoRoom(u64),
+    /// So many rounds have not been enough.
+    Outrun(u32),
+}
+
+impl Snag {
+    pub(crate) fn trouble(self, name: Name) -> String {
+        match self {
+            Self::NoRoom(bytes) => format!(
+                "{name} needs a new copy of the data, and has no room for its {} MiB beside the \
+                 old one: make room, or stop it and empty its data folder",
+                bytes.div_ceil(1 << 20)
+            ),
+            Self::Outrun(rounds) => format!(
+                "the copy for {name} has been out of date {rounds} times running: make room for \
+                 more log on the primary's disk, or write less until it is done"
+            ),
+        }
+    }
 }

@@ -1,36 +1,38 @@
 //! The receiving end, which checks the files and puts them in the store's place.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use abreast_log::{Mark, Position, sync_dir};
 use abreast_replication::{Input, Install, StreamId};
 
-use super::{CHUNK_SIZE, Part, Receipt};
+use super::{CHUNK_SIZE, Part, Receipt, Snag, USUAL_ROUNDS};
 use crate::link::Link;
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::{Error, clock, writing};
 
 /// The receiver syncs this often, so that the log's syncs never queue behind a mountain of it.
 const SYNC_SIZE: u64 = 8 * CHUNK_SIZE;
+/// How long a node that had no room waits for some, before it asks whether the data has shrunk.
+const ROOM_WAIT: Duration = Duration::from_secs(60);
 
 /// Takes a checkpoint, and installs it if the state machine still wants it.
 pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
     let stream: StreamId = link.receiver.receive().await?;
     let download = async {
         let scratch = shared.folder.scratch()?;
-        let mark = save_files(shared, stream, &mut link, scratch.path()).await?;
-        if !is_whole(shared, stream, scratch.path(), mark).await? {
-            link.sender.send(&Receipt::Damaged).await?;
-            return Err(io::Error::other("its files are damaged"));
-        }
-        Ok((scratch, mark))
+        keep_alive(shared, stream, wait_for_room(shared)).await;
+        link.sender.send(&Receipt::Done).await?;
+        let mark = take_rounds(shared, stream, &mut link, scratch.path()).await?;
+        io::Result::Ok((scratch, mark))
     };
     match download.await {
         Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark) {
-            Ok(true) => link.sender.send(&Receipt::Installed).await?,
+            Ok(true) => link.sender.send(&Receipt::Done).await?,
             Ok(false) => {}
             Err(error) => shared.fail(error),
         },
@@ -42,53 +44,108 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
     Ok(())
 }
 
-async fn save_files(
+async fn wait_for_room(shared: &Shared) {
+    let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() else { return };
+    let deadline = clock::now() + ROOM_WAIT;
+    while shared.room.lock().lacks(bytes) > 0 && clock::now() < deadline {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Returns the checkpoint that `dir` holds after the last round.
+async fn take_rounds(
     shared: &Arc<Shared>,
     stream: StreamId,
     link: &mut Link,
     dir: &Path,
 ) -> io::Result<Mark> {
+    let (mut rounds, mut held, mut whole) = (0, 0, None);
     loop {
-        let (name, size) = match link.receiver.receive().await? {
-            Part::File { name, size } => (name, size),
-            Part::End(mark) => return sync_dir(dir).map(|()| mark),
-        };
-        if Path::new(&name).file_name() != Some(name.as_ref()) {
-            return Err(io::Error::other(format!("{name:?} is not a plain file name")));
-        }
-        let mut file = File::create_new(dir.join(name))?;
-        let mut written = 0;
-        while written < size {
-            let chunk = shared.receive_frame(stream, &mut link.receiver).await?.data()?;
-            file.write_all(&chunk)?;
-            shared.handle(Input::StreamProgress(stream));
-            written += chunk.len() as u64;
-            if written % SYNC_SIZE == 0 {
-                file.sync_data()?;
+        // Whatever comes now, but for the order to install, changes the files.
+        match (link.receiver.receive().await?, whole.take()) {
+            (Part::Obsolete(name), _) => {
+                let path = plain_file(dir, &name)?;
+                held -= path.metadata()?.len();
+                fs::remove_file(path)?;
             }
+            (Part::Begin(bytes), _) => {
+                if Room::measure(shared)?.lacks(bytes) > 0 {
+                    *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
+                    return Err(io::Error::other("there is no room for it"));
+                }
+                *shared.snag.lock() = (rounds >= USUAL_ROUNDS).then_some(Snag::Outrun(rounds));
+                link.sender.send(&Receipt::Done).await?;
+            }
+            (Part::File { name, size }, _) => {
+                held += save_file(shared, stream, link, &plain_file(dir, &name)?, size).await?;
+            }
+            (Part::End(mark), _) => {
+                sync_dir(dir)?;
+                rounds += 1;
+                if !keep_alive(shared, stream, is_whole(dir, mark, rounds == 1)).await? {
+                    link.sender.send(&Receipt::Damaged).await?;
+                    return Err(io::Error::other("its files are damaged"));
+                }
+                whole = Some(mark);
+                link.sender.send(&Receipt::Done).await?;
+            }
+            (Part::Install, whole) => return whole.ok_or(io::Error::other("it ended too soon")),
         }
-        file.sync_all()?;
+        shared.handle(Input::StreamProgress(stream));
     }
 }
 
-/// Reads every block. The sender only copies its files, and may not know that they have rotted.
-async fn is_whole(
+fn plain_file(dir: &Path, name: &str) -> io::Result<PathBuf> {
+    match Path::new(name).file_name() == Some(name.as_ref()) {
+        true => Ok(dir.join(name)),
+        false => Err(io::Error::other(format!("{name:?} is not a plain file name"))),
+    }
+}
+
+async fn save_file(
     shared: &Arc<Shared>,
     stream: StreamId,
-    dir: &Path,
-    mark: Mark,
-) -> io::Result<bool> {
+    link: &mut Link,
+    path: &Path,
+    size: u64,
+) -> io::Result<u64> {
+    let mut file = File::create_new(path)?;
+    let mut written = 0;
+    while written < size {
+        let chunk = shared.receive_frame(stream, &mut link.receiver).await?.data()?;
+        file.write_all(&chunk)?;
+        shared.handle(Input::StreamProgress(stream));
+        written += chunk.len() as u64;
+        if written % SYNC_SIZE == 0 {
+            file.sync_data()?;
+        }
+    }
+    file.sync_all().map(|()| written)
+}
+
+/// The sender only copies its files, and may not know that they have rotted. So the first round
+/// reads every block. Later ones bring tables that were only just written, and have to be short.
+async fn is_whole(dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
     let dir = dir.to_owned();
-    let mut inspection = tokio::task::spawn_blocking(move || abreast_store::inspect(&dir));
-    let interval = shared.options.tuning.timing.patience / 10;
+    let inspect = move || match is_first {
+        true => abreast_store::inspect(&dir).map(|(found, _)| found),
+        false => abreast_store::end_of(&dir),
+    };
+    match tokio::task::spawn_blocking(inspect).await? {
+        Ok(found) => Ok(found == mark),
+        Err(error) if error.is_damage() => Ok(false),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+/// Tells the state machine, for as long as `work` takes, that the stream is not stuck.
+async fn keep_alive<T>(shared: &Arc<Shared>, stream: StreamId, work: impl Future<Output = T>) -> T {
+    let (mut work, interval) = (std::pin::pin!(work), shared.options.tuning.timing.patience / 10);
     loop {
         shared.handle(Input::StreamProgress(stream));
-        let Ok(outcome) = tokio::time::timeout(interval, &mut inspection).await else { continue };
-        return match outcome? {
-            Ok((found, _)) => Ok(found == mark),
-            Err(error) if error.is_damage() => Ok(false),
-            Err(error) => Err(io::Error::other(error)),
-        };
+        if let Ok(outcome) = tokio::time::timeout(interval, &mut work).await {
+            return outcome;
+        }
     }
 }
 
@@ -102,6 +159,7 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     });
     let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(false) };
     tracing::info!(position = %mark.position, "installing a checkpoint");
+    *shared.snag.lock() = None;
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
     shared.outlets.digests.lock().forget_own();

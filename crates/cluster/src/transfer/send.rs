@@ -1,19 +1,22 @@
 //! The sending end, and its pace.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
 use abreast_store::Store;
 
 use super::{CHUNK_SIZE, Part, Receipt};
-use crate::clock;
-use crate::link::Purpose;
+use crate::link::{Link, Purpose};
 use crate::peers::Contact;
 use crate::shared::Shared;
 use crate::worker::Worker;
+use crate::{clock, room};
 
 /// Keeps a transfer from taking the disk and the network that the primary's writes need.
 #[derive(Debug)]
@@ -28,8 +31,8 @@ struct Pace {
 impl Pace {
     /// How long the next `bytes` should take, with `log_bytes` of log behind the checkpoint so far.
     ///
-    /// If that log outgrew its room, the transfer would be in vain, and so would the next. So it
-    /// goes at full speed whenever it would not otherwise end with half of the room to spare.
+    /// If that log outgrew its room, the transfer would need another round. So it goes at
+    /// full speed whenever it would not otherwise end with half of the room to spare.
     fn allot(&mut self, bytes: u64, log_bytes: u64) -> Duration {
         self.sent += bytes;
         let done = self.sent as f64 / self.total as f64;
@@ -60,49 +63,95 @@ pub(crate) fn start(
 async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) -> io::Result<()> {
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
     link.sender.send(&stream).await?;
+    link.receiver.receive::<Receipt>().await?;
+    let mut held = BTreeSet::new();
+    loop {
+        let mark = send_round(shared, &mut link, store, &mut held).await?;
+        if let Receipt::Damaged = link.receiver.receive().await? {
+            look_for_damage(shared, store)?;
+            return Err(io::Error::other("the receiver found it damaged"));
+        }
+        // The log has to last until the receiver has caught up with it.
+        let log = &shared.tail.log;
+        let lasts = log.history().start.position <= mark.position
+            && log.bytes_after(mark.position) <= room::for_log(shared) / 4 * 3;
+        if lasts || store.checkpointed() == mark {
+            break;
+        }
+        tracing::info!(peer = %to.name, "the log is outrunning the copy; sending what is new");
+    }
+    link.sender.send(&Part::Install).await?;
+    // Until the receiver has taken it, a broken link must still be reported from this end.
+    link.receiver.receive::<Receipt>().await.map(drop)
+}
+
+/// Turns the files that the receiver has `held` so far into the last checkpoint of `store`.
+async fn send_round(
+    shared: &Shared,
+    link: &mut Link,
+    store: &Store,
+    held: &mut BTreeSet<String>,
+) -> io::Result<Mark> {
     let scratch = shared.folder.scratch()?;
     let dir = scratch.path().join("checkpoint");
     let mark = store.export(&dir).map_err(io::Error::other)?;
-    let mut chunk = vec![0; CHUNK_SIZE as usize];
-    let entries = fs::read_dir(&dir)?.collect::<io::Result<Vec<_>>>()?;
-    let sizes = entries.iter().map(|entry| Ok(entry.metadata()?.len()));
-    let mut pace = Pace {
-        rate: shared.options.tuning.rebuild_rate,
-        total: sizes.sum::<io::Result<u64>>()?,
-        sent: 0,
-        room_for_log: shared.room_for_log()?,
-    };
-    for entry in entries {
-        let mut file = File::open(entry.path())?;
-        let (name, size) = (entry.file_name().to_string_lossy().into(), file.metadata()?.len());
-        link.sender.send(&Part::File { name, size }).await?;
-        for offset in (0..size).step_by(CHUNK_SIZE as usize) {
-            let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
-            let began = clock::now();
-            file.read_exact(chunk)?;
-            link.sender.send_data(chunk).await?;
-            let log_bytes = shared.tail.log.bytes_after(mark.position);
-            let allotted = pace.allot(chunk.len() as u64, log_bytes);
-            // With no lease there are no writes to spare, and they may be waiting for this.
-            if shared.driver.lock().machine.primary() == Some(shared.name) {
-                tokio::time::sleep(allotted.saturating_sub(clock::now() - began)).await;
-            }
+    let names = fs::read_dir(&dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+    let mut new = names.collect::<io::Result<BTreeSet<String>>>()?;
+    for name in std::mem::replace(held, new.clone()) {
+        match name.ends_with(".sst") && new.remove(&name) {
+            true => fs::remove_file(dir.join(name))?,
+            false => link.sender.send(&Part::Obsolete(name)).await?,
         }
+    }
+    let sizes = new.iter().map(|name| Ok(dir.join(name).metadata()?.len()));
+    let (rate, total) = (shared.options.tuning.rebuild_rate, sizes.sum::<io::Result<u64>>()?);
+    link.sender.send(&Part::Begin(total)).await?;
+    link.receiver.receive::<Receipt>().await?;
+    let mut pace = Pace { rate, total, sent: 0, room_for_log: room::for_log(shared) };
+    for name in new {
+        send_file(shared, link, (&dir, name), mark, &mut pace).await?;
     }
     link.sender.send(&Part::End(mark)).await?;
-    // Until the receiver has taken it, a broken link must still be reported from this end.
-    match link.receiver.receive().await? {
-        Receipt::Installed => Ok(()),
-        Receipt::Damaged => {
-            // If the damage is here, every further copy would have it too.
-            if let Err(error) = abreast_store::inspect(&dir)
-                && error.is_damage()
-            {
-                shared.fail(error.into());
-            }
-            Err(io::Error::other("the receiver found it damaged"))
+    Ok(mark)
+}
+
+async fn send_file(
+    shared: &Shared,
+    link: &mut Link,
+    (dir, name): (&Path, String),
+    mark: Mark,
+    pace: &mut Pace,
+) -> io::Result<()> {
+    let mut file = File::open(dir.join(&name))?;
+    // Once it is sent, it need take no room here after the store has merged it away.
+    fs::remove_file(dir.join(&name))?;
+    let size = file.metadata()?.len();
+    link.sender.send(&Part::File { name, size }).await?;
+    let mut chunk = vec![0; CHUNK_SIZE.min(size) as usize];
+    for offset in (0..size).step_by(CHUNK_SIZE as usize) {
+        let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
+        let began = clock::now();
+        file.read_exact(chunk)?;
+        link.sender.send_data(chunk).await?;
+        let allotted = pace.allot(chunk.len() as u64, shared.tail.log.bytes_after(mark.position));
+        // With no lease there are no writes to spare, and they may be waiting for this.
+        if shared.driver.lock().machine.primary() == Some(shared.name) {
+            tokio::time::sleep(allotted.saturating_sub(clock::now() - began)).await;
         }
     }
+    Ok(())
+}
+
+/// If the damage that the receiver found is here, every further copy would have it too.
+fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
+    let scratch = shared.folder.scratch()?;
+    let dir = scratch.path().join("checkpoint");
+    if let Err(error) = store.export(&dir).and_then(|_| abreast_store::inspect(&dir))
+        && error.is_damage()
+    {
+        shared.fail(error.into());
+    }
+    Ok(())
 }
 
 #[cfg(test)]

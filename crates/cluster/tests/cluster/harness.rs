@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url};
@@ -20,6 +21,7 @@ use crate::slow_link;
 
 /// Only there to end a test that has failed.
 const LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const PLENTY: u64 = 1 << 40;
 
 pub(crate) struct Cluster {
     nodes: Vec<Option<Arc<Node>>>,
@@ -32,6 +34,8 @@ pub(crate) struct Cluster {
     listens: Vec<String>,
     /// No node replays while this is locked for writing.
     pub(crate) replay_gate: Arc<RwLock<()>>,
+    /// What each node takes its disk to have free.
+    free_bytes: [Arc<AtomicU64>; 5],
     dir: TempDir,
 }
 
@@ -122,6 +126,7 @@ impl Cluster {
             replay_gate: Arc::default(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             saved: 0,
+            free_bytes: [(); 5].map(|()| Arc::new(PLENTY.into())),
             dir: tempfile::tempdir().unwrap(),
         };
         let members = (0..4).map(|index| (name(index), cluster.addresses[index].clone()));
@@ -149,8 +154,13 @@ impl Cluster {
             replay: abreast_replay::Options { threads: 2, before_write, ..Default::default() },
             peer_secret: Some(Secret::new("secret")),
             peer_tls: None,
+            free_bytes: Some(Arc::clone(&self.free_bytes[index])),
             tuning: self.tuning,
         }
+    }
+
+    pub(crate) fn set_free_bytes(&self, index: usize, bytes: u64) {
+        self.free_bytes[index].store(bytes, Ordering::Relaxed);
     }
 
     pub(crate) fn launch(&mut self, index: usize) {

@@ -1,6 +1,7 @@
 //! Short stories of a whole cluster. Each ends by checking that nothing acknowledged is missing.
 
 mod harness;
+mod room;
 mod slow_link;
 mod strain;
 mod switchover;

@@ -1,0 +1,98 @@
+//! Disks that are nearly full.
+
+use std::fs;
+use std::time::Duration;
+
+use abreast_cluster::{Tuning, Unavailable};
+
+use crate::harness::{Cluster, PLENTY, eventually, get, name, put, unsuspecting};
+
+/// With segments of 256 KiB and little data, a node with this much free is short, but not out.
+const SHORT: u64 = 2 << 20;
+
+fn wait_for_trouble(cluster: &Cluster, asked: usize, words: &str) {
+    eventually(|| cluster.node(asked).status().troubles.into_iter().find(|t| t.contains(words)));
+}
+
+#[test]
+fn with_every_disk_nearly_full_reads_go_on_and_writes_wait_for_room() {
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
+    cluster.write(100);
+    let (primary, service) = cluster.primary();
+    (0..4).for_each(|index| cluster.set_free_bytes(index, SHORT));
+    eventually(|| (service.may_write() == Err(Unavailable::Full)).then_some(()));
+    wait_for_trouble(&cluster, (primary + 1) % 4, &format!("the disk of {}", name(primary)));
+    for index in 0..4 {
+        let service = eventually(|| cluster.node(index).service().filter(|s| s.may_read().is_ok()));
+        eventually(|| get(&service, &99_u64.to_be_bytes()));
+    }
+    (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
+fn a_primary_that_alone_is_full_hands_over_and_takes_no_log_until_it_has_room() {
+    let mut cluster = Cluster::start();
+    let (full, service) = cluster.primary();
+    cluster.set_free_bytes(full, 0);
+    eventually(|| service.has_ended().then_some(()));
+    cluster.write(2000);
+    assert!(cluster.node(full).status().members[full].durable.0 < 1000);
+    cluster.set_free_bytes(full, PLENTY);
+    cluster.check();
+}
+
+#[test]
+fn a_member_with_no_room_for_a_copy_says_so_and_waits() {
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    cluster.kill(backup);
+    fs::remove_dir_all(cluster.dir(backup)).unwrap();
+    write_noise(&cluster, 4000);
+    cluster.set_free_bytes(primary, 8 << 20);
+    eventually(|| (cluster.node(primary).status().log_bytes < 3 << 20).then_some(()));
+    cluster.set_free_bytes(backup, 3 << 20);
+    cluster.launch(backup);
+    wait_for_trouble(&cluster, primary, "has no room for");
+    assert!(cluster.node(backup).service().is_none());
+    cluster.set_free_bytes(backup, PLENTY);
+    cluster.write(100);
+    cluster.check();
+    eventually(|| cluster.node(primary).status().troubles.is_empty().then_some(()));
+}
+
+#[test]
+fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long() {
+    // Off course, a copy goes as fast as it can, so the link has to be the limit.
+    let tuning = Tuning { max_log_bytes: 0, ..unsuspecting() };
+    let mut cluster = Cluster::start_with(tuning, Some(2 << 20));
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    cluster.kill(backup);
+    write_noise(&cluster, 8000);
+    // One copy takes four seconds, and there is room for about two of log.
+    (0..4)
+        .filter(|index| *index != backup)
+        .for_each(|index| cluster.set_free_bytes(index, 5 << 20));
+    fs::remove_dir_all(cluster.dir(backup)).unwrap();
+    eventually(|| (cluster.node(primary).status().log_bytes < 1 << 20).then_some(()));
+    cluster.launch(backup);
+    eventually(|| {
+        cluster.write(100);
+        std::thread::sleep(Duration::from_millis(50));
+        cluster.node(backup).service()
+    });
+    (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));
+    cluster.check();
+}
+
+/// Writes so many kibibytes that do not compress.
+fn write_noise(cluster: &Cluster, count: u32) {
+    for first in (0..count).step_by(100) {
+        let service = cluster.primary().1;
+        let write =
+            |key| put(&service, format!("noise {key}").as_bytes(), &rand::random::<[u8; 1024]>());
+        let last = (first..first + 100).filter_map(write).max();
+        assert!(cluster.is_saved(&service, last.unwrap()));
+    }
+}
