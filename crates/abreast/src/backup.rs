@@ -11,8 +11,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use redis::Connection;
 
+use crate::access::explain;
 use crate::security::Coordinator;
-use crate::target::{Target, explain};
+use crate::target::Target;
 
 const CHUNK_WITHIN: Duration = Duration::from_secs(60);
 

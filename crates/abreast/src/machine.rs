@@ -1,7 +1,12 @@
 //! What this machine has, and how it says to stop.
 
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{
+    Resource, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
 use tokio::signal::unix::{SignalKind, signal};
+
+/// Tells a node the id of the `up` that started it.
+pub(crate) const PARENT_VARIABLE: &str = "ABREAST_STARTED_BY";
 
 /// The cores that this process may use.
 pub(crate) fn cores() -> usize {
@@ -38,6 +43,14 @@ pub(crate) fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// If `up` started this process, has it stop when `up` is killed, rather than linger unseen.
+pub(crate) fn stop_with_parent() {
+    let parent = getppid().map(|pid| pid.as_raw_nonzero().to_string());
+    if std::env::var(PARENT_VARIABLE).ok() == parent {
+        let _ = set_parent_process_death_signal(Some(Signal::KILL));
+    }
 }
 
 /// Runs a command's main loop on the calling thread.

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod access;
 mod admin;
 mod allocator;
 mod backup;

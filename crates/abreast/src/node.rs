@@ -84,7 +84,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::up::stop_with_parent();
+    machine::stop_with_parent();
     args.logging.start()?;
     abort_on_panic();
     let structured = args.logging.is_structured();

@@ -8,7 +8,7 @@ use abreast_security::{Credentials, Role, SecretText, TlsAcceptor, Users, parse_
 use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
 
-use crate::target::Access;
+use crate::access::Access;
 
 /// Whoever sees one handshake can try guesses at leisure, so a short secret is none.
 const MIN_PEER_SECRET_BYTES: usize = 16;

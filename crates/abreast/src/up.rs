@@ -8,10 +8,10 @@ use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process};
 
+use crate::access::Access;
 use crate::security::Ports;
-use crate::target::Access;
 use crate::{config, machine, node};
 
 const HOST: &str = "127.0.0.1";
@@ -19,8 +19,6 @@ const HOST: &str = "127.0.0.1";
 const PEER_OFFSET: u16 = 100;
 const SENTINEL_OFFSET: u16 = 200;
 const HTTP_OFFSET: u16 = 300;
-/// Tells a node the id of the `up` that started it.
-const PARENT_VARIABLE: &str = "ABREAST_STARTED_BY";
 const POLL: Duration = Duration::from_millis(50);
 const STOP_WITHIN: Duration = Duration::from_secs(15);
 
@@ -144,7 +142,7 @@ impl Args {
         let dashboard = format!("{scheme}://{http_address}");
         let access = options.security.access()?;
         let child = command
-            .env(PARENT_VARIABLE, std::process::id().to_string())
+            .env(machine::PARENT_VARIABLE, std::process::id().to_string())
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)
             .stderr(output)
@@ -236,13 +234,5 @@ fn stop_all(mut nodes: Vec<Process>) {
 impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
-}
-
-/// If `up` started this process, has it stop when `up` is killed, rather than linger unseen.
-pub(crate) fn stop_with_parent() {
-    let parent = getppid().map(|pid| pid.as_raw_nonzero().to_string());
-    if std::env::var(PARENT_VARIABLE).ok() == parent {
-        let _ = set_parent_process_death_signal(Some(Signal::KILL));
     }
 }

@@ -1,9 +1,10 @@
 //! The contract between a [`Node`](crate::Node) and its driver.
 
 use abreast_log::{Epoch, Position};
-use serde::{Deserialize, Serialize};
 
-use crate::{CommandError, Config, Envelope, History, LogId, Name, StreamId, Time, Timing};
+use crate::{
+    CommandError, Config, Envelope, History, LogId, Name, StoreHealth, StreamId, Time, Timing,
+};
 
 /// What a process finds when it starts. The node keeps nothing on disk but the log.
 #[derive(Clone, Debug)]
@@ -24,20 +25,6 @@ pub struct Start {
     pub store: StoreHealth,
     /// Normally the default.
     pub timing: Timing,
-}
-
-/// Whether a node's store can be believed. Its log has checksums and counts either way.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum StoreHealth {
-    /// As far as anyone knows.
-    #[default]
-    Sound,
-    /// Its digest differs from the primary's. It serves no reads, never leads and gives no
-    /// checkpoint to others.
-    Suspect,
-    /// It is known to be the wrong one. The same, and it is rebuilt from the primary's checkpoint.
-    Wrong,
 }
 
 /// Something that happened.

@@ -49,10 +49,10 @@ mod weakening;
 pub use command::{Command, CommandError};
 pub use config::{Config, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId};
-pub use io::{Halt, Input, Install, Output, Start, StoreHealth};
+pub use io::{Halt, Input, Install, Output, Start};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
-pub use status::{MemberStatus, Report, Role, Status, Trouble};
+pub use status::{MemberStatus, Report, Role, Status, StoreHealth, Trouble};
 pub use timing::{Time, Timing};
 #[cfg(feature = "weakenings")]
 pub use weakening::Weakening;

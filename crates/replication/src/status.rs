@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, LogId, Name, StoreHealth};
+use crate::{Config, LogId, Name};
 
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,20 @@ impl fmt::Display for Role {
             Self::Primary => "primary",
         })
     }
+}
+
+/// Whether a node's store can be believed. Its log has checksums and counts either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreHealth {
+    /// As far as anyone knows.
+    #[default]
+    Sound,
+    /// Its digest differs from the primary's. It serves no reads, never leads and gives no
+    /// checkpoint to others.
+    Suspect,
+    /// It is known to be the wrong one. The same, and it is rebuilt from the primary's checkpoint.
+    Wrong,
 }
 
 /// What a node tells every other about itself, with each heartbeat. It is also the node's promise
