@@ -9,7 +9,6 @@ use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 
 use crate::peers::{Note, Remarks};
-use crate::room::{self, Room};
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -42,8 +41,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
 
 /// A write needs room here and on a backup.
 fn watch_room(shared: &Shared, status: &Status) -> io::Result<()> {
-    let own = Room::measure(shared)?;
-    *shared.room.lock() = own;
+    let own = shared.measure_room()?;
     let driver = shared.driver.lock();
     let backups = status.members.iter().filter(|m| m.in_sync_set && m.name != shared.name);
     let short = backups.map(|member| driver.peers.remarks(member.name).room.is_short());
@@ -113,7 +111,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
     let needed_after = held.values().copied().min().unwrap_or_default();
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
-    log.trim(Position::ZERO, checkpointed, room::for_log(shared))?;
+    log.trim(Position::ZERO, checkpointed, shared.room_for_log())?;
     shared.handle(Input::Trimmed(log.history().start.position));
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use abreast_log::Batch;
 use abreast_replication::{Input, Name, StreamId};
@@ -10,7 +11,7 @@ use abreast_replication::{Input, Name, StreamId};
 use crate::link::{Link, Sender};
 use crate::relay::inlet::Inlet;
 use crate::shared::Shared;
-use crate::{clock, room, writing};
+use crate::{clock, writing};
 
 /// A backup syncs once it has this many bytes.
 const GROUP_SIZE: usize = 8 << 20;
@@ -33,7 +34,9 @@ async fn save_batches(
     mut sender: Sender,
 ) -> io::Result<Infallible> {
     loop {
-        room::wait_while_out(shared).await;
+        while shared.room.lock().is_out() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let batches = next_group(&mut inlet).await?;
         let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
         for confirmation in writing::flush(shared, Some(from)) {

@@ -21,7 +21,7 @@
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `coordination` | time, and the coordinator; it never waits for a disk |
-//! | chores | `chores`, `room` | measures the room on the disk, trims the log, and compares digests |
+//! | chores | `chores` | measures the room on the disk, trims the log, and compares digests |
 //! | herald | `chores`, `slow_disk` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
 //! The driver starts the threads that make calls, and they report to it through `shared`. Those

@@ -18,7 +18,6 @@ use crate::link::Identity;
 use crate::outlets::Outlets;
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
-use crate::room::Room;
 use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
@@ -94,7 +93,7 @@ impl Node {
             stopping: false.into(),
             options,
         });
-        *shared.room.lock() = Room::measure(&shared)?;
+        shared.measure_room()?;
         shared.replayer.start(&shared.launcher, &store);
         let workers = vec![
             shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),

@@ -4,22 +4,13 @@
 //! node is *out* of room, so that the cluster can still elect a primary and serve reads. A backup
 //! that is out takes no more of the log. All of this ends by itself once there is room again.
 
-use std::io;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
-
-use abreast_log::Position;
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
-
-use crate::shared::Shared;
 
 /// What the log may grow by before a refusal takes effect, and then some.
 const MARGIN_SEGMENTS: u64 = 4;
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
-const POLL: Duration = Duration::from_millis(100);
 
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -31,15 +22,8 @@ pub(crate) struct Room {
 }
 
 impl Room {
-    pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
-        let (options, store) = (&shared.options, Arc::clone(&shared.driver.lock().store));
-        let unsaved = shared.tail.log.bytes_after(store.checkpointed().position);
-        let pretended = options.free_bytes.as_ref().map(|free| Ok(free.load(Ordering::Relaxed)));
-        Ok(Self {
-            free: pretended.unwrap_or_else(|| shared.folder.free_bytes())?,
-            owed: unsaved.min(options.memory) + store.largest_merge_bytes(),
-            margin: MARGIN_SEGMENTS * options.tuning.segment_bytes,
-        })
+    pub(crate) fn new(free: u64, owed: u64, segment_bytes: u64) -> Self {
+        Self { free, owed, margin: MARGIN_SEGMENTS * segment_bytes }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
@@ -56,7 +40,7 @@ impl Room {
         self.lacks(self.margin) == 0
     }
 
-    fn is_out(self) -> bool {
+    pub(crate) fn is_out(self) -> bool {
         self.free < self.owed + self.margin
     }
 
@@ -67,17 +51,10 @@ impl Room {
             format!("the disk of {name} has {free} MiB free, which is {lacks} too few: {remedy}")
         })
     }
-}
 
-/// The most log that is kept for any member. No other's need is worth filling this one's disk.
-pub(crate) fn for_log(shared: &Shared) -> u64 {
-    let Room { free, owed, margin } = *shared.room.lock();
-    let room = shared.tail.log.bytes_after(Position::ZERO) + free;
-    MAX_FOLLOWED_BYTES.min(room.saturating_sub(owed + 2 * margin) / 2)
-}
-
-pub(crate) async fn wait_while_out(shared: &Shared) {
-    while shared.room.lock().is_out() {
-        tokio::time::sleep(POLL).await;
+    /// The most log to keep, of `log_bytes` so far. No other's need is worth filling this disk.
+    pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
+        let spare = (log_bytes + self.free).saturating_sub(self.owed + 2 * self.margin);
+        MAX_FOLLOWED_BYTES.min(spare / 2)
     }
 }

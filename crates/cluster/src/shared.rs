@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use abreast_log::Position;
 use abreast_replication::{Envelope, Input, Name, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -113,5 +114,22 @@ impl Shared {
                 self.handle(Input::StreamProgress(stream));
             }
         }
+    }
+
+    pub(crate) fn measure_room(&self) -> io::Result<Room> {
+        let (options, store) = (&self.options, Arc::clone(&self.driver.lock().store));
+        let pretended = options.free_bytes.as_ref().map(|free| Ok(free.load(Ordering::Relaxed)));
+        let free = pretended.unwrap_or_else(|| self.folder.free_bytes())?;
+        let unsaved = self.tail.log.bytes_after(store.checkpointed().position);
+        let owed = unsaved.min(options.memory) + store.largest_merge_bytes();
+        let room = Room::new(free, owed, options.tuning.segment_bytes);
+        *self.room.lock() = room;
+        Ok(room)
+    }
+
+    /// The most log that is kept for any member.
+    pub(crate) fn room_for_log(&self) -> u64 {
+        let log_bytes = self.tail.log.bytes_after(Position::ZERO);
+        self.room.lock().for_log(log_bytes)
     }
 }

@@ -8,11 +8,15 @@
 pub(crate) mod receive;
 pub(crate) mod send;
 
-use abreast_log::Mark;
+use std::time::Duration;
+
+use abreast_log::{Mark, Position};
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
 const CHUNK_SIZE: u64 = 1 << 20;
+/// After a failure, whose cause is seldom gone at once.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// With more rounds than this, something is wrong.
 const USUAL_ROUNDS: u32 = 3;
 
@@ -20,8 +24,8 @@ const USUAL_ROUNDS: u32 = 3;
 enum Part {
     /// A file of an earlier round is to be deleted.
     Obsolete(String),
-    /// The size of this round's files.
-    Begin(u64),
+    /// A round begins, for the checkpoint at this position, with files of so many bytes.
+    Begin(Position, u64),
     /// Frames of data follow, until there are `size` bytes.
     File { name: String, size: u64 },
     /// The files now make up this checkpoint.

@@ -9,9 +9,8 @@ use std::time::Duration;
 use abreast_log::{Mark, Position, sync_dir};
 use abreast_replication::{Input, Install, StreamId};
 
-use super::{CHUNK_SIZE, Part, Receipt, Snag, USUAL_ROUNDS};
+use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
 use crate::link::Link;
-use crate::room::Room;
 use crate::shared::Shared;
 use crate::{Error, clock, writing};
 
@@ -38,6 +37,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         },
         Err(error) => {
             tracing::warn!("a checkpoint did not arrive whole: {error}");
+            tokio::time::sleep(RETRY_PAUSE).await;
             shared.handle(Input::StreamFailed(stream));
         }
     }
@@ -68,11 +68,8 @@ async fn take_rounds(
                 held -= path.metadata()?.len();
                 fs::remove_file(path)?;
             }
-            (Part::Begin(bytes), _) => {
-                if Room::measure(shared)?.lacks(bytes) > 0 {
-                    *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
-                    return Err(io::Error::other("there is no room for it"));
-                }
+            (Part::Begin(position, bytes), _) => {
+                check_offer(shared, position, bytes, held)?;
                 *shared.snag.lock() = (rounds >= USUAL_ROUNDS).then_some(Snag::Outrun(rounds));
                 link.sender.send(&Receipt::Done).await?;
             }
@@ -93,6 +90,18 @@ async fn take_rounds(
         }
         shared.handle(Input::StreamProgress(stream));
     }
+}
+
+/// Fails if it would be in vain to take `bytes` more for a checkpoint at `position`.
+fn check_offer(shared: &Shared, position: Position, bytes: u64, held: u64) -> io::Result<()> {
+    if shared.driver.lock().machine.is_too_old(position) {
+        return Err(io::Error::other("it is older than this node's log"));
+    }
+    if shared.measure_room()?.lacks(bytes) > 0 {
+        *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
+        return Err(io::Error::other("there is no room for it"));
+    }
+    Ok(())
 }
 
 fn plain_file(dir: &Path, name: &str) -> io::Result<PathBuf> {

@@ -11,12 +11,12 @@ use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
 use abreast_store::Store;
 
-use super::{CHUNK_SIZE, Part, Receipt};
+use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
+use crate::clock;
 use crate::link::{Link, Purpose};
 use crate::peers::Contact;
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{clock, room};
 
 /// Keeps a transfer from taking the disk and the network that the primary's writes need.
 #[derive(Debug)]
@@ -55,6 +55,7 @@ pub(crate) fn start(
         tracing::info!(peer = %to.name, "sending a checkpoint");
         if let Err(error) = send(shared, &to, stream, &store).await {
             tracing::warn!(peer = %to.name, "the checkpoint was not delivered: {error}");
+            tokio::time::sleep(RETRY_PAUSE).await;
             shared.handle(Input::StreamFailed(stream));
         }
     })
@@ -74,7 +75,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
         // The log has to last until the receiver has caught up with it.
         let log = &shared.tail.log;
         let lasts = log.history().start.position <= mark.position
-            && log.bytes_after(mark.position) <= room::for_log(shared) / 4 * 3;
+            && log.bytes_after(mark.position) <= shared.room_for_log() / 4 * 3;
         if lasts || store.checkpointed() == mark {
             break;
         }
@@ -105,9 +106,9 @@ async fn send_round(
     }
     let sizes = new.iter().map(|name| Ok(dir.join(name).metadata()?.len()));
     let (rate, total) = (shared.options.tuning.rebuild_rate, sizes.sum::<io::Result<u64>>()?);
-    link.sender.send(&Part::Begin(total)).await?;
+    link.sender.send(&Part::Begin(mark.position, total)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let mut pace = Pace { rate, total, sent: 0, room_for_log: room::for_log(shared) };
+    let mut pace = Pace { rate, total, sent: 0, room_for_log: shared.room_for_log() };
     for name in new {
         send_file(shared, link, (&dir, name), mark, &mut pace).await?;
     }

@@ -1,9 +1,11 @@
-//! Disks that are nearly full.
+//! Disks that are nearly full, and rebuilds that could be in vain.
 
+use std::collections::HashSet;
 use std::fs;
 use std::time::Duration;
 
-use abreast_cluster::{Tuning, Unavailable};
+use abreast_cluster::{Timing, Tuning, Unavailable};
+use abreast_store::Pace;
 
 use crate::harness::{Cluster, PLENTY, eventually, get, name, put, unsuspecting};
 
@@ -84,6 +86,37 @@ fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long(
     });
     (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));
     cluster.check();
+}
+
+#[test]
+fn a_backup_whose_checkpoints_are_ahead_of_the_primarys_is_sent_one_copy() {
+    // A rebuild is tried again every second poll.
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    for is_ahead_at_once in [false, true] {
+        let mut cluster = Cluster::start_with(Tuning { timing, ..unsuspecting() }, Some(2 << 20));
+        write_noise(&cluster, 3000);
+        cluster.check();
+        let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+        // Checkpoints wait some seconds for these readers.
+        let held_up = cluster.node(backup).service().unwrap();
+        let reader = service.store.snapshot(Pace::Patient);
+        let backups_reader = (!is_ahead_at_once).then(|| held_up.store.snapshot(Pace::Patient));
+        cluster.write(3000);
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+        let (mut readers, mut copies) = (Some((reader, backups_reader)), HashSet::new());
+        eventually(|| {
+            let scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+            let paths = scratches.map(|entry| entry.path());
+            copies.extend(
+                paths.filter(|path| fs::read_dir(path).is_ok_and(|files| files.count() > 1)),
+            );
+            readers.take_if(|_| !copies.is_empty());
+            cluster.dir(backup).join("kept").exists().then_some(())
+        });
+        assert_eq!(copies.len(), 1);
+        cluster.check();
+    }
 }
 
 /// Writes so many kibibytes that do not compress.

@@ -51,7 +51,7 @@ impl Node {
     /// How far the log may be trimmed without sending a peer that is catching up back to a
     /// checkpoint. Only a disk that is running out of room is a reason to go beyond it.
     pub fn trim_limit(&self) -> Position {
-        if let Work::Installing(..) = self.log.work {
+        if matches!(self.log.work, Work::Installing(..)) || self.is_being_rebuilt() {
             // The store that is coming may be older than the one that is going.
             return self.log.history.start().position;
         }

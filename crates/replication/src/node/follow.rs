@@ -76,9 +76,7 @@ impl Node {
     ) -> Option<Install> {
         self.set_time(now);
         let follow = self.follow.as_ref().filter(|follow| follow.stream == stream)?;
-        // A rebuild keeps the log, so it needs a checkpoint that the log reaches back to.
-        let too_old =
-            follow.want == Want::Rebuild && mark.position < self.log.history.start().position;
+        let too_old = self.is_too_old(mark.position);
         if follow.plan != Some(Plan::Checkpoint) || self.log.work != Work::Idle || too_old {
             self.lose_source();
             return None;
@@ -89,6 +87,16 @@ impl Node {
         self.trusted = false;
         self.stop_serving();
         Some(install)
+    }
+
+    /// Whether a checkpoint at `position` would be turned down, so that it need not be sent. A
+    /// rebuild keeps the log, and so needs one that the log reaches back to.
+    pub fn is_too_old(&self, position: Position) -> bool {
+        self.is_being_rebuilt() && position < self.log.history.start().position
+    }
+
+    pub(super) fn is_being_rebuilt(&self) -> bool {
+        self.follow.as_ref().is_some_and(|follow| follow.want == Want::Rebuild)
     }
 
     pub(super) fn on_progress(&mut self, stream: StreamId) {
