@@ -89,8 +89,38 @@ in the trials above. But with 17% taken, and the crowd's writes alone, it caught
 Its disk was not measured during the run, so a fault in the store is not ruled out. Wrong guess: that replay is slow
 after a power loss, when nothing is cached.
 
-Nothing was changed, and the run stands as failed. Two remedies, neither tried: a backup that is far behind could take
-several checkpoints as one, or a small checkpoint could be one file instead of eight.
+The run stands as failed.
+
+## Catching up on a slow disk
+
+**The cause is confirmed** for a capped disk; that the failed run's disk was slow is still inferred. A checkpoint costs 44 syncs whatever its size: one for each
+file, four for the flag, and four for each file that RocksDB takes, by a reading of its code. Making fewer checkpoints' worth of those, and nothing else, cured it.
+
+| option | why not, or why |
+| --- | --- |
+| take the waiting checkpoints as one, with one digest | the other nodes digest other spans, so a node that always lags is never compared; not tried |
+| have RocksDB take the eight files at once, on eight threads | built: the disk made as many flushes, 62 a second against 64, and checkpoints trailed as far; dropped |
+| one file, or RocksDB's own log, for a small checkpoint | a second way into the engine, with its own crash argument; not tried |
+| **copy and digest each by itself, but write one set of files** | chosen: the digests are the same as before, so there is nothing new to compare |
+
+A set takes what is waiting, up to 16 MiB of log, and ends at a point that is verified. Larger checkpoints gain nothing from company, and would free their memory later.
+Four waiting checkpoints would have bounded the gain at about twice, so up to 16 may now wait, while they cover under 32 MiB of log. That is within the 64 MiB by which any
+budget may be overrun. The first version took the newest too, and `a_queue` in the store's tests then kept 13 MB: a set's deletions are dropped only by the next.
+
+Five virtual machines with a slow network, `--memory 48MiB --replay serial`, 15,000 writes a second, and one backup's disk capped:
+
+| operations a second | build | its replay, records a second | its lag | its peak memory, MB |
+| --- | --- | --- | --- | --- |
+| 400 | before | 7,400 | 30 s after 40 s, and growing | 119 |
+| 400 | after | keeps up | 41 to 115 ms | 121 |
+| 200 | before | 4,900 | 22 s after 30 s, and growing | 117 |
+| 200 | after, twice | keeps up | 30 to 232 ms | 129; 127 |
+
+Lag was sampled every 10 s. At 200, the load's `MAX-DELAY` of 1 s had about 0.5% of reads refused; that these were the capped node's cold reads is inferred.
+In the run at 400, 1.3% of writes were refused, with the slowest at that limit. The cause was not found, and it did not happen in the later runs.
+
+The runs before the fix also showed the backup's digests as `unknown`: it was more than 32 checkpoints behind, which was all that a node knew of another.
+A node now remembers the last 4,096 that it has heard from each.
 
 ## Tests that were changed after failing
 
