@@ -287,8 +287,7 @@ impl Store {
 
     /// About the most disk that one of the engine's merges needs while it runs.
     pub fn largest_merge_bytes(&self) -> u64 {
-        self.shared.engine.load().as_deref().map_or(0, Engine::disk_bytes)
-            / checkpoint::PARTS as u64
+        self.shared.engine.load().as_deref().map_or(0, Engine::disk_bytes) / key::PARTS as u64
     }
 
     /// Figures for operators.
