@@ -163,19 +163,25 @@ impl Parser {
 }
 
 /// Reads a line such as `$12\r\n`, if it is whole: its number and its length.
-#[inline]
+#[inline(always)]
 fn length_line(
     input: &[u8],
     invalid: ProtocolError,
 ) -> Result<Option<(i64, usize)>, ProtocolError> {
     let digit = |byte: u8| i64::from(byte - b'0');
     match *input {
-        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => return Ok(Some((digit(ones), 4))),
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
         [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
-            return Ok(Some((digit(tens) * 10 + digit(ones), 5)));
+            Ok(Some((digit(tens) * 10 + digit(ones), 5)))
         }
-        _ => {}
+        _ => long_length_line(input, invalid),
     }
+}
+
+fn long_length_line(
+    input: &[u8],
+    invalid: ProtocolError,
+) -> Result<Option<(i64, usize)>, ProtocolError> {
     match input.iter().take(MAX_LENGTH_LINE_BYTES).position(|&byte| byte == b'\n') {
         Some(end) => {
             let number = input[1..end].strip_suffix(b"\r").and_then(parse_integer);

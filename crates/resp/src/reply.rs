@@ -213,7 +213,7 @@ impl<'a> Reply<'a> {
         self.number(marker, len as u64);
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self, marker: u8, value: u64) {
         let digit = |value: u64| b'0' + value as u8;
         if value < 10 {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::REQUEST_LIMITS;
@@ -29,10 +29,11 @@ const MAX_SPARES: usize = 8;
 
 thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new()) });
 
-/// One request's name and arguments.
-type Args<'a> = SmallVec<[&'a [u8]; 24]>;
+/// A request with no more arguments than this has them listed on the stack.
+const USUAL_ARGS: usize = 32;
 
 /// A whole request.
+#[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
     /// The command that it names, whether or not the arguments suit it.
     pub(crate) command: Option<&'static Command>,
@@ -42,11 +43,26 @@ pub(crate) struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
-        let mut args = Args::new();
-        args.extend(self.places.iter().map(|place| &self.bytes[place.clone()]));
-        take(&args)
+        let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
+        let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
+        take(if self.places.len() <= USUAL_ARGS {
+            few = ArrayVec::new();
+            args.for_each(|arg| few.push(arg));
+            &few
+        } else {
+            many = args.collect();
+            &many
+        })
+    }
+
+    /// The request that this one wraps, if it is an `AT` with enough arguments.
+    #[inline]
+    pub(crate) fn inside_at(&self) -> Option<Self> {
+        self.command.filter(|command| command.name == "at")?;
+        let places = self.places.get(3..)?;
+        Some(Self { command: Command::find(&self.bytes[places.first()?.clone()]), places, ..*self })
     }
 }
 

@@ -63,11 +63,8 @@ pub(crate) fn read_ahead<'a>(
 }
 
 /// The data command that a request is, or that its `AT` wraps.
-fn data_command(mut request: Request<'_>) -> Option<Request<'_>> {
-    if request.command?.name == "at" {
-        request.places = request.places.get(3..)?;
-        request.command = Command::find(&request.bytes[request.places.first()?.clone()]);
-    }
+fn data_command(request: Request<'_>) -> Option<Request<'_>> {
+    let request = request.inside_at().unwrap_or(request);
     let command = request.command?;
     (command.access != Access::Server && command.accepts(request.places.len())).then_some(request)
 }

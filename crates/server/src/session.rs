@@ -295,8 +295,7 @@ impl Session {
 
     /// `AT min timeout-ms command [arg…]`.
     fn at(&mut self, outer: &Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
-        let (inner, places) = (&args[3..], &outer.places[3..]);
-        let request = Request { command: Command::find(inner[0]), places, ..*outer };
+        let (inner, request) = (&args[3..], outer.inside_at().expect("its arity was checked"));
         let ends_block = self.multi != Multi::No && inner[0].eq_ignore_ascii_case(b"exec");
         let writes = match request.command.map(|command| (command.name, command.access)) {
             _ if ends_block => self.queue.writes(),

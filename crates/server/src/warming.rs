@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use abreast_cluster::Service;
-use abreast_commands::{Access, Command};
-use abreast_store::{Cold, Store, Upcoming};
+use abreast_commands::Access;
+use abreast_store::Upcoming;
 
 use crate::input::{Input, Request};
 use crate::jobs::Queue;
@@ -25,33 +25,35 @@ pub(crate) fn parse_group(
     service: &Arc<Service>,
     mut open_block: Option<&Queue>,
 ) -> Option<DiskReads> {
-    let mut warmer =
-        Warmer { store: &service.store, upcoming: Upcoming::default(), cold: Cold::default() };
+    let mut upcoming = service.store.upcoming();
     let (mut in_block, mut ended_block) = (open_block.is_some(), None);
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
-        match warmer.add(&request) {
+        match add(&mut upcoming, request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
-                    block.requests().take(MAX_GROUP).for_each(|request| _ = warmer.add(&request));
+                    block
+                        .requests()
+                        .take(MAX_GROUP)
+                        .for_each(|request| _ = add(&mut upcoming, request));
                     ended_block = Some(block);
                 }
             }
             None => {}
         }
-        if !in_block && warmer.upcoming.is_nearly_full() {
+        if !in_block && upcoming.is_nearly_full() {
             break;
         }
     }
-    warmer.flush();
-    if warmer.cold.is_empty() {
+    let cold = upcoming.fetch();
+    if cold.is_empty() {
         return None;
     }
     let queued = ended_block.into_iter().flat_map(Queue::requests).take(MAX_GROUP);
     let requests = queued.chain(input.group()).filter(|request| request.places.len() <= MAX_ARGS);
-    read_ahead(service, &warmer.cold, requests)
+    read_ahead(service, cold, requests)
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -69,46 +71,21 @@ enum Edge {
     Ends,
 }
 
-struct Warmer<'a> {
-    store: &'a Store,
-    upcoming: Upcoming,
-    cold: Cold,
-}
-
-impl Warmer<'_> {
-    #[inline]
-    fn add(&mut self, request: &Request<'_>) -> Option<Edge> {
-        let command = request.command.filter(|_| request.places.len() <= MAX_ARGS)?;
-        request.with_args(|args| self.add_command(command, args))
+#[inline]
+fn add(upcoming: &mut Upcoming<'_>, request: Request<'_>) -> Option<Edge> {
+    let request = request.inside_at().unwrap_or(request);
+    let count = request.places.len();
+    let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
+    if command.access == Access::Server {
+        return match command.name {
+            "multi" => Some(Edge::Opens),
+            "exec" | "discard" => Some(Edge::Ends),
+            _ => None,
+        };
     }
-
-    fn add_command(&mut self, command: &Command, args: &[&[u8]]) -> Option<Edge> {
-        match (command.access, command.name) {
-            _ if !command.accepts(args.len()) => return None,
-            (Access::Server, "multi") => return Some(Edge::Opens),
-            (Access::Server, "exec" | "discard") => return Some(Edge::Ends),
-            (Access::Server, "at") => {
-                let inner = Command::find(args[3]).filter(|inner| inner.name != "at")?;
-                return self.add_command(inner, &args[3..]);
-            }
-            _ => {}
-        }
-        let add =
-            if command.access == Access::Write { Upcoming::add_written } else { Upcoming::add };
-        command.keys(args, |key| add(self.with_room(), key));
-        command.likely_members(args, |key, field| self.with_room().add_member(key, field));
-        None
-    }
-
-    #[inline]
-    fn with_room(&mut self) -> &mut Upcoming {
-        if self.upcoming.is_full() {
-            self.flush();
-        }
-        &mut self.upcoming
-    }
-
-    fn flush(&mut self) {
-        self.store.warm(std::mem::take(&mut self.upcoming), &mut self.cold);
-    }
+    request.with_args(|args| {
+        command.keys(args, |key| upcoming.add(key, command.access == Access::Write));
+        command.likely_members(args, |key, field| upcoming.add_member(key, field));
+    });
+    None
 }

@@ -186,11 +186,10 @@ impl Store {
         *self.shared.checkpointed.lock()
     }
 
-    /// Starts bringing keys into the processor's cache, all at once. It changes no result, and
-    /// makes the commands that follow quicker and their locks shorter.
-    /// Those that are not in memory at all are added to `cold`.
-    pub fn warm(&self, keys: Upcoming, cold: &mut Cold) {
-        keys.warm(&self.shared.memory, cold);
+    /// An empty list of objects to bring into the processor's cache.
+    #[inline]
+    pub fn upcoming(&self) -> Upcoming<'_> {
+        Upcoming::new(&self.shared.memory)
     }
 
     /// Whether reads of the engine have had to wait for a disk of late. Quick views then make none.

@@ -1,7 +1,8 @@
 //! Fetching what a connection's next requests will need, before they run.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 
+use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 
 use crate::key::{Key, Tag, shard_of};
@@ -9,68 +10,82 @@ use crate::memory::Memory;
 use crate::trail::{self, Goal};
 use crate::tree;
 
-/// Objects that are about to be read or written, for [`Store::warm`](crate::Store::warm).
-#[derive(Debug, Default)]
-pub struct Upcoming {
-    /// Each with its key's hash.
-    goals: SmallVec<[(u64, Goal); Self::MOST]>,
+/// Enough to keep memory busy. All their shards are locked at once, so not many more.
+const MOST_GOALS: usize = 48;
+
+/// Each with its key's hash.
+type Goals = ArrayVec<(u64, Goal), MOST_GOALS>;
+
+/// Objects that are about to be read or written. Bringing them into the processor's cache all at
+/// once changes no result, and makes the commands that follow quicker and their locks shorter.
+pub struct Upcoming<'a> {
+    memory: &'a Memory,
+    goals: Goals,
+    /// A key that comes up often is in a cache already, and its shard is wanted by others. Its
+    /// members may be anywhere, so they are fetched, but with that shard held for no others.
+    of_busy_keys: Goals,
+    /// The hash of the key of the last member that was added, and whether that key is busy.
+    last_collection: (u64, bool),
+    cold: Cold,
 }
 
-impl Upcoming {
-    /// Enough to keep memory busy. All their shards are locked at once, so not many more.
-    const MOST: usize = 48;
-
-    /// Adds a key that will be read, if there is room.
-    pub fn add(&mut self, key: &[u8]) {
-        self.push(key, Goal::Read);
+impl<'a> Upcoming<'a> {
+    #[inline]
+    pub(crate) fn new(memory: &'a Memory) -> Self {
+        let (goals, of_busy_keys, cold) = (Goals::new(), Goals::new(), Cold::default());
+        Self { memory, goals, of_busy_keys, last_collection: (0, false), cold }
     }
 
-    /// Adds a key that will be written.
-    pub fn add_written(&mut self, key: &[u8]) {
-        self.push(key, Goal::Update);
-    }
-
-    /// Adds a member of a key, or the place where a scan will start. The key is added separately.
-    pub fn add_member(&mut self, key: &[u8], field: &[u8]) {
-        self.push(key, Goal::Member(tree::head(field)));
-    }
-
-    fn push(&mut self, key: &[u8], goal: Goal) {
-        if !self.is_full() {
-            self.goals.push((Key::new(key).hash, goal));
+    /// Adds a key that will be read and, if `written`, then written.
+    pub fn add(&mut self, key: &[u8], written: bool) {
+        let hash = Key::new(key).hash;
+        if !is_recent(hash) {
+            // This much needs no lock, so it arrives while the caller goes on parsing.
+            self.memory.prefetch(shard_of(hash));
+            self.make_room();
+            self.goals.push((hash, if written { Goal::Update } else { Goal::Read }));
         }
     }
 
-    /// Whether more keys would be ignored.
-    pub fn is_full(&self) -> bool {
-        self.goals.len() == Self::MOST
+    /// Adds a member of a key, or the place where a scan will start. The key is added first.
+    pub fn add_member(&mut self, key: &[u8], field: &[u8]) {
+        let (hash, head) = (Key::new(key).hash, tree::head(field));
+        if self.last_collection.0 != hash {
+            self.last_collection = (hash, is_recent(!hash));
+        }
+        self.make_room();
+        if !self.last_collection.1 {
+            self.goals.push((hash, Goal::Member(head)));
+        } else if !is_recent(hash ^ head.rotate_left(32)) {
+            self.of_busy_keys.push((hash, Goal::Member(head)));
+        }
     }
 
-    /// Whether the keys of one more transaction would probably not fit.
+    fn len(&self) -> usize {
+        self.goals.len() + self.of_busy_keys.len()
+    }
+
+    #[inline]
+    fn make_room(&mut self) {
+        if self.len() == MOST_GOALS {
+            self.fetch();
+        }
+    }
+
+    /// Whether the keys of one more transaction would probably not be fetched with these.
     pub fn is_nearly_full(&self) -> bool {
-        self.goals.len() >= Self::MOST * 3 / 4
+        self.len() >= MOST_GOALS * 3 / 4
     }
 
-    pub(crate) fn warm(mut self, memory: &Memory, cold: &mut Cold) {
-        thread_local!(static RECENT: RefCell<Recent> = const { RefCell::new(Recent([0; 512])) });
-        // A key that comes up often is in the cache already, and its shard is wanted by others.
-        // Its members may be anywhere, so they are fetched, but with that shard held for no others.
-        let mut of_busy_keys = SmallVec::<[_; 8]>::new();
-        let (mut last_key, mut is_busy) = (0, false);
-        RECENT.with_borrow_mut(|recent| {
-            self.goals.retain(|&mut (hash, goal)| {
-                let Goal::Member(head) = goal else { return !recent.note(hash) };
-                if std::mem::replace(&mut last_key, hash) != hash {
-                    is_busy = recent.note(!hash);
-                }
-                if is_busy && !recent.note(hash ^ head.rotate_left(32)) {
-                    of_busy_keys.push((hash, goal));
-                }
-                !is_busy
-            });
-        });
-        fetch(memory, &self.goals, cold);
-        fetch(memory, &of_busy_keys, cold);
+    /// Fetches what is left. Returns those of all the keys added that are not in memory at all.
+    pub fn fetch(&mut self) -> &Cold {
+        for goals in [&mut self.goals, &mut self.of_busy_keys] {
+            if !goals.is_empty() {
+                fetch(self.memory, goals, &mut self.cold);
+                goals.clear();
+            }
+        }
+        &self.cold
     }
 }
 
@@ -98,26 +113,22 @@ impl Cold {
 }
 
 fn fetch(memory: &Memory, goals: &[(u64, Goal)], cold: &mut Cold) {
-    if goals.is_empty() {
-        return;
+    let mut locked = ArrayVec::<_, MOST_GOALS>::new();
+    for of_one_key in goals.chunk_by(|a, b| a.0 == b.0) {
+        if let Some(shard) = memory.try_read(shard_of(of_one_key[0].0)) {
+            locked.push((shard, of_one_key));
+        }
     }
-    goals.iter().for_each(|&(hash, _)| memory.prefetch(shard_of(hash)));
-    let mut locked = SmallVec::<[_; Upcoming::MOST]>::new();
-    for &(hash, goal) in goals {
-        locked.extend(memory.try_read(shard_of(hash)).map(|shard| (shard, Tag::of(hash), goal)));
-    }
-    trail::follow(locked.iter().map(|(shard, tag, goal)| (&***shard, *tag, *goal)), |tag| {
-        cold.add(tag)
+    let goals = locked.iter().flat_map(|(shard, goals)| {
+        goals.iter().map(|&(hash, goal)| (&***shard, Tag::of(hash), goal))
     });
+    trail::follow(goals, |tag| cold.add(tag));
 }
 
-/// Some of the hashes that a thread has seen lately.
-struct Recent([u32; 512]);
-
-impl Recent {
-    /// Notes a hash, and says whether it was here already.
-    fn note(&mut self, hash: u64) -> bool {
-        let mark = (hash >> 32) as u32;
-        std::mem::replace(&mut self.0[hash as usize % self.0.len()], mark) == mark
-    }
+/// Notes a hash, and says whether it is among some that this thread has noted lately.
+#[inline]
+fn is_recent(hash: u64) -> bool {
+    thread_local!(static RECENT: [Cell<u32>; 512] = const { [const { Cell::new(0) }; 512] });
+    let mark = (hash >> 32) as u32;
+    RECENT.with(|recent| recent[hash as usize % recent.len()].replace(mark) == mark)
 }

@@ -14,7 +14,7 @@ pub(crate) const HASH: u8 = Kind::Hash as u8;
 pub(crate) const SET: u8 = Kind::Set as u8;
 pub(crate) const ZSET: u8 = Kind::SortedSet as u8;
 
-#[inline]
+#[inline(always)]
 pub(super) fn open<'k, const KIND: u8>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Map<'k>> {
     Map::open(view, key, Kind::numbered(KIND))
 }

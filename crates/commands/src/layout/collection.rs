@@ -23,7 +23,7 @@ pub(super) struct Collection<'k> {
 }
 
 impl<'k> Collection<'k> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(mut entry: Entry<'k>) -> Self {
         let (len, head) = if entry.spilled {
             let mut body = &entry.body[..];

@@ -56,7 +56,7 @@ pub(crate) struct Entry<'k> {
 
 impl<'k> Entry<'k> {
     /// Reads a key. One that has expired is absent, and is deleted if the view can write.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn load(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
         let mut entry = Self::load_even_if_expired(view, key)?;
         if entry.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
@@ -68,7 +68,7 @@ impl<'k> Entry<'k> {
         Ok(entry)
     }
 
-    #[inline]
+    #[inline(always)]
     fn load_even_if_expired(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
         let (body, counted) = (Body::new(), Totals::default());
         let mut entry =
@@ -95,7 +95,7 @@ impl<'k> Entry<'k> {
     }
 
     /// Fails if the key is of another kind. If it is absent, it will be of this one.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of_kind(mut self, kind: Kind) -> Outcome<Self> {
         if self.exists() && self.kind != kind {
             return Err(WRONG_TYPE);

@@ -20,19 +20,31 @@ pub(super) const HASH_END: u32 = 1 << 31;
 /// The first byte of the fields that order a sorted set.
 const BY_SCORE: u8 = 0x80;
 
-type Field = SmallVec<[u8; 64]>;
+const USUAL_FIELD: usize = 64;
+type Field = SmallVec<[u8; USUAL_FIELD]>;
 
+#[inline(always)]
 pub(super) fn member_field(member: &[u8]) -> Field {
-    let mut field = Field::from_slice(&(xxh3_64(member) as u32 % HASH_END).to_be_bytes());
-    field.extend_from_slice(member);
-    field
+    field_of((xxh3_64(member) as u32 % HASH_END).to_be_bytes(), member)
 }
 
+#[inline(always)]
 pub(super) fn score_field(score: Score, member: &[u8]) -> Field {
-    let mut field = Field::from_slice(&[BY_SCORE]);
-    field.extend_from_slice(score.padded());
-    field.extend_from_slice(member);
-    field
+    let mut front = [BY_SCORE; 9];
+    front[1..].copy_from_slice(score.padded());
+    field_of(front, member)
+}
+
+/// This is several times quicker than extending a `SmallVec`, and a command makes many.
+#[inline(always)]
+fn field_of<const N: usize>(front: [u8; N], member: &[u8]) -> Field {
+    let mut bytes = [0; USUAL_FIELD];
+    bytes[..N].copy_from_slice(&front);
+    let Some(rest) = bytes[N..].get_mut(..member.len()) else {
+        return [&front, member].concat().into();
+    };
+    rest.copy_from_slice(member);
+    Field::from_buf_and_len(bytes, N + member.len())
 }
 
 /// The member and the score in a [`score_field`].
@@ -44,12 +56,12 @@ pub(super) fn split_score_field(field: &[u8]) -> (&[u8], &[u8]) {
 pub(crate) struct Map<'k>(pub(super) Collection<'k>);
 
 impl<'k> Map<'k> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn open(view: &mut dyn View, key: &'k [u8], kind: Kind) -> Outcome<Self> {
         Self::from_entry(Entry::load(view, key)?, kind)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn from_entry(entry: Entry<'k>, kind: Kind) -> Outcome<Self> {
         Ok(Self(Collection::new(entry.of_kind(kind)?)))
     }
