@@ -295,17 +295,9 @@ impl OpenBatch {
         Self { bytes: self.bytes.split(), records: std::mem::take(&mut self.records) }
     }
 
-    pub(crate) fn size(&self) -> usize {
-        self.bytes.len()
-    }
-
-    pub(crate) fn records(&self) -> u32 {
-        self.records
-    }
-
     pub(crate) fn seal(self, end: Mark, point: Point) -> Batch {
         assert!(self.records > 0, "a batch has at least one record");
-        let (records, unpacked_len) = (self.records, (self.size() - BatchHeader::SIZE) as u32);
+        let (records, unpacked_len) = (self.records, (self.bytes.len() - BatchHeader::SIZE) as u32);
         let header =
             BatchHeader { end, point, records, unpacked_len, body_len: 0, body_checksum: 0 };
         Batch::encode(header, self.bytes)

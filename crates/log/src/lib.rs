@@ -9,6 +9,7 @@
 mod batch;
 mod blocks;
 mod disk;
+mod lane;
 mod packing;
 mod position;
 mod record;

@@ -1,16 +1,22 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 
 use crate::batch::OpenBatch;
-use crate::{Batch, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals};
+use crate::lane::Lane;
+use crate::{
+    Batch, BatchHeader, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
+    varint,
+};
 
+/// Threads beyond this many share lanes.
+const LANES: usize = 32;
 /// Some tens of microseconds' worth.
-const SPINS: usize = 200;
+const SPINS: usize = 800;
 const POISONED: &str = "a thread panicked while appending to the log";
 
 /// A finished transaction that asks for a position.
@@ -59,50 +65,74 @@ pub enum Refusal {
 
 /// The head of the log during one primary's epoch. Many threads append; one seals.
 ///
-/// This is the write path's only serial stage that costs per record, so all that it does under
-/// its lock is to copy the record.
+/// Giving out a position is the write path's only step that all records take in turn, and what it
+/// costs is cache lines that move between cores. So it touches just one. The record itself goes to
+/// its thread's [`Lane`], and the sealer puts the lanes' records in order.
+///
+/// Locks are taken in the order of the fields. None is a fair one, which on a busy machine would be
+/// handed to threads that have no core.
 #[derive(Debug)]
 pub struct Sequencer {
-    /// Not a fair lock, which on a busy machine would be handed to threads that have no core.
-    state: CachePadded<Mutex<State>>,
+    sealer: Mutex<Sealer>,
+    lanes: [CachePadded<Mutex<Lane>>; LANES],
+    head: CachePadded<Mutex<Head>>,
     has_records: Condvar,
-    /// Set only under the lock. Every transaction reads it, so it is kept away from what they write.
+    /// Set only under the head's lock. Every transaction reads it, so it is kept away from that.
     closed: CachePadded<AtomicBool>,
 }
 
-#[derive(Debug)]
-struct State {
+/// All but the last field lie in the cache line of its lock.
+#[derive(Debug, Default)]
+#[repr(C)]
+struct Head {
     end: Mark,
-    /// Batches that filled up before the sealer came for them, and their ends, oldest first.
-    full: Vec<(OpenBatch, Mark)>,
-    open: OpenBatch,
-    blocks: Blocks,
+    /// How many records the last batch has so far, and no less than their size in it.
+    open_records: u32,
+    open_bytes: u32,
     /// Waking it takes a system call, which is spared while it is busy anyway.
     sealer_waits: bool,
+    /// The ends of the batches that filled up before the sealer came for them, oldest first.
+    full: Vec<Mark>,
+}
+
+/// What is kept from one seal to the next.
+#[derive(Debug, Default)]
+struct Sealer {
+    sealed: Position,
+    /// Empty between seals. They change places with the threads' lanes.
+    lanes: [Lane; LANES],
+    batch: OpenBatch,
+    blocks: Blocks,
+}
+
+/// Appenders hold their keys' locks, so one that slept here would stop a hot key.
+#[inline]
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    for _ in 0..SPINS {
+        if let Ok(guard) = mutex.try_lock() {
+            return guard;
+        }
+        (0..3).for_each(|_| std::hint::spin_loop());
+    }
+    mutex.lock().expect(POISONED)
+}
+
+fn this_threads_lane() -> usize {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    thread_local!(static LANE: usize = THREADS.fetch_add(1, Ordering::Relaxed) % LANES);
+    LANE.with(|lane| *lane)
 }
 
 impl Sequencer {
     /// Continues, in `epoch`, the log that ends at `end`.
     pub fn new(end: Mark, epoch: Epoch) -> Self {
-        let end = Mark { epoch, ..end };
-        let (full, open, blocks) = Default::default();
-        let state = State { end, full, open, blocks, sealer_waits: false };
         Self {
-            state: Mutex::new(state).into(),
+            sealer: Mutex::new(Sealer { sealed: end.position, ..Sealer::default() }),
+            lanes: Default::default(),
+            head: Mutex::new(Head { end: Mark { epoch, ..end }, ..Head::default() }).into(),
             has_records: Condvar::new(),
             closed: CachePadded::default(),
         }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, State> {
-        // Appenders hold their keys' locks, so one that slept here would stop a hot key.
-        for _ in 0..SPINS {
-            if let Ok(state) = self.state.try_lock() {
-                return state;
-            }
-            (0..12).for_each(|_| std::hint::spin_loop());
-        }
-        self.state.lock().expect(POISONED)
     }
 
     /// Gives `draft` the next position.
@@ -110,26 +140,17 @@ impl Sequencer {
         if draft.record.size() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge);
         }
-        let mut state = self.lock();
-        let State { end, full, open, blocks, sealer_waits } = &mut *state;
+        // While this is held, nothing is sealed.
+        let mut lane = lock(&self.lanes[this_threads_lane()]);
+        let mut head = lock(&self.head);
         if self.is_closed() {
             return Err(Refusal::Closed);
         }
-        if end.time_ms >= draft.valid_before_ms {
-            return Err(Refusal::Outdated);
-        }
-        if open.size() >= Batch::FULL_SIZE {
-            full.push((open.take(), *end));
-        }
-        end.position = end.position.next();
-        end.time_ms = end.time_ms.max(draft.time_ms);
-        end.totals = end.totals + draft.change;
-        let earlier = u64::from(open.records());
-        let slot = Slot { position: end.position, batch_first: Position(end.position.0 - earlier) };
-        open.make_room(draft.record, blocks);
-        open.push(draft.record);
-        let wake_sealer = std::mem::take(sealer_waits);
-        drop(state);
+        let slot = head.advance(&draft)?;
+        let wake_sealer = std::mem::take(&mut head.sealer_waits);
+        drop(head);
+        lane.push(slot.position, draft.record);
+        drop(lane);
         if wake_sealer {
             self.has_records.notify_one();
         }
@@ -149,36 +170,37 @@ impl Sequencer {
 
     /// The state of the log after the last position given out.
     pub fn end(&self) -> Mark {
-        self.lock().end
+        lock(&self.head).end
     }
 
     /// Waits up to `timeout` until there is something to seal, and says whether there is.
     pub fn wait_for_records(&self, timeout: Duration) -> bool {
-        let mut state = self.lock();
-        let idle = |state: &mut State| {
-            state.sealer_waits = state.open.records() == 0 && !self.is_closed();
-            state.sealer_waits
+        let mut head = lock(&self.head);
+        let idle = |head: &mut Head| {
+            head.sealer_waits = head.open_records == 0 && !self.is_closed();
+            head.sealer_waits
         };
-        (state, _) = self.has_records.wait_timeout_while(state, timeout, idle).expect(POISONED);
-        state.open.records() > 0
+        (head, _) = self.has_records.wait_timeout_while(head, timeout, idle).expect(POISONED);
+        head.open_records > 0
     }
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
-        let mut state = self.lock();
-        if state.open.records() == 0 {
-            return Vec::new();
-        }
-        let full = std::mem::take(&mut state.full);
-        let (last, end) = (state.open.take(), state.end);
-        drop(state);
-        let full = full.into_iter().map(|(batch, end)| batch.seal(end, Point::Plain));
-        full.chain([last.seal(end, point)]).collect()
+        let mut sealer = lock(&self.sealer);
+        let ends = {
+            let mut lanes = self.lanes.each_ref().map(|lane| lock(lane));
+            let ends = lock(&self.head).end_batches();
+            for (lane, empty) in lanes.iter_mut().zip(&mut sealer.lanes) {
+                std::mem::swap(&mut **lane, empty);
+            }
+            ends
+        };
+        sealer.gather(&ends, point)
     }
 
     /// Refuses all further records. Those already appended can still be sealed.
     pub fn close(&self) {
-        let _state = self.lock();
+        let _head = lock(&self.head);
         self.closed.store(true, Ordering::SeqCst);
         self.has_records.notify_all();
     }
@@ -186,5 +208,63 @@ impl Sequencer {
     /// Whether it has been closed.
     pub fn is_closed(&self) -> bool {
         self.closed.load(Ordering::SeqCst)
+    }
+}
+
+impl Head {
+    #[inline]
+    fn advance(&mut self, draft: &Draft<'_>) -> Result<Slot, Refusal> {
+        if self.end.time_ms >= draft.valid_before_ms {
+            return Err(Refusal::Outdated);
+        }
+        if BatchHeader::SIZE + self.open_bytes as usize >= Batch::FULL_SIZE {
+            self.end_batch();
+        }
+        let Self { end, open_records, open_bytes, .. } = self;
+        end.position = end.position.next();
+        end.time_ms = end.time_ms.max(draft.time_ms);
+        end.totals = end.totals + draft.change;
+        let batch_first = Position(end.position.0 - u64::from(*open_records));
+        *open_records += 1;
+        *open_bytes += (varint::MAX_SIZE + draft.record.size()) as u32;
+        Ok(Slot { position: end.position, batch_first })
+    }
+
+    fn end_batch(&mut self) {
+        if self.open_records > 0 {
+            self.full.push(self.end);
+            (self.open_records, self.open_bytes) = (0, 0);
+        }
+    }
+
+    /// Ends the last batch, and returns the end of each since the last time.
+    fn end_batches(&mut self) -> Vec<Mark> {
+        self.end_batch();
+        std::mem::take(&mut self.full)
+    }
+}
+
+impl Sealer {
+    /// Empties its lanes into batches with these `ends`.
+    fn gather(&mut self, ends: &[Mark], point: Point) -> Vec<Batch> {
+        let Some(last) = ends.last() else { return Vec::new() };
+        let first = self.sealed.next().0;
+        let mut records = vec![None; (last.position.0 - self.sealed.0) as usize];
+        for (position, record) in self.lanes.iter().flat_map(Lane::records) {
+            records[(position.0 - first) as usize] = Some(record);
+        }
+        let mut batches = Vec::with_capacity(ends.len());
+        for end in ends {
+            for position in self.sealed.next().0..=end.position.0 {
+                let record = records[(position - first) as usize].expect("it is in some lane");
+                self.batch.make_room(record, &mut self.blocks);
+                self.batch.push(record);
+            }
+            self.sealed = end.position;
+            let point = if end == last { point } else { Point::Plain };
+            batches.push(self.batch.take().seal(*end, point));
+        }
+        self.lanes.iter_mut().for_each(Lane::clear);
+        batches
     }
 }
