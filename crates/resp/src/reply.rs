@@ -80,6 +80,12 @@ impl<'a> Reply<'a> {
         (std::mem::replace(&mut self.limit, outer) != 0).then_some(result)
     }
 
+    /// What another `Reply` of the same protocol wrote.
+    #[inline]
+    pub fn encoded(&mut self, bytes: &[u8]) {
+        self.out.extend_from_slice(bytes);
+    }
+
     /// `+OK`.
     #[inline]
     pub fn ok(&mut self) {

@@ -7,7 +7,7 @@
 use abreast_cluster::{Service, Unavailable, wall_ms};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Pace, Scope, Store, Versioned};
+use abreast_store::{Pace, Scope, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
@@ -27,6 +27,15 @@ pub(crate) trait Job {
     fn scope(&self) -> Scope;
     /// Does the work and writes one reply.
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted>;
+    /// The same, in a transaction that has yet to lock its hot keys.
+    fn run_in_stages(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        transaction.lock_the_rest()?;
+        self.run(transaction, reply)
+    }
 }
 
 /// How an attempt at a job ended. Only the first two leave a reply.
@@ -119,21 +128,25 @@ fn transact(
         return Ok(Outcome::Refused(closed));
     }
     let start = reply.mark();
-    let mut attempt = |rehearse: bool| {
-        if rehearse {
-            reply.rewind(start);
-            job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)?;
-            reply.rewind(start);
+    let mut attempt = |is_first: bool| {
+        if is_first {
+            let mut transaction =
+                store.begin(sequencer, job.scope().in_stages(), wall_ms(), pace)?;
+            job.run_in_stages(&mut transaction, reply)?;
+            return Ok(transaction.commit());
         }
+        reply.rewind(start);
+        job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)?;
+        reply.rewind(start);
         let mut transaction = store.begin(sequencer, job.scope(), wall_ms(), pace)?;
-        job.run(&mut transaction, reply).map(|()| transaction)
+        job.run(&mut transaction, reply).map(|()| transaction.commit())
     };
-    // Most jobs find all that they need in memory.
-    let transaction = match pace {
-        Pace::Quick => attempt(false).or_else(|Interrupted| attempt(true))?,
-        Pace::Patient | Pace::Ahead => attempt(true)?,
+    // Most jobs find all that they need in memory, and their hot keys soon free.
+    let committed = match pace {
+        Pace::Quick => attempt(true).or_else(|Interrupted| attempt(false))?,
+        Pace::Patient | Pace::Ahead => attempt(false)?,
     };
-    match transaction.commit() {
+    match committed {
         Ok(position) => Ok(Outcome::Tentative(position)),
         Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
         Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use abreast_commands::{Access, Command};
 use abreast_log::Position;
 use abreast_resp::Reply;
-use abreast_store::{Scope, Versioned};
+use abreast_store::{Scope, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
 use crate::execute::Job;
@@ -183,8 +183,71 @@ impl Job for Block<'_> {
                 return Ok(());
             }
         }
-        reply.array(self.queue.commands.len());
+        self.run_the_rest(view, &Early::default(), reply)
+    }
+
+    fn run_in_stages(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        if transaction.has_locked_all() || !self.watched.is_empty() {
+            transaction.lock_the_rest()?;
+            return self.run(transaction, reply);
+        }
+        let early = self.run_early(transaction)?;
+        transaction.lock_the_rest()?;
+        self.run_the_rest(transaction, &early, reply)
+    }
+}
+
+/// The replies of the commands of a block that have been run ahead of their turn.
+#[derive(Default)]
+struct Early {
+    bytes: Vec<u8>,
+    /// For each of the first commands, where its reply lies if it has one.
+    places: Vec<Option<Range<usize>>>,
+}
+
+impl Block<'_> {
+    /// Runs commands whose keys are locked. Commands affect each other only through their keys, so
+    /// these may pass those that have none of those keys, and no others.
+    fn run_early(&self, transaction: &mut Transaction<'_>) -> Result<Early, Interrupted> {
+        let mut early = Early::default();
+        let mut reply = Reply::new(&mut early.bytes, self.client.protocol);
         for (command, request) in self.queue.iter() {
+            let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
+            request.with_args(|args| {
+                command.keys(args, |key| match transaction.has_locked(key) {
+                    true => locked = true,
+                    false => unlocked = true,
+                });
+                if locked && !unlocked {
+                    command.run(transaction, args, &mut reply)
+                } else {
+                    Ok(())
+                }
+            })?;
+            if locked == unlocked {
+                break;
+            }
+            early.places.push(locked.then(|| start..reply.mark()));
+        }
+        Ok(early)
+    }
+
+    fn run_the_rest(
+        &mut self,
+        view: &mut dyn Versioned,
+        early: &Early,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Interrupted> {
+        reply.array(self.queue.commands.len());
+        for (nth, (command, request)) in self.queue.iter().enumerate() {
+            if let Some(Some(place)) = early.places.get(nth) {
+                reply.encoded(&early.bytes[place.clone()]);
+                continue;
+            }
             request.with_args(|args| match command.access {
                 Access::Server => {
                     self.client.answer(command, args, reply);

@@ -24,6 +24,7 @@ mod engine;
 mod evict;
 mod filter;
 mod headers;
+mod heat;
 mod hot_keys;
 mod index;
 mod install;
@@ -204,6 +205,7 @@ impl Store {
 
     /// Starts a transaction on the keys in `scope`, at the time `now_ms` or the log's, whichever
     /// is later. It is interrupted at once if `sequencer` is closed.
+    #[inline]
     pub fn begin<'a>(
         &'a self,
         sequencer: &'a Sequencer,

@@ -84,6 +84,21 @@ impl<T> Lock<T> {
         self.try_write().or_else(|| self.wait(pace, || self.try_write(), block))
     }
 
+    /// For a caller that has other shards in hand: it keeps its core, and does not wait long.
+    #[inline]
+    pub(crate) fn write_soon(&self) -> Option<WriteGuard<'_, T>> {
+        self.try_write().or_else(|| {
+            self.waiting.fetch_add(1, Relaxed);
+            let (started, mut guard) = (Instant::now(), None);
+            while guard.is_none() && started.elapsed() < WAIT_FOR_SLOW {
+                spin();
+                guard = self.try_write();
+            }
+            self.waiting.fetch_sub(1, Relaxed);
+            guard
+        })
+    }
+
     #[inline]
     pub(crate) fn try_read(&self) -> Option<ReadGuard<'_, T>> {
         self.value.try_read().ok()
@@ -115,12 +130,16 @@ impl<T> Lock<T> {
                 (waited, true) if waited > WAIT_FOR_SLOW => break None,
                 (waited, false) if waited > STAY_AWAKE => break Some(block()),
                 (waited, _) if waited > SPIN => std::thread::yield_now(),
-                _ => (0..8).for_each(|_| std::hint::spin_loop()),
+                _ => spin(),
             }
         };
         self.waiting.fetch_sub(1, Relaxed);
         guard
     }
+}
+
+fn spin() {
+    (0..8).for_each(|_| std::hint::spin_loop());
 }
 
 pub(crate) struct WriteGuard<'a, T> {

@@ -59,6 +59,12 @@ impl Memory {
         self.shards[shard].write(pace).map(|shard| self.guard(shard))
     }
 
+    /// Gives up unless the shard comes free soon.
+    #[inline]
+    pub(crate) fn write_soon(&self, shard: usize) -> Option<ShardGuard<'_>> {
+        self.shards[shard].write_soon().map(|shard| self.guard(shard))
+    }
+
     pub(crate) fn write(&self, shard: usize) -> ShardGuard<'_> {
         self.write_at(shard, Pace::Patient).expect("a patient caller waits")
     }

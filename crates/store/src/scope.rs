@@ -4,19 +4,21 @@ use abreast_view::Interrupted;
 use smallvec::SmallVec;
 
 use crate::Pace;
+use crate::heat::Heat;
 use crate::key::{Key, SHARDS};
 use crate::memory::{Memory, ShardGuard};
 use crate::shard::Shard;
 
 /// After this many attempts a transaction waits for each of its shards in turn, which cannot starve.
 const POLITE_ATTEMPTS: usize = 4;
-const UNDECLARED: &str = "a transaction touches only the keys that it declared";
+const UNDECLARED: &str = "a transaction touches only the keys that it has locked";
 
 /// The keys that a transaction may touch.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
     shards: SmallVec<[u16; 12]>,
     everything: bool,
+    in_stages: bool,
 }
 
 impl Scope {
@@ -36,6 +38,16 @@ impl Scope {
         self.everything
     }
 
+    /// Leaves the keys that many transactions use for [`lock_the_rest`], so that the work on the
+    /// others does not keep anybody waiting.
+    ///
+    /// [`lock_the_rest`]: crate::Transaction::lock_the_rest
+    #[must_use]
+    pub fn in_stages(self) -> Self {
+        Self { in_stages: true, ..self }
+    }
+
+    #[inline]
     pub(crate) fn lock(mut self, memory: &Memory, pace: Pace) -> Result<Locks<'_>, Interrupted> {
         match (self.everything, pace) {
             (false, _) => self.shards.sort_unstable(),
@@ -44,11 +56,16 @@ impl Scope {
         }
         self.shards.dedup();
         let mut locks = Locks(SmallVec::new());
-        for &shard in &self.shards {
-            // A hot key's lock was last taken on another core. Ask for all such locks at once.
-            memory.prefetch_lock(shard.into());
-            locks.0.push((shard.into(), None));
-        }
+        Heat::with(|heat| {
+            for index in self.shards.iter().map(|&index| usize::from(index)) {
+                let is_late = self.in_stages && heat.note(index);
+                if !is_late {
+                    // Some were last taken on another core. Ask for all of them at once.
+                    memory.prefetch_lock(index);
+                }
+                locks.0.push(Claim { index: index as u16, is_late, shard: None });
+            }
+        });
         locks.acquire(memory, pace)?;
         if pace == Pace::Patient {
             locks.shards().for_each(ShardGuard::warn_of_slowness);
@@ -57,58 +74,88 @@ impl Scope {
     }
 }
 
+/// A shard that a transaction has declared.
+struct Claim<'a> {
+    index: u16,
+    /// It is left for the second stage.
+    is_late: bool,
+    shard: Option<ShardGuard<'a>>,
+}
+
 /// A transaction's shards, in order of their index.
-pub(crate) struct Locks<'a>(SmallVec<[(usize, Option<ShardGuard<'a>>); 6]>);
+pub(crate) struct Locks<'a>(SmallVec<[Claim<'a>; 6]>);
 
 impl<'a> Locks<'a> {
     /// Whoever waits with a shard in hand makes others wait too. So the first attempts wait for one
     /// shard with nothing held, and take the rest only if they are free.
+    #[inline]
     fn acquire(&mut self, memory: &'a Memory, pace: Pace) -> Result<(), Interrupted> {
-        let wait_for = |index| memory.write_at(index, pace).map(Some).ok_or(Interrupted);
+        let wait_for = |claim: &mut Claim<'a>| {
+            claim.shard = Some(memory.write_at(claim.index.into(), pace).ok_or(Interrupted)?);
+            Ok(())
+        };
         for attempt in 1..=POLITE_ATTEMPTS {
-            let Some(taken) = self.try_the_rest(memory) else { return Ok(()) };
-            self.0.iter_mut().for_each(|(_, shard)| *shard = None);
+            let Some(taken) = self.try_the_early(memory) else { return Ok(()) };
+            self.0.iter_mut().for_each(|claim| claim.shard = None);
             if attempt < POLITE_ATTEMPTS {
-                self.0[taken].1 = wait_for(self.0[taken].0)?;
+                wait_for(&mut self.0[taken])?;
             }
         }
-        self.0.iter_mut().try_for_each(|(index, shard)| wait_for(*index).map(|held| *shard = held))
+        self.0.iter_mut().filter(|claim| !claim.is_late).try_for_each(wait_for)
     }
 
-    /// Takes the shards that are not held yet, up to the first that somebody else has.
+    /// Takes the first stage's shards that are not held yet, up to one that somebody else has.
     #[inline]
-    fn try_the_rest(&mut self, memory: &'a Memory) -> Option<usize> {
-        self.0.iter_mut().position(|(index, shard)| {
-            if shard.is_none() {
-                *shard = memory.try_write(*index);
+    fn try_the_early(&mut self, memory: &'a Memory) -> Option<usize> {
+        self.0.iter_mut().position(|claim| {
+            if !claim.is_late && claim.shard.is_none() {
+                claim.shard = memory.try_write(claim.index.into());
             }
-            shard.is_none()
+            !claim.is_late && claim.shard.is_none()
         })
+    }
+
+    /// Takes the second stage's shards. They are out of order with the first's, and threads may
+    /// disagree on which are which, so this gives up rather than deadlock.
+    pub(crate) fn acquire_late(&mut self, memory: &'a Memory) -> Result<(), Interrupted> {
+        for claim in self.0.iter_mut().filter(|claim| claim.shard.is_none()) {
+            claim.shard = Some(memory.write_soon(claim.index.into()).ok_or(Interrupted)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn holds_all(&self) -> bool {
+        self.0.iter().all(|claim| claim.shard.is_some())
+    }
+
+    pub(crate) fn holds(&self, index: usize) -> bool {
+        self.0[self.place_of(index)].shard.is_some()
     }
 
     #[inline]
     fn place_of(&self, index: usize) -> usize {
-        self.0.binary_search_by_key(&index, |(index, _)| *index).expect(UNDECLARED)
+        self.0.binary_search_by_key(&index, |claim| claim.index.into()).expect(UNDECLARED)
     }
 
     #[inline]
     pub(crate) fn get(&self, index: usize) -> &Shard {
-        self.0[self.place_of(index)].1.as_ref().expect(UNDECLARED)
+        self.0[self.place_of(index)].shard.as_ref().expect(UNDECLARED)
     }
 
     pub(crate) fn get_mut(&mut self, index: usize) -> &mut Shard {
         let place = self.place_of(index);
-        self.0[place].1.as_mut().expect(UNDECLARED)
+        self.0[place].shard.as_mut().expect(UNDECLARED)
     }
 
     pub(crate) fn shards(&mut self) -> impl Iterator<Item = &mut ShardGuard<'a>> {
-        self.0.iter_mut().filter_map(|(_, shard)| shard.as_mut())
+        self.0.iter_mut().filter_map(|claim| claim.shard.as_mut())
     }
 
-    /// Hands over a shard that is still held: any, or only one that somebody is waiting for.
+    /// Hands over a shard that is still held: any, or only one that others probably want.
     #[inline]
     pub(crate) fn take_if(&mut self, index: usize, only_wanted: bool) -> Option<ShardGuard<'a>> {
         let place = self.place_of(index);
-        self.0[place].1.take_if(|shard| !only_wanted || shard.is_wanted())
+        let Claim { is_late, shard, .. } = &mut self.0[place];
+        shard.take_if(|shard| !only_wanted || *is_late || shard.is_wanted())
     }
 }

@@ -6,6 +6,11 @@
 //! its writes before it lets go. So records that touch one object get positions in the order they
 //! ran, a slow command leaves no hole in the log, and no lock is held across a sync.
 //!
+//! A hot key's lock is what limits the primary, so a transaction may run *in stages*: first the work
+//! on its other keys, and then that on the hot ones. Its locks only grow until it has its position,
+//! so the argument above still holds. But they are taken out of order, so the second stage waits
+//! only briefly, and if that fails the transaction is run again in one.
+//!
 //! Nor should a lock be held across a disk read. A transaction that misses the cache is dropped,
 //! and *rehearsed* on a snapshot, with no locks, to bring in what it needs.
 
@@ -18,7 +23,7 @@ use crate::key::Key;
 use crate::pages::{Field, Window};
 use crate::reader::{Pace, Reader};
 use crate::rows::Context;
-use crate::scope::Scope;
+use crate::scope::{Locks, Scope};
 use crate::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
 
@@ -34,6 +39,7 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     /// With no scope it is a rehearsal.
+    #[inline]
     pub(crate) fn begin(
         store: &'a Shared,
         sequencer: &'a Sequencer,
@@ -56,12 +62,32 @@ impl<'a> Transaction<'a> {
         Ok(Self { reader, sequencer, writes, change, now_ms })
     }
 
+    /// Whether it has locked all its keys, as it has from the start unless it is
+    /// [in stages](Scope::in_stages).
+    pub fn has_locked_all(&self) -> bool {
+        self.reader.locks.as_ref().is_none_or(Locks::holds_all)
+    }
+
+    /// Whether one of its keys may be used yet.
+    pub fn has_locked(&self, key: &[u8]) -> bool {
+        self.reader.locks.as_ref().is_none_or(|locks| locks.holds(Key::new(key).shard()))
+    }
+
+    /// Begins the second stage. If that is interrupted, try again without stages.
+    pub fn lock_the_rest(&mut self) -> Result<(), Interrupted> {
+        if let Some(locks) = &mut self.reader.locks {
+            locks.acquire_late(&self.reader.store.memory)?;
+        }
+        // As at the start.
+        if self.sequencer.is_closed() { Err(Interrupted) } else { Ok(()) }
+    }
+
     /// Logs the writes and returns their position or, if there are none, the position that was
     /// read. Either way, nothing may be told to a client until that position is committed.
     ///
     /// # Panics
     ///
-    /// If this is a rehearsal.
+    /// If this is a rehearsal, or has not locked all its keys.
     pub fn commit(mut self) -> Result<Position, Refusal> {
         let outcome = self.log_and_install();
         self.reader.locks = None;
@@ -77,6 +103,7 @@ impl<'a> Transaction<'a> {
     fn log_and_install(&mut self) -> Result<Position, Refusal> {
         let Reader { locks, prefix, valid_before_ms, .. } = &mut self.reader;
         let locks = locks.as_mut().expect("a rehearsal is not committed");
+        assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
         if self.writes.is_empty() {
             return self.sequencer.observe(*valid_before_ms);
         }

@@ -182,3 +182,40 @@ fn no_block_on_a_backup_sees_half_a_transaction_under_the_viral_load() {
     assert!(report["reads_per_second"].as_u64().unwrap() > 0, "{output}");
     cluster.admin("verify", &[]).success();
 }
+
+/// The primary puts off the commands on keys that are written often, as `hot` and `queue` are here.
+#[test]
+fn a_block_with_hot_keys_runs_as_if_in_order() {
+    const ROUNDS: i64 = 300;
+    let cluster = Cluster::start(2);
+    let work = |mut client: Connection, name: usize| {
+        let one_round = |round| {
+            let (a, b) = (format!("a{name}:{round}"), format!("b{name}:{round}"));
+            let replies = client.pipeline(&[
+                "MULTI",
+                "INCR hot",
+                &format!("SET {a} 7"),
+                "RPUSH queue x",
+                &format!("INCR {a}"),
+                &format!("LMOVE queue {b} LEFT LEFT"),
+                &format!("RPUSH {b} y"),
+                "DECRBY hot 0",
+                &format!("LRANGE {b} 0 -1"),
+                "EXEC",
+            ]);
+            let results = &replies.list()[9];
+            let count = results.list()[0].int();
+            assert_eq!(results.to_string(), format!("[{count} OK 1 8 x 2 {count} [x y]]"));
+            count
+        };
+        (0..ROUNDS).map(one_round).collect::<Vec<_>>()
+    };
+    let mut counts: Vec<_> = scope(|scope| {
+        let clients = (0..4).map(|name| (cluster.connect_primary(), name));
+        let threads: Vec<_> =
+            clients.map(|(client, name)| scope.spawn(move || work(client, name))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    counts.sort_unstable();
+    assert!(counts.into_iter().eq(1..=4 * ROUNDS));
+}
