@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use crate::buffers::Share;
 use crate::input::Input;
 use crate::local::Client;
+use crate::naps::Visitor;
 use crate::output::KEEP_BYTES;
 use crate::relay::Listener;
 use crate::runner::Pause;
@@ -52,7 +53,7 @@ pub(crate) async fn serve(
     let mut listener = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
-    let mut unsent_turns = 0;
+    let (mut unsent_turns, mut visitor) = (0, Visitor::default());
     loop {
         input_ended |= follow(worker, &mut listener, &mut state.session);
         if input_ended {
@@ -117,6 +118,7 @@ pub(crate) async fn serve(
             () = wake(listener.as_mut(), wanted, session.used_primary && !input_ended) => {}
             read = input.read_from(&mut reader), if listening && !input_ended && !closing => {
                 input_ended = read? == 0;
+                visitor.note_read();
                 if input.grow_if_full() {
                     // There is more where that came from, and other clients are waiting.
                     tokio::task::yield_now().await;

@@ -16,6 +16,7 @@ mod info;
 mod input;
 mod jobs;
 mod local;
+mod naps;
 mod output;
 mod read_ahead;
 mod relay;

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::local::Client;
 use crate::relay::Relay;
-use crate::{Server, gate};
+use crate::{Server, gate, naps};
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
 /// for each this much of `--memory`, and each worker between 2 and 32.
@@ -32,6 +32,7 @@ impl Worker {
         let patient_threads = (server.memory / MEMORY_A_PATIENT_THREAD) as usize / workers;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(naps::nap_if_crowded)
             .thread_name("patient")
             .max_blocking_threads(patient_threads.clamp(2, 32))
             .build()?;
