@@ -71,6 +71,9 @@ pub(crate) struct Args {
     /// Connections beyond this many are refused.
     #[arg(long, value_name = "N", default_value_t = 50_000, env = "ABREAST_MAX_CLIENTS")]
     max_clients: usize,
+    /// Refuse a connection's requests once this far behind with them, unless it sets CLIENT MAX-DELAY. 0 is never.
+    #[arg(long, value_name = "MS", default_value_t = 0, env = "ABREAST_MAX_DELAY_MS")]
+    max_delay_ms: u64,
     /// How often, as primary, to have every node digest all its data, as `verify` does.
     #[arg(long, value_name = "N", default_value = "6", env = "ABREAST_SCRUB_HOURS")]
     scrub_hours: std::num::NonZeroU16,
@@ -146,6 +149,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
         memory: memory.as_u64(),
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
+        max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),
         users: users.clone(),
         tls,
     };

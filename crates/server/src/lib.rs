@@ -62,6 +62,8 @@ pub struct Options {
     pub memory: u64,
     /// Connections beyond this many are refused.
     pub max_clients: usize,
+    /// What `CLIENT MAX-DELAY` is until a connection sets it.
+    pub max_delay: Option<Duration>,
     /// Who may sign in. If nobody, nobody has to.
     pub users: Users,
     /// With this, both listeners speak only TLS.
@@ -78,6 +80,7 @@ struct Server {
     port: u16,
     memory: u64,
     max_clients: usize,
+    max_delay: Option<Duration>,
     users: Users,
     tls: Option<TlsAcceptor>,
     clients: AtomicUsize,
@@ -102,6 +105,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
         port: options.listener.local_addr()?.port(),
         memory: options.memory,
         max_clients: options.max_clients,
+        max_delay: options.max_delay,
         users: options.users,
         tls: options.tls,
         clients: 0.into(),

@@ -54,16 +54,16 @@ impl Client {
     pub(crate) fn new(server: Arc<Server>, address: SocketAddr, port: Port) -> Self {
         server.clients.fetch_add(1, Ordering::Relaxed);
         let id = server.clients_ever.fetch_add(1, Ordering::Relaxed) + 1;
-        let (protocol, failures, max_delay, name, channels) = Default::default();
+        let (protocol, failures, name, channels) = Default::default();
         let (position, role) = (Some(Position::ZERO), server.users.anonymous());
         Self {
+            max_delay: server.max_delay,
             server,
             port,
             protocol,
             position,
             role,
             failures,
-            max_delay,
             address,
             id,
             name,
@@ -72,8 +72,8 @@ impl Client {
     }
 
     pub(crate) fn reset(&mut self) {
-        (self.protocol, self.max_delay, self.name, self.channels) = Default::default();
-        self.role = self.server.users.anonymous();
+        (self.protocol, self.name, self.channels) = Default::default();
+        (self.role, self.max_delay) = (self.server.users.anonymous(), self.server.max_delay);
     }
 
     /// Runs a command that needs no data. All but the two for subscriptions give one reply.

@@ -153,6 +153,17 @@ fn only_a_client_that_asks_has_requests_refused_for_waiting() {
 }
 
 #[test]
+fn a_node_can_refuse_for_waiting_all_clients_but_those_that_decline() {
+    let cluster = Cluster::start_with(2, &["--max-delay-ms", "1"]);
+    let refusals = |first: &str| {
+        let requests = first.to_owned() + &"INCR a\n".repeat(200_000);
+        exchange(cluster.connect_primary(), &requests).matches("-TRYAGAIN").count()
+    };
+    assert!(refusals("") > 0);
+    assert_eq!(refusals("CLIENT MAX-DELAY 0\n"), 0);
+}
+
+#[test]
 fn redis_benchmark_works() {
     let cluster = Cluster::start(2);
     let port = cluster.ports.client(0).port().to_string();
