@@ -33,7 +33,9 @@ pub(crate) trait Job {
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
     ) -> Result<(), Interrupted> {
-        transaction.lock_the_rest()?;
+        while !transaction.has_locked_all() {
+            transaction.lock_more()?;
+        }
         self.run(transaction, reply)
     }
 }

@@ -177,12 +177,6 @@ impl Job for Block<'_> {
     }
 
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        for (key, seen) in self.watched {
-            if seen.has_changed(view, key)? {
-                reply.null_array();
-                return Ok(());
-            }
-        }
         self.run_the_rest(view, &Early::default(), reply)
     }
 
@@ -191,12 +185,14 @@ impl Job for Block<'_> {
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
     ) -> Result<(), Interrupted> {
-        if transaction.has_locked_all() || !self.watched.is_empty() {
-            transaction.lock_the_rest()?;
-            return self.run(transaction, reply);
+        let mut early = Early::default();
+        while !transaction.has_locked_all() {
+            // The watched keys say whether anything is to run.
+            if self.watched.is_empty() {
+                self.run_early(transaction, &mut early)?;
+            }
+            transaction.lock_more()?;
         }
-        let early = self.run_early(transaction)?;
-        transaction.lock_the_rest()?;
         self.run_the_rest(transaction, &early, reply)
     }
 }
@@ -205,17 +201,22 @@ impl Job for Block<'_> {
 #[derive(Default)]
 struct Early {
     bytes: Vec<u8>,
-    /// For each of the first commands, where its reply lies if it has one.
+    /// For each command, where its reply lies if it has one.
     places: Vec<Option<Range<usize>>>,
 }
 
 impl Block<'_> {
     /// Runs commands whose keys are locked. Commands affect each other only through their keys, so
     /// these may pass those that have none of those keys, and no others.
-    fn run_early(&self, transaction: &mut Transaction<'_>) -> Result<Early, Interrupted> {
-        let mut early = Early::default();
+    fn run_early(
+        &self,
+        transaction: &mut Transaction<'_>,
+        early: &mut Early,
+    ) -> Result<(), Interrupted> {
         let mut reply = Reply::new(&mut early.bytes, self.client.protocol);
-        for (command, request) in self.queue.iter() {
+        early.places.resize(self.queue.commands.len(), None);
+        let commands = self.queue.iter().zip(&mut early.places);
+        for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
             request.with_args(|args| {
                 command.keys(args, |key| match transaction.has_locked(key) {
@@ -231,9 +232,9 @@ impl Block<'_> {
             if locked == unlocked {
                 break;
             }
-            early.places.push(locked.then(|| start..reply.mark()));
+            *place = locked.then(|| start..reply.mark());
         }
-        Ok(early)
+        Ok(())
     }
 
     fn run_the_rest(
@@ -242,6 +243,12 @@ impl Block<'_> {
         early: &Early,
         reply: &mut Reply<'_>,
     ) -> Result<(), Interrupted> {
+        for (key, seen) in self.watched {
+            if seen.has_changed(view, key)? {
+                reply.null_array();
+                return Ok(());
+            }
+        }
         reply.array(self.queue.commands.len());
         for (nth, (command, request)) in self.queue.iter().enumerate() {
             if let Some(Some(place)) = early.places.get(nth) {

@@ -1,7 +1,8 @@
-//! Which shards a thread locks often. Each thread sees a fair sample of the traffic, so they mostly
-//! agree without sharing anything. A wrong answer costs only time.
+//! Which shards are locked often. Each thread sees a fair sample of the traffic, so they count by
+//! themselves and mostly agree. A wrong answer costs only time.
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::key::SHARDS;
 
@@ -10,29 +11,49 @@ const HALF_LIFE: u32 = 1024;
 /// About one transaction in fifty. Uniform traffic leaves a count below one, on average.
 const HOT: u8 = 8;
 
-pub(crate) struct Heat {
-    counts: [u8; SHARDS],
+/// In the order in which a transaction locks them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Heat {
+    Cold,
+    Hot,
+    Hottest,
+}
+
+/// Threads that ranked two hot shards differently would keep waiting for each other. So only the
+/// hottest is ranked, for all threads, and it keeps its place until it is clearly beaten.
+#[derive(Debug, Default)]
+pub(crate) struct Thermometer {
+    hottest: AtomicUsize,
+}
+
+struct Counts {
+    of_shards: [u8; SHARDS],
     uses: u32,
 }
 
-impl Heat {
-    #[inline]
-    pub(crate) fn with(take: impl FnOnce(&mut Self)) {
-        thread_local! {
-            static HEAT: RefCell<Heat> = const { RefCell::new(Heat { counts: [0; SHARDS], uses: 0 }) };
-        }
-        HEAT.with_borrow_mut(take);
-    }
+thread_local! {
+    static COUNTS: RefCell<Counts> = const { RefCell::new(Counts { of_shards: [0; SHARDS], uses: 0 }) };
+}
 
-    /// Notes a use of a shard, and says whether it is hot.
+impl Thermometer {
+    /// Notes a use of a shard.
     #[inline]
-    pub(crate) fn note(&mut self, shard: usize) -> bool {
-        self.uses += 1;
-        if self.uses == HALF_LIFE {
-            self.uses = 0;
-            self.counts.iter_mut().for_each(|count| *count /= 2);
-        }
-        self.counts[shard] = self.counts[shard].saturating_add(1);
-        self.counts[shard] >= HOT
+    pub(crate) fn note(&self, shard: usize) -> Heat {
+        COUNTS.with_borrow_mut(|Counts { of_shards: counts, uses }| {
+            *uses += 1;
+            if *uses == HALF_LIFE {
+                *uses = 0;
+                counts.iter_mut().for_each(|count| *count /= 2);
+            }
+            counts[shard] = counts[shard].saturating_add(1);
+            if counts[shard] < HOT {
+                return Heat::Cold;
+            }
+            let hottest = self.hottest.load(Relaxed);
+            if counts[shard] - counts[shard] / 4 > counts[hottest].saturating_add(HOT) {
+                self.hottest.store(shard, Relaxed);
+            }
+            if shard == hottest { Heat::Hottest } else { Heat::Hot }
+        })
     }
 }

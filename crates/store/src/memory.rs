@@ -8,6 +8,7 @@ use abreast_log::Position;
 use crossbeam_utils::CachePadded;
 
 use crate::filter::Filter;
+use crate::heat::Thermometer;
 use crate::key::SHARDS;
 use crate::lock::{Lock, ReadGuard, WriteGuard};
 use crate::shard::Shard;
@@ -15,6 +16,7 @@ use crate::{Options, Pace};
 
 pub(crate) struct Memory {
     shards: Box<[Lock<Shard>]>,
+    pub(crate) thermometer: Thermometer,
     bytes: CachePadded<AtomicIsize>,
     /// A shard tells the total of its growth in steps of this size, so that writers seldom meet
     /// there. The total is then right to within a fraction of the filters' size.
@@ -30,7 +32,12 @@ impl Memory {
         let shards =
             (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter(), chunk_bytes)));
         let step = (filter_bytes / 4).max(256) as isize;
-        Self { shards: shards.collect(), bytes: CachePadded::default(), step }
+        Self {
+            shards: shards.collect(),
+            thermometer: Thermometer::default(),
+            bytes: CachePadded::default(),
+            step,
+        }
     }
 
     pub(crate) fn bytes(&self) -> u64 {

@@ -38,10 +38,10 @@ impl Scope {
         self.everything
     }
 
-    /// Leaves the keys that many transactions use for [`lock_the_rest`], so that the work on the
+    /// Leaves the keys that many transactions use for [`lock_more`], so that the work on the
     /// others does not keep anybody waiting.
     ///
-    /// [`lock_the_rest`]: crate::Transaction::lock_the_rest
+    /// [`lock_more`]: crate::Transaction::lock_more
     #[must_use]
     pub fn in_stages(self) -> Self {
         Self { in_stages: true, ..self }
@@ -56,16 +56,15 @@ impl Scope {
         }
         self.shards.dedup();
         let mut locks = Locks(SmallVec::new());
-        Heat::with(|heat| {
-            for index in self.shards.iter().map(|&index| usize::from(index)) {
-                let is_late = self.in_stages && heat.note(index);
-                if !is_late {
-                    // Some were last taken on another core. Ask for all of them at once.
-                    memory.prefetch_lock(index);
-                }
-                locks.0.push(Claim { index: index as u16, is_late, shard: None });
+        for &index in &self.shards {
+            let heat =
+                if self.in_stages { memory.thermometer.note(index.into()) } else { Heat::Cold };
+            if heat == Heat::Cold {
+                // Some were last taken on another core. Ask for all of them at once.
+                memory.prefetch_lock(index.into());
             }
-        });
+            locks.0.push(Claim { index, heat, shard: None });
+        }
         locks.acquire(memory, pace)?;
         if pace == Pace::Patient {
             locks.shards().for_each(ShardGuard::warn_of_slowness);
@@ -77,8 +76,8 @@ impl Scope {
 /// A shard that a transaction has declared.
 struct Claim<'a> {
     index: u16,
-    /// It is left for the second stage.
-    is_late: bool,
+    /// The stage in which it is locked.
+    heat: Heat,
     shard: Option<ShardGuard<'a>>,
 }
 
@@ -95,30 +94,31 @@ impl<'a> Locks<'a> {
             Ok(())
         };
         for attempt in 1..=POLITE_ATTEMPTS {
-            let Some(taken) = self.try_the_early(memory) else { return Ok(()) };
+            let Some(taken) = self.try_the_cold(memory) else { return Ok(()) };
             self.0.iter_mut().for_each(|claim| claim.shard = None);
             if attempt < POLITE_ATTEMPTS {
                 wait_for(&mut self.0[taken])?;
             }
         }
-        self.0.iter_mut().filter(|claim| !claim.is_late).try_for_each(wait_for)
+        self.0.iter_mut().filter(|claim| claim.heat == Heat::Cold).try_for_each(wait_for)
     }
 
-    /// Takes the first stage's shards that are not held yet, up to one that somebody else has.
+    /// Takes the cold shards that are not held yet, up to one that somebody else has.
     #[inline]
-    fn try_the_early(&mut self, memory: &'a Memory) -> Option<usize> {
+    fn try_the_cold(&mut self, memory: &'a Memory) -> Option<usize> {
         self.0.iter_mut().position(|claim| {
-            if !claim.is_late && claim.shard.is_none() {
+            if claim.heat == Heat::Cold && claim.shard.is_none() {
                 claim.shard = memory.try_write(claim.index.into());
             }
-            !claim.is_late && claim.shard.is_none()
+            claim.heat == Heat::Cold && claim.shard.is_none()
         })
     }
 
-    /// Takes the second stage's shards. They are out of order with the first's, and threads may
+    /// Takes the next stage's shards. They are out of order with those in hand, and threads may
     /// disagree on which are which, so this gives up rather than deadlock.
-    pub(crate) fn acquire_late(&mut self, memory: &'a Memory) -> Result<(), Interrupted> {
-        for claim in self.0.iter_mut().filter(|claim| claim.shard.is_none()) {
+    pub(crate) fn acquire_more(&mut self, memory: &'a Memory) -> Result<(), Interrupted> {
+        let next = self.0.iter().filter(|claim| claim.shard.is_none()).map(|c| c.heat).min();
+        for claim in self.0.iter_mut().filter(|claim| Some(claim.heat) == next) {
             claim.shard = Some(memory.write_soon(claim.index.into()).ok_or(Interrupted)?);
         }
         Ok(())
@@ -151,11 +151,16 @@ impl<'a> Locks<'a> {
         self.0.iter_mut().filter_map(|claim| claim.shard.as_mut())
     }
 
-    /// Hands over a shard that is still held: any, or only one that others probably want.
+    /// Hands over the shards that are still held, those that others want most first.
     #[inline]
-    pub(crate) fn take_if(&mut self, index: usize, only_wanted: bool) -> Option<ShardGuard<'a>> {
-        let place = self.place_of(index);
-        let Claim { is_late, shard, .. } = &mut self.0[place];
-        shard.take_if(|shard| !only_wanted || *is_late || shard.is_wanted())
+    pub(crate) fn release(&mut self, mut each: impl FnMut(usize, ShardGuard<'a>)) {
+        for least in [Heat::Hottest, Heat::Hot, Heat::Cold] {
+            for Claim { index, heat, shard } in &mut self.0 {
+                let is_due = |shard: &mut ShardGuard<'_>| {
+                    *heat >= least || least == Heat::Hot && shard.is_wanted()
+                };
+                shard.take_if(is_due).into_iter().for_each(|shard| each((*index).into(), shard));
+            }
+        }
     }
 }

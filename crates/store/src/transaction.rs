@@ -7,9 +7,9 @@
 //! ran, a slow command leaves no hole in the log, and no lock is held across a sync.
 //!
 //! A hot key's lock is what limits the primary, so a transaction may run *in stages*: first the work
-//! on its other keys, and then that on the hot ones. Its locks only grow until it has its position,
-//! so the argument above still holds. But they are taken out of order, so the second stage waits
-//! only briefly, and if that fails the transaction is run again in one.
+//! on its cold keys, then on the hot ones, and last on the hottest. Its locks only grow until it has
+//! its position, so the argument above still holds. But they are taken out of order, so the later
+//! stages wait only briefly, and if that fails the transaction is run again in one.
 //!
 //! Nor should a lock be held across a disk read. A transaction that misses the cache is dropped,
 //! and *rehearsed* on a snapshot, with no locks, to bring in what it needs.
@@ -73,10 +73,10 @@ impl<'a> Transaction<'a> {
         self.reader.locks.as_ref().is_none_or(|locks| locks.holds(Key::new(key).shard()))
     }
 
-    /// Begins the second stage. If that is interrupted, try again without stages.
-    pub fn lock_the_rest(&mut self) -> Result<(), Interrupted> {
+    /// Begins the next stage. If that is interrupted, try again without stages.
+    pub fn lock_more(&mut self) -> Result<(), Interrupted> {
         if let Some(locks) = &mut self.reader.locks {
-            locks.acquire_late(&self.reader.store.memory)?;
+            locks.acquire_more(&self.reader.store.memory)?;
         }
         // As at the start.
         if self.sequencer.is_closed() { Err(Interrupted) } else { Ok(()) }

@@ -142,14 +142,13 @@ impl Writes {
         let mut keys = SmallVec::<[_; 8]>::new();
         self.keys().iter().for_each(|writes| keys.push((writes.key().shard(), writes)));
         keys.sort_unstable_by_key(|(shard, _)| *shard);
-        for only_wanted in [true, false] {
-            for keys in keys.chunk_by(|a, b| a.0 == b.0) {
-                let Some(mut shard) = locks.take_if(keys[0].0, only_wanted) else { continue };
-                for (_, writes) in keys {
-                    writes.each(|write| apply(&mut shard, writes.key(), position, write, context));
-                }
+        assert!(keys.iter().all(|(index, _)| locks.holds(*index)));
+        locks.release(|index, mut shard| {
+            let from = keys.partition_point(|(other, _)| *other < index);
+            for (_, writes) in keys[from..].iter().take_while(|(other, _)| *other == index) {
+                writes.each(|write| apply(&mut shard, writes.key(), position, write, context));
             }
-        }
+        });
     }
 
     #[inline]

@@ -108,7 +108,7 @@ pub struct Args {
     #[arg(long, help_heading = "Untidy traffic")]
     pub(super) nuisance: Option<Nuisance>,
 
-    /// [default: one for each 100,000 writes a second, up to a third of the cores]
+    /// [default: one for each 100,000 writes a second in a burst, up to a third of the cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_LANES.into()))]
     #[arg(help_heading = "The generator itself")]
     pub(super) threads: Option<u32>,
@@ -146,7 +146,8 @@ impl Args {
     pub(super) fn lanes(&self, rate: Option<u64>) -> u32 {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let most = (cores / 3).clamp(1, MAX_LANES);
-        self.threads.unwrap_or(rate.map_or(most, |rate| most.min(rate.div_ceil(100_000) as u32)))
+        let enough_for = |rate: u64| (rate as f64 * self.burst / 100_000.0).ceil() as u32;
+        self.threads.unwrap_or(rate.map_or(most, |rate| most.min(enough_for(rate))))
     }
 
     pub(super) fn shape(&self) -> Shape {
