@@ -151,16 +151,23 @@ impl<'a> Locks<'a> {
         self.0.iter_mut().filter_map(|claim| claim.shard.as_mut())
     }
 
-    /// Hands over the shards that are still held, those that others want most first.
+    /// Shows each shard to `change`, and unlocks it. Those that others want most go first.
     #[inline]
-    pub(crate) fn release(&mut self, mut each: impl FnMut(usize, ShardGuard<'a>)) {
-        for least in [Heat::Hottest, Heat::Hot, Heat::Cold] {
+    pub(crate) fn release(&mut self, mut change: impl FnMut(usize, &mut Shard)) {
+        for least in [Heat::Hottest, Heat::Hot] {
             for Claim { index, heat, shard } in &mut self.0 {
                 let is_due = |shard: &mut ShardGuard<'_>| {
                     *heat >= least || least == Heat::Hot && shard.is_wanted()
                 };
-                shard.take_if(is_due).into_iter().for_each(|shard| each((*index).into(), shard));
+                if let Some(mut shard) = shard.take_if(is_due) {
+                    change((*index).into(), &mut shard);
+                }
             }
         }
+        // Unlocking waits for all that has been written to reach the cache, so the rest do so together.
+        for Claim { index, shard, .. } in &mut self.0 {
+            shard.iter_mut().for_each(|shard| change((*index).into(), shard));
+        }
+        self.0.clear();
     }
 }

@@ -46,6 +46,7 @@ enum Step<'a> {
     Cold,
 }
 
+#[derive(Clone, Copy)]
 struct Trail<'a> {
     shard: &'a Shard,
     tag: Tag,
@@ -61,13 +62,19 @@ pub(crate) fn follow<'a>(
 ) {
     let mut trails = SmallVec::<[Trail<'_>; 64]>::new();
     goals.for_each(|(shard, tag, goal)| trails.push(Trail::begin(shard, tag, goal)));
+    let mut trails = &mut trails[..];
     while !trails.is_empty() {
-        trails.retain(|trail| {
+        let mut going_on = 0;
+        for at in 0..trails.len() {
+            let trail = trails[at];
             if let Step::Cold = trail.step {
                 cold(trail.tag);
+            } else if let Some(step) = trail.next_step() {
+                trails[going_on] = Trail { step, ..trail };
+                going_on += 1;
             }
-            trail.next_step().map(|step| trail.step = step).is_some()
-        });
+        }
+        trails = &mut trails[..going_on];
     }
 }
 

@@ -136,17 +136,16 @@ impl Writes {
         }
     }
 
-    /// Applies the writes of the record at `position`, and unlocks each shard as soon as it has
-    /// its own. Shards that others are waiting for go first.
+    /// Applies the writes of the record at `position`, and unlocks every shard.
     pub(crate) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
         let mut keys = SmallVec::<[_; 8]>::new();
         self.keys().iter().for_each(|writes| keys.push((writes.key().shard(), writes)));
         keys.sort_unstable_by_key(|(shard, _)| *shard);
         assert!(keys.iter().all(|(index, _)| locks.holds(*index)));
-        locks.release(|index, mut shard| {
+        locks.release(|index, shard| {
             let from = keys.partition_point(|(other, _)| *other < index);
             for (_, writes) in keys[from..].iter().take_while(|(other, _)| *other == index) {
-                writes.each(|write| apply(&mut shard, writes.key(), position, write, context));
+                writes.each(|write| apply(shard, writes.key(), position, write, context));
             }
         });
     }
