@@ -333,6 +333,9 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         for child in self.nodes.iter_mut().flatten() {
+            if let Ok(Some(status)) = child.try_wait() {
+                eprintln!("a node had ended by itself: {status}");
+            }
             let _ = child.kill().and_then(|()| child.wait());
         }
         if std::thread::panicking() {
