@@ -78,6 +78,9 @@ pub struct Args {
     /// 0 for writes only
     #[arg(long, default_value_t = 2.0, value_parser = between(0.0, 1e3), help_heading = "Workload")]
     pub(super) reads_per_write: f64,
+    /// The share of reads that go to the backups
+    #[arg(long, value_name = "SHARE", default_value_t = 0.8, value_parser = between(0.0, 1.0), help_heading = "Workload")]
+    pub(super) backup_share: f64,
     /// Read only the ids on a page of comments, and not then their texts
     #[arg(long, help_heading = "Workload")]
     pub(super) ids_only: bool,

@@ -27,7 +27,6 @@ use super::stats::Stats;
 use super::topology::Topology;
 use crate::workload::{Workload, Write};
 
-const BACKUP_SHARE: f64 = 0.8;
 /// The share of ordinary requests that also ask for their position.
 const POSITION_SHARE: f64 = 1.0 / 32.0;
 /// A lane with more requests a second than this works in ticks.
@@ -58,6 +57,7 @@ pub(super) struct Lane<'a> {
     /// How many requests a closed loop keeps in flight.
     window: usize,
     write_share: f64,
+    backup_share: f64,
     writes_left: u64,
     /// No request is due from this time on.
     end: Nanos,
@@ -89,6 +89,7 @@ impl<'a> Lane<'a> {
             rng,
             window,
             write_share: 1.0 / requests_per_write,
+            backup_share: args.backup_share,
             writes_left: plan.writes.div_ceil(lanes.into()),
             end: plan.end(),
             tick: busy.then_some(Nanos::from(args.tick_us) * MICROSECOND),
@@ -235,7 +236,7 @@ impl<'a> Lane<'a> {
             }
             (routes.writes, Request::Write { write, probed })
         } else {
-            let pool = if !routes.backups.is_empty() && self.rng.random_bool(BACKUP_SHARE) {
+            let pool = if !routes.backups.is_empty() && self.rng.random_bool(self.backup_share) {
                 routes.backups[self.rng.random_range(0..routes.backups.len())]
             } else {
                 routes.primary
