@@ -47,7 +47,6 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
 /// The sealer's thread.
 pub(crate) fn run_sealer(shared: &Arc<Shared>) {
     let mut packer = Packer::start();
-    let one_first = std::env::var_os("ONE_BACKUP_FIRST").is_some();
     while shared.is_running() {
         let head = shared.drive(|driver| driver.leadership.as_ref().and_then(|l| l.head()));
         if let Some((sequencer, not_before)) = head {
@@ -58,15 +57,7 @@ pub(crate) fn run_sealer(shared: &Arc<Shared>) {
                 }
             }
             let batches = packer.pack(shared.drive(Driver::seal));
-            let mut later = shared.drive(|driver| {
-                driver.log(shared, batches);
-                if one_first { driver.take_news() } else { Vec::new() }
-            });
-            if let Some(first) = later.pop() {
-                first.push(&shared.tail);
-                flush(shared, None);
-                later.iter().for_each(|outflow| outflow.push(&shared.tail));
-            }
+            shared.drive(|driver| driver.log(shared, batches));
         } else {
             shared.disk.wait_for_jobs(IDLE_TICK);
         }
