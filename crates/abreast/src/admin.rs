@@ -182,7 +182,7 @@ fn row(member: &MemberStatus) -> [String; 9] {
     [
         member.name.clone(),
         or_dash(member.client_address.clone()),
-        or_dash(member.role.map(|role| role.to_string())),
+        or_dash(member.role.filter(|_| member.reachable).map(|role| role.to_string())),
         member.epoch.to_string(),
         member.durable.to_string(),
         member.committed.to_string(),
