@@ -26,7 +26,7 @@ this saves a third of the costs per batch there is inferred.
 
 ## The floor is missed
 
-`cargo run --release -p abreast-cluster --example floor -- FOLDER` times a round trip and a sync, each after a rest. The aim is 1.5 times two round trips and a sync.
+`cargo run --release -p abreast-cluster --example floor -- FOLDER 1` times a round trip and a sync, each after a rest of 1 ms. The aim is 1.5 times two round trips and a sync.
 
 | ms | floor | median ack, before | after | p99 of lag, after |
 | --- | --- | --- | --- | --- |
@@ -36,6 +36,43 @@ this saves a third of the costs per batch there is inferred.
 
 A wrong guess: that one hand-off less would show here. A second, that four syncs on one disk explain the gap, holds only in part: with one backup
 the median was 1.76 and 2.64, beside 1.87 and 3.48 with three. A plain read took twice the bare round trip.
+
+### A second attempt
+
+Each step of a lone write was timed, by a temporary patch, at `--rate 100 --reads-per-write 0` with three backups on the same disk. Medians of 304 writes, on a machine with a load average of 36:
+
+| µs after the client sends | | that step took | in the floor? |
+| --- | --- | --- | --- |
+| 108 | the primary has read the request | 108 | yes |
+| 173 | it has run, with cold caches | 65 | |
+| 228 | the sealer is awake | 55 | |
+| 257 | the first send begins | 29 | |
+| 364 | a backup has the batch; the primary has sent all three, and begun its own write | 107 | yes |
+| 883 | that backup has synced: 250 for the write and 247 for the flush, beside three others. The primary has at 911 | 519 | 380 of it, with one backup |
+| 985 | the primary has the confirmation | 102 | yes |
+| 1,066 | the client's thread is awake, and replies | 81 | |
+| 1,147 | the client has the reply | 81 | yes |
+
+No step is large. Our own work and two hand-offs are 230 µs, and sharing the disk about 140. Two ways to cut them were tried, in turn, in three rounds:
+
+| µs | as it is | the appender seals and sends; the sealer only writes | one backup before the primary's sync, the others after (`793c314`) |
+| --- | --- | --- | --- |
+| from the append to the primary's write | 215; 312; 226 | 113; 120; 133 | 166; 177; 164 |
+| median ack | 1,405; 1,707; 1,313 | 1,543; 1,465; 1,557 | 1,364; 1,849; 1,134 |
+| median lag | 676; 586; 583 | 686; 684; 607 | 737; 1,272; 671 |
+
+Each saves up to 0.1 ms where it should, and the ack does not show it. The first has clients' threads take the driver's lock, and as sketched it deadlocked `verify`, so it was never committed. The second
+makes a write wait two syncs whenever that one backup is slow. Neither was kept. Spinning in place of the hand-offs would cost an idle node whole cores, and was not built.
+
+**Part of the gap was the floor's.** It rested 1 ms between samples, whatever the load. Cores and the disk are slower after the 10 ms that lie between writes at `--rate 100`. In turn:
+
+| µs | floor, resting 1 ms | resting 10 ms | median ack | times the second |
+| --- | --- | --- | --- | --- |
+| round 1 | 534 | 1,034 | 1,873 | 1.81 |
+| round 2 | 701 | 1,196 | 2,044 | 1.71 |
+| round 3 | 455 | 1,280 | 1,886 | 1.47 |
+
+The aim is still missed, in two rounds of three.
 
 ## What holds acknowledgements up
 

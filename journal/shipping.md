@@ -27,7 +27,7 @@ We chose level 1, a batch at a time. Context saves little on the large batches o
 needs a compressor for each backup. Without it a batch is packed once for all: 0.7 µs a record, where
 LZ4 for three backups took 1.4, and for fifteen would take 7. At 1 Gbit/s the ceiling went from 275,000 to 337,000.
 
-Zstandard can unpack a few bytes into very many, so a backup now bounds what it gathers for one sync.
+Since then the primary packs each batch as it seals it, [for the disks as well](disk-log.md#packed-on-disk), and links carry those bytes as they are.
 
 ## Passing the log on
 

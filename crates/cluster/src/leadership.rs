@@ -207,3 +207,24 @@ impl Leadership {
         self.service.iter().for_each(|service| service.set_overloaded(overloaded));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_is_being_packed_reaches_the_log_once_and_in_its_own_epoch() {
+        let begin = |epoch| Leadership::begin(Mark::default(), Epoch(epoch), Tuning::default());
+        let (mut leadership, mut next) = (begin(1), begin(2));
+        let with_sealer = leadership.seal(clock::now());
+        leadership.sequencer.append(Draft::tick(0)).unwrap();
+        leadership.close();
+        let on_closing = leadership.seal(clock::now());
+        assert_eq!((on_closing.len(), &on_closing[0]), (2, &with_sealer[0]));
+        assert!(!leadership.release(&on_closing[1]));
+        assert!(on_closing.iter().all(|batch| leadership.release(batch)));
+        assert!(!leadership.release(&with_sealer[0]));
+        next.seal(clock::now());
+        assert!(!next.release(&with_sealer[0]));
+    }
+}
