@@ -63,7 +63,7 @@ is inferred: 36 runs on two crowded cores passed, but with the process stopped f
 because the log outgrows its room first. So it keeps to `--rebuild-rate` while it is on course to use under half of that room, and goes at full speed otherwise,
 or when the sender has no lease. The default of 64 MiB/s is a guess, about one more backup's worth of log at the target. What it costs the others has not been measured.
 
-**Disks that hang or fill,** on real processes, with one node's folder on a file system of its own, once each. Every acknowledged write was there afterwards, and all digests agreed.
+**Disks that hang or fill,** before nodes [watched their room](room.md): on real processes, with one node's folder on a file system of its own, once each. Every acknowledged write was there afterwards, and all digests agreed.
 
 | fault | a lone writer's longest gap |
 | --- | --- |

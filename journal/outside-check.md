@@ -94,7 +94,7 @@ The run stands as failed.
 ## Catching up on a slow disk
 
 **The cause is confirmed** for a capped disk; that the failed run's disk was slow is still inferred. A checkpoint costs 44 syncs whatever its size: one for each
-file, four for the flag, and four for each file that RocksDB takes, by a reading of its code. Making fewer checkpoints' worth of those, and nothing else, cured it.
+file, four for the flag, and four for each file that RocksDB takes, by a reading of its code. Writing fewer sets of files, with no other change, cured it.
 
 | option | why not, or why |
 | --- | --- |
@@ -118,6 +118,9 @@ Five virtual machines with a slow network, `--memory 48MiB --replay serial`, 15,
 
 Lag was sampled every 10 s. At 200, the load's `MAX-DELAY` of 1 s had about 0.5% of reads refused; that these were the capped node's cold reads is inferred.
 In the run at 400, 1.3% of writes were refused, with the slowest at that limit. The cause was not found, and it did not happen in the later runs.
+
+The author of the fix then ran the check once on the same machines, with seed 304's workload, that crowd and the cap of 400. The capped backup was frozen for 12 s and lost power
+four times, and the other three lost it together. It passed, and that backup was within 120 ms in every sample. Those are not the failed run's faults, and it was not an independent check.
 
 The runs before the fix also showed the backup's digests as `unknown`: it was more than 32 checkpoints behind, which was all that a node knew of another.
 A node now remembers the last 4,096 that it has heard from each.

@@ -1,0 +1,44 @@
+# Rebuilds that end, and disks that fill
+
+**Problem.** A rebuild [repeated for ever](../docs/large-data.md#two-billion-objects) when the primary had no room for the log that was written
+meanwhile. A receiver with no room for two copies kept trying. And a node whose disk filled up exited.
+
+## A copy that the log outruns
+
+| option | why not, or why |
+| --- | --- |
+| send the log beside the copy | ends whenever the link is quicker than the log, but the receiver would hold a second log, and installing it would be a new rule of replication; not tried |
+| slow the writes down | a rebuilding backup is to slow nobody; not tried |
+| install the stale copy, and then send what it lacks | once opened, the two stores number their tables differently, so it needs an identity for files; not tried |
+| **send what is new, in rounds, before installing** | chosen: within one stream a table's name identifies it, and the state machine sees one checkpoint as before |
+
+It ends if the link is quicker than checkpoints and merges make tables. If not, the rounds go on, and `status` says so after three: stopping would
+throw away a copy that is finished by the first lull. Only the first round is read through by the receiver, or no round could be short.
+
+Five virtual machines with a slow network, once each: 1.3 GB of data, 25,000 writes a second asked for, the primary's log and free space held at 1.3 GB together,
+and the new member's link capped at 100 Mbit/s. Two earlier attempts were void, because the script that held the free space filled the disks.
+
+| | copies or rounds, seconds | it served | writes refused |
+| --- | --- | --- | --- |
+| before | 104, 135, and a third under way when the load ended | not in 330 s | 8% |
+| after | 105, 56, 42, 17 | within 230 s | 4% |
+
+That the refusals came from overload of nodes with two cores is inferred.
+
+**A checkpoint that was sent twice.** A backup that was being rebuilt went on with its own checkpoints, trimmed its log past the copy that was on its way, and
+turned that down on arrival. It now keeps its log meanwhile, and turns down an offer that is too old before any file is sent. A test stages this and sees two copies without
+the fix. That it is what happened in the one rebuild where this was noticed is inferred. The simulator passed 100,000 seeds with the changed rule.
+
+**No room for two copies.** The receiver is told the size first, and waits. Dropping its old store would make room, but that is the loss of a disk, and only an
+operator knows that no other is lost. While it waits, the primary keeps log for it, as for any member that is being rebuilt.
+
+## A disk that fills
+
+A primary that exited had one merit: another took over. So one that is short of room hands over if two backups have some, and refuses writes only otherwise.
+Backups stop taking the log a margin later, so that disks which are alike never get that far, and can still commit an election's first record.
+
+With 1.3 GB free on each of four machines and large writes flat out, refusals began at about 650 MiB free. Every node served reads, none exited, and writes
+resumed when room was made.
+
+**What is left.** The reserve allows for one merge, and several large ones at once can overrun it. Trimmed log files are kept for 30 s and count as used, so a sudden
+loss of room is made up for only after that. Deletions are refused like any write: they would take more room before they gave any.
