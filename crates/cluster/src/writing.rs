@@ -23,10 +23,11 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
             Job::Append(batches) => {
                 let began = clock::now();
                 writer.append(&batches)?;
-                shared.disk.note_sync(began, clock::now());
-                let end = writer.end().position;
+                let (ended, end) = (clock::now(), writer.end().position);
+                shared.disk.note_sync(began, ended);
                 replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                 shared.tail.synced(end);
+                shared.driver.lock().store.note_log_sync(ended - began);
             }
             Job::Cut(position) => {
                 writer.cut(position)?;

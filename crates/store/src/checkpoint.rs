@@ -29,6 +29,8 @@ use crate::{Error, Event, Shared};
 pub(crate) const WORTHWHILE_BYTES: u64 = 16 << 20;
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
+/// With more checkpoints due than this, they no longer leave the disk to the log.
+const PATIENT_UP_TO: usize = 2;
 const VERIFY_THREADS: u64 = 4;
 
 /// A checkpoint that the log has asked for.
@@ -160,9 +162,12 @@ fn write_part(
     let mut changes = Changes::default();
     for index in shards.clone() {
         store.check_open()?;
-        let urgent = store.checkpoints_due.load(Ordering::Relaxed) > 1;
+        let due = store.checkpoints_due.load(Ordering::Relaxed);
+        if due <= PATIENT_UP_TO && store.last_to_verify.load(Ordering::Relaxed) <= saved.0 {
+            file.share_disk()?;
+        }
+        let urgent = due > 1;
         if !urgent {
-            file.wait_for_disk()?;
             let arrived = store.prefixes.current().end.position.0 - end.position.0;
             schedule.wait_for_next_shard(arrived);
         }

@@ -10,6 +10,7 @@
 mod incoming;
 mod options;
 mod pace;
+mod right_of_way;
 
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properti
 pub(crate) use incoming::{File, read_back};
 
 use self::pace::MergePace;
+use self::right_of_way::RightOfWay;
 use crate::Error;
 use crate::digest::Digest;
 use crate::key::{Key, PARTS, hashes_of, part_of};
@@ -243,6 +245,10 @@ impl Engine {
         let is_behind = self.most_unmerged() > STALL_AFTER * 5 / 8;
         self.pace.set(bytes, if is_behind { Duration::ZERO } else { interval });
         Ok(())
+    }
+
+    pub(crate) fn right_of_way(&self) -> &RightOfWay {
+        &self.pace.right_of_way
     }
 
     fn most_unmerged(&self) -> u64 {

@@ -111,6 +111,8 @@ struct Shared {
     checkpointed: Mutex<Mark>,
     ingesting: Mutex<()>,
     checkpoints_due: AtomicUsize,
+    /// Somebody waits until the engine holds this position.
+    last_to_verify: AtomicU64,
     /// The size of the batches published since the start, and of those that the engine has.
     published_bytes: AtomicU64,
     saved_bytes: AtomicU64,
@@ -142,6 +144,7 @@ impl Store {
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
             checkpoints_due: 0.into(),
+            last_to_verify: 0.into(),
             published_bytes: 0.into(),
             saved_bytes: 0.into(),
             overfull: false.into(),
@@ -198,6 +201,11 @@ impl Store {
         !self.shared.disk_speed.is_quick()
     }
 
+    /// Tells the store how long a sync of the log took, so that it can leave a busy disk to the log.
+    pub fn note_log_sync(&self, took: Duration) {
+        self.shared.engine.load().iter().for_each(|engine| engine.right_of_way().note_sync(took));
+    }
+
     /// A view of the readable prefix.
     pub fn snapshot(&self, pace: Pace) -> Snapshot<'_> {
         Snapshot::new(Reader::new(&self.shared, None, pace))
@@ -251,6 +259,9 @@ impl Store {
         let prefix = self.shared.prefixes.publish(batch.end);
         let size = batch.batch_size() as u64;
         let published_bytes = self.shared.published_bytes.fetch_add(size, Ordering::Relaxed) + size;
+        if batch.point == Point::Verify {
+            self.shared.last_to_verify.store(batch.end.position.0, Ordering::Relaxed);
+        }
         if batch.point != Point::Plain
             && let Some(checkpoints) = &*self.checkpoints.lock()
         {

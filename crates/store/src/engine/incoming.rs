@@ -14,6 +14,7 @@ use abreast_log::Mark;
 use rocksdb::{IngestExternalFileOptions, SstFileWriter};
 use rustix::fs::{Advice, fadvise};
 
+use super::right_of_way::RightOfWay;
 use super::{Engine, MARK, PARTS};
 use crate::Error;
 
@@ -37,7 +38,8 @@ impl Engine {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
-        Ok(File { writer: SstFileWriter::create(&self.options), path, open: false, synced: 0 })
+        let (writer, right_of_way) = (SstFileWriter::create(&self.options), self.right_of_way());
+        Ok(File { writer, right_of_way, path, open: false, synced: 0 })
     }
 
     /// Adds all of the finished `files` or, if there is a crash, none.
@@ -90,6 +92,7 @@ impl Engine {
 /// A sorted file being written. Its range deletions do not touch its own objects.
 pub(crate) struct File<'a> {
     writer: SstFileWriter<'a>,
+    right_of_way: &'a RightOfWay,
     path: PathBuf,
     /// RocksDB takes no empty file, so it is opened for the first entry.
     open: bool,
@@ -117,11 +120,12 @@ impl<'a> File<'a> {
     }
 
     /// Keeps the file from running ahead of the disk, where the log's syncs would queue behind it.
-    pub(crate) fn wait_for_disk(&mut self) -> io::Result<()> {
+    pub(crate) fn share_disk(&mut self) -> io::Result<()> {
         let size = self.writer.file_size();
         if size >= self.synced + SYNC_STEP {
             self.synced = size;
             fs::File::open(&self.path)?.sync_data()?;
+            self.right_of_way.stand_aside();
         }
         Ok(())
     }

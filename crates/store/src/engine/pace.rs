@@ -16,24 +16,32 @@ use std::time::{Duration, Instant};
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 
+use super::right_of_way::RightOfWay;
+
 /// Bytes a second. No disk minds this, and it lets a store that has gone quiet finish.
 const SLOWEST: u64 = 16 << 20;
 /// A merge looks at the clock after this many bytes.
 const STEP: usize = 128 << 10;
 
-/// Bytes a second, shared by the engine and its merges. A file's bytes are compressed and those
-/// that a merge counts are not, but nor does it count the objects that it drops.
+/// Shared by the engine and its merges.
 #[derive(Clone, Default)]
-pub(super) struct MergePace(Arc<AtomicU64>);
+pub(super) struct MergePace {
+    /// Bytes a second. A file's bytes are compressed and those that a merge counts are not, but nor
+    /// does it count the objects that it drops.
+    rate: Arc<AtomicU64>,
+    pub(super) right_of_way: Arc<RightOfWay>,
+}
 
 impl MergePace {
-    /// With no `interval` there is no limit.
+    /// With no `interval` there is no limit, and merges do not even stand aside for the log.
     pub(super) fn set(&self, bytes: u64, interval: Duration) {
-        self.0.store((bytes as f64 / interval.as_secs_f64()) as u64, Ordering::Relaxed);
+        self.rate.store((bytes as f64 / interval.as_secs_f64()) as u64, Ordering::Relaxed);
     }
 
-    fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.0.load(Ordering::Relaxed).max(SLOWEST) as f64)
+    /// How long merging `bytes` should take, if there is a limit.
+    fn time_for(&self, bytes: usize) -> Option<Duration> {
+        let rate = self.rate.load(Ordering::Relaxed).max(SLOWEST);
+        (rate < u64::MAX).then(|| Duration::from_secs_f64(bytes as f64 / rate as f64))
     }
 }
 
@@ -60,9 +68,11 @@ impl CompactionFilter for PacedMerge {
         self.bytes += name.len() + value.len();
         if self.bytes >= STEP {
             // Time lost to a slow disk is not made up, since that would slow it again.
-            let time = self.pace.time_for(std::mem::take(&mut self.bytes));
-            std::thread::sleep(time.saturating_sub(self.step_began.elapsed()));
-            self.step_began = Instant::now();
+            if let Some(time) = self.pace.time_for(self.bytes) {
+                std::thread::sleep(time.saturating_sub(self.step_began.elapsed()));
+                self.pace.right_of_way.stand_aside();
+            }
+            (self.step_began, self.bytes) = (Instant::now(), 0);
         }
         Decision::Keep
     }
@@ -79,10 +89,10 @@ mod tests {
     #[test]
     fn merges_follow_the_checkpoints_but_never_crawl() {
         let (pace, second) = (MergePace::default(), Duration::from_secs(1));
-        assert_eq!(pace.time_for(SLOWEST as usize), second);
+        assert_eq!(pace.time_for(SLOWEST as usize), Some(second));
         pace.set(1 << 30, 8 * second);
-        assert_eq!(pace.time_for(128 << 20), second);
+        assert_eq!(pace.time_for(128 << 20), Some(second));
         pace.set(1, Duration::ZERO);
-        assert!(pace.time_for(1 << 30) < Duration::from_micros(1));
+        assert_eq!(pace.time_for(1 << 30), None);
     }
 }
