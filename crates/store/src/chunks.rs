@@ -10,7 +10,7 @@ use abreast_log::Position;
 
 use crate::index::VALUE_BITS;
 use crate::pair;
-use crate::prefetch::{prefetch, prefetch_for_writing};
+use crate::prefetch::{Intent, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk
@@ -73,15 +73,16 @@ impl Links {
         self.replaced != Position::MAX
     }
 
+    /// Writes them where they belong. Bytes that were put together elsewhere and then copied would
+    /// wait for all earlier stores, since a load cannot be forwarded from several.
     #[inline]
-    fn encode(self) -> [u8; LENGTHS] {
+    fn encode(self, bytes: &mut [u8]) {
         let link = |to: Option<Address>| to.map_or(NO_LINK, |address| address.0).to_le_bytes();
-        let mut bytes = [0; LENGTHS];
+        let bytes = &mut bytes[..LENGTHS];
         bytes[POSITION..REPLACED].copy_from_slice(&self.position.0.to_le_bytes());
         bytes[REPLACED..OLDER].copy_from_slice(&self.replaced.0.to_le_bytes());
         bytes[OLDER..NEWER].copy_from_slice(&link(self.older)[..LINK]);
         bytes[NEWER..].copy_from_slice(&link(self.newer)[..LINK]);
-        bytes
     }
 
     #[inline]
@@ -151,16 +152,22 @@ pub(crate) enum Kind {
     Saved,
 }
 
+/// What a write uses comes first.
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Chunks {
+    /// The chunk that was last opened for writes. Here it costs them no cache miss of its own.
+    front: Chunk,
+    /// Its number, whose place in `rest` is empty meanwhile.
+    front_number: usize,
     /// By number.
-    all: Vec<Chunk>,
+    rest: Vec<Chunk>,
     /// For each [`Kind`], the number of the one that is appended to.
     open: [Option<u32>; 2],
+    bytes: usize,
     last_serial: u32,
     /// The size of those that are shared. With one size, each that is freed can be used again at once.
     usual: u32,
-    bytes: usize,
     free: Vec<u32>,
 }
 
@@ -168,21 +175,31 @@ impl Chunks {
     /// With chunks of up to about `size` bytes.
     pub(crate) fn new(size: usize) -> Self {
         let usual = 1 << size.clamp(MIN_CHUNK, MAX_CHUNK).ilog2();
-        let (all, open, last_serial, bytes, free) = Default::default();
-        Self { all, open, last_serial, usual, bytes, free }
+        let (front, front_number, rest, open, bytes, last_serial, free) = Default::default();
+        Self { front, front_number, rest, open, bytes, last_serial, usual, free }
     }
 
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
 
+    #[inline(always)]
     pub(crate) fn get(&self, number: usize) -> &Chunk {
-        &self.all[number]
+        if number == self.front_number { &self.front } else { &self.rest[number] }
+    }
+
+    #[inline(always)]
+    fn get_mut(&mut self, number: usize) -> &mut Chunk {
+        if number == self.front_number { &mut self.front } else { &mut self.rest[number] }
+    }
+
+    fn all(&self) -> impl Iterator<Item = (usize, &Chunk)> {
+        (0..self.rest.len()).map(|number| (number, self.get(number)))
     }
 
     #[inline(always)]
     pub(crate) fn read(&self, at: Address) -> Version<'_> {
-        Version::take(&mut &self.all[at.chunk()].bytes[at.offset()..]).expect("a link is sound")
+        Version::take(&mut &self.get(at.chunk()).bytes[at.offset()..]).expect("a link is sound")
     }
 
     #[inline]
@@ -191,11 +208,12 @@ impl Chunks {
         let fits = |chunk: &Chunk| chunk.capacity() - chunk.bytes.len() >= size;
         let open = self.open[kind as usize]
             .map(|number| number as usize)
-            .filter(|at| fits(&self.all[*at]));
+            .filter(|at| fits(self.get(*at)));
         let number = open.unwrap_or_else(|| self.begin_chunk(size, kind));
-        let Chunk { bytes, newest, replaced_bytes, .. } = &mut self.all[number];
+        let Chunk { bytes, newest, replaced_bytes, .. } = self.get_mut(number);
         let address = Address::new(number, bytes.len());
-        bytes.extend_from_slice(&version.links.encode());
+        bytes.extend_from_slice(&[0; LENGTHS]);
+        version.links.encode(&mut bytes[address.offset()..]);
         pair::put(bytes, (version.key, version.value));
         *newest = version.links.position.max(*newest);
         *replaced_bytes += if version.links.is_replaced() { size as u32 } else { 0 };
@@ -208,14 +226,19 @@ impl Chunks {
         let usual = self.usual as usize;
         let is_shared = size <= usual / 4;
         let bytes = Vec::with_capacity(if is_shared { usual } else { size });
-        let number = self.free.pop().map_or(self.all.len(), |number| number as usize);
+        let number = self.free.pop().map_or(self.rest.len(), |number| number as usize);
         // That many would be far more than the budget, or 64 GB, all in one shard of 4,096.
         assert!(number >> (VALUE_BITS - OFFSET_BITS) == 0, "a shard has run out of addresses");
-        self.all.resize_with(self.all.len().max(number + 1), Chunk::default);
+        self.rest.resize_with(self.rest.len().max(number + 1), Chunk::default);
         self.bytes += bytes.capacity() + size_of::<Chunk>();
         self.put_back(number, Chunk { bytes, ..Chunk::default() });
         if is_shared {
             self.open[kind as usize] = Some(number as u32);
+        }
+        if is_shared && matches!(kind, Kind::Written) {
+            std::mem::swap(&mut self.front, &mut self.rest[self.front_number]);
+            std::mem::swap(&mut self.front, &mut self.rest[number]);
+            self.front_number = number;
         }
         number
     }
@@ -227,8 +250,8 @@ impl Chunks {
         let (size, mut links) = (version.size() as u32, version.links);
         let was_replaced = links.is_replaced();
         change(&mut links);
-        let chunk = &mut self.all[at.chunk()];
-        chunk.bytes[at.offset()..][..LENGTHS].copy_from_slice(&links.encode());
+        let chunk = self.get_mut(at.chunk());
+        links.encode(&mut chunk.bytes[at.offset()..]);
         match (was_replaced, links.is_replaced()) {
             (false, true) => chunk.replaced_bytes += size,
             (true, false) => chunk.replaced_bytes -= size,
@@ -239,7 +262,7 @@ impl Chunks {
     /// Gives the version `at` a later position in its batch, and another value of the same length.
     #[inline]
     pub(crate) fn overwrite(&mut self, at: Address, position: Position, value: &[u8]) {
-        let chunk = &mut self.all[at.chunk()];
+        let chunk = self.get_mut(at.chunk());
         let mut rest = &chunk.bytes[at.offset()..];
         Version::take(&mut rest);
         let end = chunk.bytes.len() - rest.len();
@@ -249,12 +272,11 @@ impl Chunks {
 
     /// The chunks that may have versions after `position`.
     pub(crate) fn newer_than(&self, position: Position) -> impl Iterator<Item = usize> {
-        (0..self.all.len()).filter(move |number| self.all[*number].newest > position)
+        self.all().filter_map(move |(number, chunk)| (chunk.newest > position).then_some(number))
     }
 
     fn settled_at(&self, position: Position) -> impl Iterator<Item = (usize, &Chunk)> {
-        let all = self.all.iter().enumerate();
-        all.filter(move |(_, chunk)| chunk.newest <= position && !chunk.bytes.is_empty())
+        self.all().filter(move |(_, chunk)| chunk.newest <= position && !chunk.bytes.is_empty())
     }
 
     /// The oldest chunk with no version after `position`.
@@ -272,15 +294,17 @@ impl Chunks {
     /// Takes a chunk out, unless it has a version after `position`. Its number stays taken until
     /// it is [put back](Self::put_back) or [released](Self::release).
     pub(crate) fn take(&mut self, number: usize, position: Position) -> Option<Chunk> {
-        let chunk = Some(&mut self.all[number]).filter(|chunk| chunk.newest <= position)?;
+        if self.get(number).newest > position {
+            return None;
+        }
         self.open = self.open.map(|open| open.filter(|open| *open as usize != number));
-        Some(std::mem::take(chunk))
+        Some(std::mem::take(self.get_mut(number)))
     }
 
     /// Puts a chunk in, as the youngest.
     pub(crate) fn put_back(&mut self, number: usize, chunk: Chunk) {
         self.last_serial = self.last_serial.wrapping_add(1);
-        self.all[number] = Chunk { serial: self.last_serial, ..chunk };
+        *self.get_mut(number) = Chunk { serial: self.last_serial, ..chunk };
     }
 
     pub(crate) fn release(&mut self, number: usize, chunk: &Chunk) {
@@ -290,30 +314,19 @@ impl Chunks {
 
     /// Prefetches what [`prefetch_version`](Self::prefetch_version) reads.
     #[inline]
-    pub(crate) fn prefetch_chunk(&self, at: Address) {
-        prefetch(&self.all[at.chunk()]);
+    pub(crate) fn prefetch_chunk(&self, at: Address, intent: Intent) {
+        intent.prefetch(self.get(at.chunk()));
     }
 
     #[inline]
-    pub(crate) fn prefetch_version(&self, at: Address) {
-        let bytes = &self.all[at.chunk()].bytes[at.offset()..];
-        prefetch(&bytes[..bytes.len().min(FRONT)]);
-    }
-
-    /// Prefetches what [`prefetch_end`](Self::prefetch_end) reads.
-    #[inline]
-    pub(crate) fn prefetch_open(&self) {
-        if let Some(open) = self.open[Kind::Written as usize] {
-            prefetch_for_writing(&raw const self.all[open as usize], size_of::<Chunk>());
-        }
+    pub(crate) fn prefetch_version(&self, at: Address, intent: Intent) {
+        let bytes = &self.get(at.chunk()).bytes[at.offset()..];
+        intent.prefetch(&bytes[..bytes.len().min(FRONT)]);
     }
 
     /// Prefetches where a version with `payload` bytes of key and value will go.
     #[inline]
     pub(crate) fn prefetch_end(&self, payload: usize) {
-        if let Some(open) = self.open[Kind::Written as usize] {
-            let end = self.all[open as usize].bytes.as_ptr_range().end;
-            prefetch_for_writing(end, LENGTHS + 2 + payload);
-        }
+        prefetch_for_writing(self.front.bytes.as_ptr_range().end, LENGTHS + 2 + payload);
     }
 }

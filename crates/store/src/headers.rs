@@ -12,11 +12,13 @@ use abreast_log::Position;
 use crate::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
 use crate::index::{Index, Place};
 use crate::key::Key;
+use crate::prefetch::Intent;
 
 #[cfg(test)]
 mod tests;
 
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Headers {
     pub(crate) index: Index,
     pub(crate) chunks: Chunks,
@@ -174,7 +176,7 @@ impl Headers {
         for (at, version) in chunk.versions(number).inspect(|_| count += 1) {
             if version.links.replaced > checkpointed {
                 let key = Key::new(version.key);
-                self.index.prefetch(key.tag());
+                self.index.prefetch(key.tag(), Intent::Write);
                 wanted.push((at, key, version));
             }
         }

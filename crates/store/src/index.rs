@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::key::Tag;
-use crate::prefetch::prefetch;
+use crate::prefetch::Intent;
 
 /// A slot is 24 bits of the tag, which are never all zero, one bit for "used", and the value.
 pub(crate) const VALUE_BITS: u32 = 39;
@@ -50,9 +50,9 @@ impl Index {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, tag: Tag) {
+    pub(crate) fn prefetch(&self, tag: Tag, intent: Intent) {
         let home = self.home(mark_of(tag));
-        prefetch(&self.slots[home..self.slots.len().min(home + 4)]);
+        intent.prefetch(&self.slots[home..self.slots.len().min(home + 4)]);
     }
 
     /// The entries that may have `tag`.

@@ -67,8 +67,8 @@ impl<'a> Change<'a> {
             Write::Object { key, field: [], value } => {
                 Goal::Replace(key.len() + value.map_or(0, <[u8]>::len))
             }
-            Write::Object { field, .. } => Goal::Member(tree::head(field)),
-            Write::ClearMembers { .. } | Write::ClearAll => Goal::Member(0),
+            Write::Object { field, .. } => Goal::Insert(tree::head(field)),
+            Write::ClearMembers { .. } | Write::ClearAll => Goal::Insert(0),
         }
     }
 }

@@ -4,7 +4,28 @@ const CACHE_LINE: usize = 64;
 /// Beyond this much of one allocation, the processor sees the pattern by itself.
 const MOST_BYTES: usize = 1024;
 
-/// Starts loading `value` into the cache.
+/// What memory is wanted for. A line that was fetched for reading has to be fetched again to be
+/// written, if another core has read or written it lately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Intent {
+    Read,
+    Write,
+}
+
+impl Intent {
+    /// Starts loading `value` into the cache.
+    #[inline]
+    pub(crate) fn prefetch<T: ?Sized>(self, value: &T) {
+        match self {
+            Self::Read => prefetch(value),
+            Self::Write => {
+                prefetch_for_writing(std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+            }
+        }
+    }
+}
+
+/// Starts loading `value` into the cache, to be read.
 #[inline]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), size_of_val(value)).for_each(hint::read);

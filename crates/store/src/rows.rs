@@ -10,7 +10,7 @@ use std::ops::Range;
 use abreast_log::Position;
 
 use crate::pair;
-use crate::prefetch::prefetch;
+use crate::prefetch::Intent;
 use crate::prefix::Prefix;
 
 /// One version of one object.
@@ -101,7 +101,12 @@ impl Rows {
 
     #[inline]
     pub(crate) fn prefetch(&self) {
-        prefetch(&self.bytes[..]);
+        self.prefetch_for(Intent::Read);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_for(&self, intent: Intent) {
+        intent.prefetch(&self.bytes[..]);
     }
 
     pub(crate) fn start(&self) -> &[u8] {

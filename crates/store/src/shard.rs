@@ -18,6 +18,7 @@ use crate::rows::{Context, Row};
 pub(crate) struct Miss;
 
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Shard {
     pub(crate) headers: Headers,
     pub(crate) collections: Collections,

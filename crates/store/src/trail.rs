@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::chunks::Address;
 use crate::collection::Collection;
 use crate::key::Tag;
-use crate::prefetch::prefetch;
+use crate::prefetch::{Intent, prefetch};
 use crate::shard::Shard;
 use crate::tree::{Branch, Node};
 
@@ -25,6 +25,18 @@ pub(crate) enum Goal {
     Replace(usize),
     /// The page of a field with this [`head`](crate::tree::head).
     Member(u64),
+    /// The same, to be written.
+    Insert(u64),
+}
+
+impl Goal {
+    #[inline]
+    fn intent(self) -> Intent {
+        match self {
+            Self::Read | Self::Member(_) => Intent::Read,
+            Self::Update | Self::Replace(_) | Self::Insert(_) => Intent::Write,
+        }
+    }
 }
 
 /// About the size of most keys and values that are updated.
@@ -81,35 +93,33 @@ pub(crate) fn follow<'a>(
 impl<'a> Trail<'a> {
     #[inline]
     fn begin(shard: &'a Shard, tag: Tag, goal: Goal) -> Self {
-        if let Goal::Member(_) = goal {
-            shard.collections.index.prefetch(tag);
-            return Self { shard, tag, goal, step: Step::CollectionSlot };
+        match goal {
+            Goal::Member(_) | Goal::Insert(_) => {
+                shard.collections.index.prefetch(tag, Intent::Read);
+                return Self { shard, tag, goal, step: Step::CollectionSlot };
+            }
+            Goal::Update => shard.headers.chunks.prefetch_end(USUAL_PAYLOAD),
+            Goal::Replace(payload) => shard.headers.chunks.prefetch_end(payload),
+            Goal::Read => {}
         }
-        shard.headers.index.prefetch(tag);
-        if goal != Goal::Read {
-            shard.headers.chunks.prefetch_open();
-        }
+        shard.headers.index.prefetch(tag, goal.intent());
         Self { shard, tag, goal, step: Step::HeaderSlot }
     }
 
     #[inline]
     fn next_step(&self) -> Option<Step<'a>> {
         let Shard { headers, collections, on_disk, .. } = self.shard;
+        let intent = self.goal.intent();
         match (self.step, self.goal) {
             (Step::HeaderSlot, goal) => {
-                match goal {
-                    Goal::Update => headers.chunks.prefetch_end(USUAL_PAYLOAD),
-                    Goal::Replace(payload) => headers.chunks.prefetch_end(payload),
-                    Goal::Read | Goal::Member(_) => {}
-                }
                 let Some((_, at)) = headers.index.candidates(self.tag).next() else {
                     return (!matches!(goal, Goal::Replace(_))).then(|| self.ask_filter(self.tag));
                 };
-                headers.chunks.prefetch_chunk(Address(at));
+                headers.chunks.prefetch_chunk(Address(at), intent);
                 Some(Step::Chunk(Address(at)))
             }
             (Step::Chunk(at), goal) => {
-                headers.chunks.prefetch_version(at);
+                headers.chunks.prefetch_version(at, intent);
                 (!matches!(goal, Goal::Replace(_))).then_some(Step::Version(at))
             }
             (Step::Version(at), _) => {
@@ -121,17 +131,17 @@ impl<'a> Trail<'a> {
                     return Some(self.ask_filter(self.tag.for_members()));
                 };
                 let slot = collections.slot(number as u32);
-                prefetch(slot);
+                intent.prefetch(slot);
                 Some(Step::Collection(slot))
             }
-            (Step::Collection(slot), _) => enter(&slot.as_ref()?.generations.last()?.pages.root),
-            (Step::Heads(branch), Goal::Member(head)) => {
+            (Step::Collection(slot), _) => enter(&slot.as_ref()?.generations.last()?.pages.root, intent),
+            (Step::Heads(branch), Goal::Member(head) | Goal::Insert(head)) => {
                 let child = branch.likely_child(head);
                 prefetch(child);
                 Some(Step::Node(child))
             }
             (Step::Heads(_), _) => None,
-            (Step::Node(node), _) => enter(node),
+            (Step::Node(node), _) => enter(node, intent),
             (Step::Filter(tag), _) => on_disk.may_hold(tag).then_some(Step::Cold),
             (Step::Cold, _) => None,
         }
@@ -145,10 +155,10 @@ impl<'a> Trail<'a> {
 }
 
 #[inline]
-fn enter(node: &Node) -> Option<Step<'_>> {
+fn enter(node: &Node, intent: Intent) -> Option<Step<'_>> {
     match node {
         Node::Page(page) => {
-            page.rows.prefetch();
+            page.rows.prefetch_for(intent);
             (!page.complete).then_some(Step::Cold)
         }
         Node::Branch(branch) => {
