@@ -206,9 +206,8 @@ impl Chunks {
     pub(crate) fn append(&mut self, version: Version<'_>, kind: Kind) -> Address {
         let size = version.size();
         let fits = |chunk: &Chunk| chunk.capacity() - chunk.bytes.len() >= size;
-        let open = self.open[kind as usize]
-            .map(|number| number as usize)
-            .filter(|at| fits(self.get(*at)));
+        let open =
+            self.open[kind as usize].map(|number| number as usize).filter(|at| fits(self.get(*at)));
         let number = open.unwrap_or_else(|| self.begin_chunk(size, kind));
         let Chunk { bytes, newest, replaced_bytes, .. } = self.get_mut(number);
         let address = Address::new(number, bytes.len());

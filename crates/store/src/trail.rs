@@ -134,7 +134,9 @@ impl<'a> Trail<'a> {
                 intent.prefetch(slot);
                 Some(Step::Collection(slot))
             }
-            (Step::Collection(slot), _) => enter(&slot.as_ref()?.generations.last()?.pages.root, intent),
+            (Step::Collection(slot), _) => {
+                enter(&slot.as_ref()?.generations.last()?.pages.root, intent)
+            }
             (Step::Heads(branch), Goal::Member(head) | Goal::Insert(head)) => {
                 let child = branch.likely_child(head);
                 prefetch(child);
