@@ -26,7 +26,8 @@ impl Cpu {
             let time = clock_gettime(id);
             time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
         };
-        let [analyse, replay, uncounted] = ["analyse", "replay", UNCOUNTED].map(used_by);
+        let [analyse, replay] = ["analyse", "replay"].map(used_by);
+        let uncounted = used_by(UNCOUNTED) + used_by("packer");
         let submit = clock(ClockId::ThreadCPUTime);
         let named = submit + analyse + replay + uncounted;
         Self {

@@ -19,6 +19,8 @@ use crate::workload::{Dataset, Workload};
 
 /// How many batches of a repeated log are made ahead.
 const MADE_AHEAD: usize = 1024;
+/// Enough of them to keep the packer's threads busy.
+const PACKED_TOGETHER: usize = 32;
 
 /// What is to be replayed.
 pub(super) struct Log<'a> {
@@ -33,8 +35,7 @@ impl Log<'_> {
     fn encode(self, last: Option<Point>) -> Vec<Bytes> {
         let Self { batches, digest_at, placer } = self;
         let point = |index| if digest_at == Some(index) { Point::Verify } else { Point::Plain };
-        let place = |(index, batch)| placer.place(&batch, point(index));
-        let mut encoded: Vec<_> = batches.into_iter().enumerate().map(place).collect();
+        let mut encoded = placer.place(batches.into_iter().zip((0..).map(point)));
         encoded.extend(last.map(|point| placer.tick(point)));
         encoded
     }
@@ -42,9 +43,10 @@ impl Log<'_> {
     /// Encodes the batches again and again for `time`, and then a checkpoint.
     fn repeat(self, time: Duration, mut send: impl FnMut(Bytes) -> bool) {
         let (started, mut records) = (Instant::now(), Vec::new());
-        for (lap, batch) in (0..).flat_map(|lap| self.batches.iter().map(move |b| (lap, b))) {
-            let bytes = self.placer.place(&renamed(batch, lap, &mut records), Point::Plain);
-            if !send(bytes) || started.elapsed() > time {
+        let groups = |lap| self.batches.chunks(PACKED_TOGETHER).map(move |group| (lap, group));
+        for (lap, group) in (0..).flat_map(groups) {
+            let group = group.iter().map(|old| (renamed(old, lap, &mut records), Point::Plain));
+            if !self.placer.place(group).into_iter().all(&mut send) || started.elapsed() > time {
                 break;
             }
         }

@@ -1,6 +1,6 @@
 //! Turns generated records into the log that a backup receives.
 
-use abreast_log::{Batch, Epoch, Mark, Point, Record, RecordBuilder, Write};
+use abreast_log::{Batch, Epoch, Mark, Packer, Point, Record, RecordBuilder, Write};
 use abreast_store::Digest;
 use abreast_view::HEADER;
 use bytes::Bytes;
@@ -14,21 +14,28 @@ const HUGE_ALBUM_LIKES: u64 = 10_000_000;
 const LIKES_A_BATCH: u64 = 10_000;
 const HUGE_ALBUM: &[u8] = b"album:huge:likes";
 
-/// Gives batches their positions and checkpoints, as a primary does.
+/// Gives batches their positions and checkpoints, and packs them, as a primary does.
 pub(super) struct Placer {
     pub(super) end: Mark,
     checkpoint_bytes: u64,
     since_checkpoint: u64,
+    packer: Packer,
 }
 
 impl Placer {
     /// Continues the log that ends at `end`, which is checkpointed.
     pub(super) fn new(end: Mark, checkpoint_bytes: u64) -> Self {
-        Self { end: Mark { epoch: Epoch(1), ..end }, checkpoint_bytes, since_checkpoint: 0 }
+        let end = Mark { epoch: Epoch(1), ..end };
+        Self { end, checkpoint_bytes, since_checkpoint: 0, packer: Packer::start() }
     }
 
-    /// Encodes the next batch. It ends in `point`, or in a checkpoint if one is due.
-    pub(super) fn place(&mut self, batch: &Batch, mut point: Point) -> Bytes {
+    /// Encodes the next batches. Each ends in its point, or in a checkpoint if one is due.
+    pub(super) fn place(&mut self, batches: impl Iterator<Item = (Batch, Point)>) -> Vec<Bytes> {
+        let placed = batches.map(|(batch, point)| self.give_position(&batch, point)).collect();
+        self.packer.pack(placed).iter().map(|batch| batch.bytes().clone()).collect()
+    }
+
+    fn give_position(&mut self, batch: &Batch, mut point: Point) -> Batch {
         self.end.position = self.end.position + u64::from(batch.header().records);
         self.since_checkpoint += batch.bytes().len() as u64;
         if self.since_checkpoint >= self.checkpoint_bytes {
@@ -37,12 +44,12 @@ impl Placer {
         if point != Point::Plain {
             self.since_checkpoint = 0;
         }
-        Batch::new(batch.records().map(|(_, record)| record), self.end, point).bytes().clone()
+        Batch::new(batch.records().map(|(_, record)| record), self.end, point)
     }
 
     /// Encodes a batch that writes nothing and ends in `point`.
     pub(super) fn tick(&mut self, point: Point) -> Bytes {
-        self.place(&unplaced([Record::default()].into_iter()), point)
+        self.place([(unplaced([Record::default()].into_iter()), point)].into_iter()).remove(0)
     }
 }
 

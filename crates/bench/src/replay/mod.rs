@@ -1,7 +1,7 @@
 //! `abreast bench replay`: how fast a backup replays, with no network and no log on disk.
 //!
 //! The log is [generated](generate) before the clock starts. Its encoded batches then go the way
-//! that they do on a node: checksum, the strategy's workers, a real store, the readable position.
+//! that they do on a node: checksum, unpacking, the strategy's workers, a real store, the readable position.
 //! The clock stops when the last of them is in a checkpoint, so no work is left owing but
 //! compaction. Last, the store digests its whole state, and that must equal the generator's.
 
@@ -58,8 +58,8 @@ fn measure(args: &Args) -> anyhow::Result<Report> {
     let spacing = if args.no_checkpoints { u64::MAX } else { backup.store.checkpoint_bytes() };
     let mut placer = Placer::new(backup.store.readable(), spacing);
     if let Some(upset) = args.upset {
-        for batch in upset.preparation() {
-            backup.receive(placer.place(&batch, Point::Plain))?;
+        for bytes in placer.place(upset.preparation().map(|batch| (batch, Point::Plain))) {
+            backup.receive(bytes)?;
         }
         backup.receive(placer.tick(Point::Checkpoint))?;
         backup.wait_for_checkpoint(placer.end.position)?;
