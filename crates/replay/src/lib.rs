@@ -5,6 +5,7 @@
 //! past it. The strategies differ only in how they share out the work.
 
 mod graph;
+mod lanes;
 mod queue;
 mod serial;
 mod sharded;

@@ -58,6 +58,12 @@ impl<Job> Queue<Job> {
         self.0.state.lock().jobs.push_back(job);
         self.0.wakers.iter().any(Condvar::notify_one);
     }
+
+    /// Adds a job ahead of the others.
+    pub(crate) fn push_front(&self, job: Job) {
+        self.0.state.lock().jobs.push_front(job);
+        self.0.wakers.iter().any(Condvar::notify_one);
+    }
 }
 
 impl<Job> Drop for Queue<Job> {

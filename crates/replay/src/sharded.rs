@@ -8,29 +8,43 @@
 //!
 //! A viral album is what is left to deal with. The worker sorts its batch by key, which gathers
 //! the album's writes under one taking of its shard's lock, and installs only the last write of
-//! each header, since nobody reads inside a batch. The album's chain has one link a batch.
+//! each header, since nobody reads inside a batch. The album's chain has one link a batch. If
+//! another worker is at the album, its writes are left to that one, in the key's [`Lanes`].
 //!
 //! A batch with a very large record is cut by key into pieces for several workers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use abreast_log::{Batch, Write};
+use abreast_log::{Batch, Position, RecordBuilder, Write};
 use abreast_store::Change;
 
+use crate::lanes::Lanes;
 use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
 use crate::{Hook, Options, Scheduler};
 
+/// With this many writes to one key in a batch, the key is worth a [lane](crate::lanes).
+const BUSY_WRITES: usize = 16;
+
+/// Each unfinished batch holds it too, so the workers end when the last has finished.
 pub(crate) struct Sharded {
-    pieces: Queue<Piece>,
+    jobs: Queue<Job>,
+    lanes: Lanes<Run>,
     threads: usize,
 }
 
-/// A batch, and how many of its pieces are unfinished.
+enum Job {
+    Piece(Piece),
+    /// A lane that is taken, and the first of the runs that were left in it.
+    Lane(Run),
+}
+
+/// A batch, and how many of its pieces and runs are unfinished.
 struct Whole {
     ticket: Ticket,
     unfinished: AtomicU64,
+    sharded: Arc<Sharded>,
 }
 
 /// The writes of a batch whose keys' hashes leave `index` when divided by `of`.
@@ -40,19 +54,39 @@ struct Piece {
     of: u64,
 }
 
-pub(crate) fn start(options: Options, workers: &mut Workers) -> Sharded {
-    let threads = options.threads.max(1);
-    let replay = move |piece: Piece| piece.replay(options.before_write.as_ref());
-    Sharded { pieces: workers.spawn("replay", std::iter::repeat_n(replay, threads)), threads }
+/// A batch's writes to one busy key, copied out for the worker that has its lane.
+struct Run {
+    whole: Arc<Whole>,
+    key_hash: u64,
+    writes: RecordBuilder,
+    positions: Vec<Position>,
 }
 
-impl Scheduler for Sharded {
+pub(crate) fn start(options: Options, workers: &mut Workers) -> Arc<Sharded> {
+    let threads = options.threads.max(1);
+    let work = move |job| match job {
+        Job::Piece(piece) => piece.replay(options.before_write.as_ref()),
+        Job::Lane(first) => first.replay_lane(),
+    };
+    let jobs = workers.spawn("replay", std::iter::repeat_n(work, threads));
+    Arc::new(Sharded { jobs, lanes: Lanes::new(), threads })
+}
+
+impl Scheduler for Arc<Sharded> {
     fn schedule(&self, ticket: Ticket) {
-        let of =
-            (ticket.batch.header().batch_size() / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
-        let whole = Arc::new(Whole { ticket, unfinished: of.into() });
+        let size = ticket.batch.header().batch_size();
+        let of = (size / Batch::FULL_SIZE).clamp(1, self.threads) as u64;
+        let whole = Arc::new(Whole { ticket, unfinished: of.into(), sharded: self.clone() });
         for index in 0..of {
-            self.pieces.push(Piece { whole: whole.clone(), index, of });
+            self.jobs.push(Job::Piece(Piece { whole: whole.clone(), index, of }));
+        }
+    }
+}
+
+impl Whole {
+    fn finish_part(&self) {
+        if self.unfinished.fetch_sub(1, Ordering::AcqRel) == 1 {
+            self.ticket.finish();
         }
     }
 }
@@ -63,10 +97,17 @@ impl Piece {
         if let Some(hook) = before_write {
             changes.iter().for_each(|change| hook(change.position()));
         }
-        self.whole.ticket.install(&changes);
-        if self.whole.unfinished.fetch_sub(1, Ordering::AcqRel) == 1 {
-            self.whole.ticket.finish();
+        let (mut start, mut end) = (0, 0);
+        for run in changes.chunk_by(|a, b| a.key_hash() == b.key_hash()) {
+            end += run.len();
+            if run.len() >= BUSY_WRITES {
+                self.whole.ticket.install(&changes[start..end - run.len()]);
+                self.install_or_leave(run);
+                start = end;
+            }
         }
+        self.whole.ticket.install(&changes[start..]);
+        self.whole.finish_part();
     }
 
     fn changes(&self) -> Vec<Change<'_>> {
@@ -77,6 +118,41 @@ impl Piece {
             changes.extend(all.filter(|c| self.of == 1 || c.key_hash() % self.of == self.index));
         }
         changes
+    }
+
+    fn install_or_leave(&self, run: &[Change<'_>]) {
+        let Whole { ticket, unfinished, sharded } = &*self.whole;
+        let key_hash = run[0].key_hash();
+        unfinished.fetch_add(1, Ordering::Relaxed);
+        if sharded.lanes.take_or_leave(key_hash, || Run::copy(&self.whole, run)) {
+            ticket.install(run);
+            self.whole.finish_part();
+            // What others have left meanwhile may never end, and this piece has to.
+            if let Some(left) = sharded.lanes.next(key_hash) {
+                sharded.jobs.push_front(Job::Lane(left));
+            }
+        }
+    }
+}
+
+impl Run {
+    fn copy(whole: &Arc<Whole>, changes: &[Change<'_>]) -> Self {
+        let mut writes = RecordBuilder::with_capacity(changes.len() * 32);
+        changes.iter().for_each(|change| writes.push(change.write()));
+        let positions = changes.iter().map(Change::position).collect();
+        Self { whole: whole.clone(), key_hash: changes[0].key_hash(), writes, positions }
+    }
+
+    /// Installs this and the runs behind it, until the lane is empty.
+    fn replay_lane(self) {
+        let mut next = Some(self);
+        while let Some(Self { whole, key_hash, writes, positions }) = next {
+            let writes = positions.into_iter().zip(writes.record().writes());
+            let changes: Vec<_> = writes.map(|(at, write)| Change::new(at, write)).collect();
+            whole.ticket.install(&changes);
+            whole.finish_part();
+            next = whole.sharded.lanes.next(key_hash);
+        }
     }
 }
 
