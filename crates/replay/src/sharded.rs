@@ -94,6 +94,9 @@ impl Whole {
 impl Piece {
     fn replay(self, before_write: Option<&Hook>) {
         let changes = last_writes_by_key(&self.changes());
+        if self.index == 0 {
+            self.whole.ticket.sample();
+        }
         if let Some(hook) = before_write {
             changes.iter().for_each(|change| hook(change.position()));
         }

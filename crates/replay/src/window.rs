@@ -68,10 +68,14 @@ impl Ticket {
         self.install(&changes);
     }
 
+    /// Counts the batch towards the hottest keys. It is for whoever has just read its records.
+    pub(crate) fn sample(&self) {
+        self.window.store.sample(&self.batch);
+    }
+
     /// Says that all of the batch is installed. Dropping the ticket does not, because a batch that
     /// a panic has left half done must never be shown.
     pub(crate) fn finish(&self) {
-        self.window.store.sample(&self.batch);
         self.window.finish(self.batch.end().position);
     }
 }
