@@ -34,7 +34,7 @@ pub struct Change<'a> {
 
 impl<'a> Change<'a> {
     /// Hashes the key of a write of the record at `position`.
-    #[inline]
+    #[inline(always)]
     pub fn new(position: Position, write: Write<'a>) -> Self {
         Self { hash: Key::new(write.key().unwrap_or_default()).hash, position, write }
     }

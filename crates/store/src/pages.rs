@@ -9,7 +9,6 @@ use abreast_log::Position;
 use abreast_view::{Direction, FieldRange};
 use smallvec::SmallVec;
 
-use crate::prefetch::Intent;
 use crate::rows::{Context, Row, Rows, compare};
 use crate::tree::{Node, Page, Sweep, Target};
 
@@ -119,7 +118,6 @@ impl Pages {
     fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page) -> Option<Field>) {
         let mut growth = 0;
         self.root.edit(field, |page| {
-            page.rows.prefetch_for(Intent::Write);
             let before = page.bytes();
             let upper = change(page).map(|at| Page {
                 rows: page.rows.split_off(&at),

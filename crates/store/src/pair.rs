@@ -27,6 +27,17 @@ pub(crate) fn take<'a>(bytes: &mut &'a [u8]) -> Option<Pair<'a>> {
     Some((name, value_len.map(|_| value)))
 }
 
+/// The size of the pair at the front of `bytes`, if it is plain at a glance that its name sorts
+/// before any with this [`head`](crate::tree::head). What follows a short name can only hide that.
+#[inline(always)]
+pub(crate) fn size_if_before(bytes: &[u8], head: u64) -> Option<usize> {
+    let [name_len @ ..0x80, value_len @ ..0x80, front @ ..] = *bytes.first_chunk::<10>()? else {
+        return None;
+    };
+    let size = 2 + usize::from(name_len) + usize::from(value_len.saturating_sub(1));
+    (u64::from_be_bytes(front) < head).then_some(size)
+}
+
 /// No less than its encoded size, and hardly more.
 #[inline]
 pub(crate) fn size((name, value): Pair<'_>) -> usize {

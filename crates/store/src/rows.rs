@@ -12,6 +12,7 @@ use abreast_log::Position;
 use crate::pair;
 use crate::prefetch::Intent;
 use crate::prefix::Prefix;
+use crate::tree::head;
 
 /// One version of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,17 @@ impl<'a> Iterator for Iter<'a> {
 }
 
 impl<'a> Iter<'a> {
+    /// Steps over most of the rows before `field`, more quickly than they can be read.
+    #[inline]
+    fn skip_towards(mut self, field: &[u8]) -> Self {
+        let (head, position) = (head(field), size_of::<Position>());
+        while let Some(size) = self.0.get(position..).and_then(|at| pair::size_if_before(at, head))
+        {
+            self.0 = &self.0[position + size..];
+        }
+        self
+    }
+
     /// Each row, with the position of the version that replaces it.
     #[inline]
     pub(crate) fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
@@ -139,7 +151,7 @@ impl Rows {
             return self.bytes.len()..self.bytes.len();
         }
         let offset = |rows: &Iter<'_>| self.bytes.len() - rows.0.len();
-        let mut rows = self.iter();
+        let mut rows = self.iter().skip_towards(field);
         let mut found = offset(&rows)..offset(&rows);
         while let Some(row) = rows.next() {
             match compare(row.field, field) {
@@ -169,6 +181,10 @@ impl Rows {
         let (first, last) = context.batch;
         let place = self.locate(new.field);
         with_scratch(|scratch| {
+            if place.is_empty() {
+                new.encode(scratch);
+                return self.splice(place, scratch);
+            }
             let mut new = Some(new);
             for (old, replaced) in Iter(&self.bytes[place.clone()]).with_successors() {
                 if let Some(row) = new.take_if(|new| new.position < old.position) {

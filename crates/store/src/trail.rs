@@ -72,7 +72,7 @@ pub(crate) fn follow<'a>(
     goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>,
     mut cold: impl FnMut(Tag),
 ) {
-    let mut trails = SmallVec::<[Trail<'_>; 64]>::new();
+    let mut trails = SmallVec::<[Trail<'_>; 96]>::new();
     goals.for_each(|(shard, tag, goal)| trails.push(Trail::begin(shard, tag, goal)));
     let mut trails = &mut trails[..];
     while !trails.is_empty() {
@@ -91,7 +91,7 @@ pub(crate) fn follow<'a>(
 }
 
 impl<'a> Trail<'a> {
-    #[inline]
+    #[inline(always)]
     fn begin(shard: &'a Shard, tag: Tag, goal: Goal) -> Self {
         match goal {
             Goal::Member(_) | Goal::Insert(_) => {
@@ -106,7 +106,7 @@ impl<'a> Trail<'a> {
         Self { shard, tag, goal, step: Step::HeaderSlot }
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_step(&self) -> Option<Step<'a>> {
         let Shard { headers, collections, on_disk, .. } = self.shard;
         let intent = self.goal.intent();
@@ -156,7 +156,7 @@ impl<'a> Trail<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn enter(node: &Node, intent: Intent) -> Option<Step<'_>> {
     match node {
         Node::Page(page) => {
