@@ -75,6 +75,10 @@ pub struct Args {
     /// Threads that run the workload's reads flat out, each on a new snapshot
     #[arg(long, default_value_t = 0, help_heading = "Conditions")]
     pub(super) readers: u16,
+    /// Have the readers rest, and read each of the stores, in turns of 10 ms. Reports how much of its
+    /// rate the first store's replay keeps in each turn
+    #[arg(long, requires = "readers", help_heading = "Conditions")]
+    pub(super) in_turns: bool,
     /// EMULATE the classic design, which keeps one version of each object: drain replay for a
     /// snapshot this often, and pause it while a full digest is read. At 0 reads are as fresh as ours
     #[arg(long, value_name = "MS", conflicts_with = "seconds", help_heading = "Conditions")]

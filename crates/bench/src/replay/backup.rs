@@ -1,21 +1,17 @@
 //! A real store and its replay, with a note of all that they report.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use abreast_commands::Command;
 use abreast_log::{Batch, BatchHeader, Position};
 use abreast_replay::{Hook, Replay};
-use abreast_resp::{Protocol, Reply};
-use abreast_store::{Digest, Event, Pace, Store};
+use abreast_store::{Digest, Event, Store};
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
 use super::Args;
-use crate::workload::Workload;
 
 /// With no checkpoints nothing can be evicted, so the evictor is told that there is always room.
 const UNLIMITED_MEMORY: u64 = 64 << 30;
@@ -100,22 +96,5 @@ impl Backup {
                 None => self.news.1.wait(&mut news),
             }
         }
-    }
-
-    /// Runs the workload's reads, each on its own snapshot, until `stop`. Returns how many.
-    pub(super) fn read_until(&self, mut workload: Workload, stop: &AtomicBool) -> u64 {
-        let (mut reads, mut out) = (0, Vec::new());
-        while !stop.load(Ordering::Relaxed) {
-            let (read, mut snapshot) = (workload.next_read(0), self.store.snapshot(Pace::Patient));
-            let mut answered = true;
-            read.commands(workload.data(), &mut |args: &[&[u8]]| {
-                let command = Command::find(args[0]).expect("the workload's commands exist");
-                let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-                answered &= command.run(&mut snapshot, args, reply).is_ok();
-            });
-            reads += u64::from(answered);
-            out.clear();
-        }
-        reads
     }
 }

@@ -1,7 +1,6 @@
 //! The part of the benchmark that is timed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::thread::{Builder, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -14,6 +13,7 @@ use super::backup::Backup;
 use super::cpu::{Cpu, UNCOUNTED};
 use super::hooks::ClassicSnapshots;
 use super::log::{Placer, renamed};
+use super::readers::Readers;
 use super::report::{Delays, Figures, Sample};
 use crate::workload::{Dataset, Workload};
 
@@ -61,7 +61,11 @@ pub(super) fn time(
     data: &Arc<Dataset>,
     log: Log<'_>,
 ) -> anyhow::Result<Figures> {
-    let stop = &AtomicBool::new(false);
+    let stores = std::iter::once(backup).chain(controls).map(|backup| Some(&*backup.store));
+    let readers = &Readers::new(match args.in_turns {
+        true => std::iter::once(None).chain(stores).collect(),
+        false => stores.take(1).collect(),
+    });
     std::thread::scope(|scope| {
         let batches: Box<dyn Iterator<Item = Bytes>> = if let Some(seconds) = args.seconds {
             let (sender, batches) = sync_channel(MADE_AHEAD);
@@ -69,7 +73,7 @@ pub(super) fn time(
                 log.repeat(Duration::from_secs(seconds.into()), |b| sender.send(b).is_ok());
                 drop(sender);
                 // A thread that had ended could not be told from the store's.
-                while !stop.load(Ordering::Relaxed) {
+                while !readers.is_stopped() {
                     std::thread::sleep(Duration::from_millis(10));
                 }
             });
@@ -79,12 +83,12 @@ pub(super) fn time(
         };
         let reader = |index| {
             let workload = Workload::new(data.clone(), args.seed ^ u64::from(index), 0, 1);
-            spawn(scope, move || backup.read_until(workload, stop))
+            spawn(scope, move || readers.read(workload))
         };
-        let readers: Vec<_> = (0..args.readers).map(reader).collect();
-        let figures = submit_all(args, (backup, controls), batches);
-        stop.store(true, Ordering::Relaxed);
-        let reads: u64 = readers.into_iter().map(|r| r.join().expect("a reader panicked")).sum();
+        let threads: Vec<_> = (0..args.readers).map(reader).collect();
+        let figures = submit_all(args, (backup, controls), readers, batches);
+        readers.stop();
+        let reads: u64 = threads.into_iter().map(|r| r.join().expect("a reader panicked")).sum();
         figures.map(|f| Figures { reads_per_second: (reads as f64 / f.seconds) as u64, ..f })
     })
 }
@@ -99,6 +103,7 @@ fn spawn<'scope, T: Send + 'scope>(
 fn submit_all(
     args: &Args,
     (backup, controls): (&Backup, &[Backup]),
+    readers: &Readers<'_>,
     batches: impl Iterator<Item = Bytes>,
 ) -> anyhow::Result<Figures> {
     let (mut records, mut due, mut series) = (0, Vec::new(), Vec::new());
@@ -130,6 +135,7 @@ fn submit_all(
         records_per_second: (records as f64 / seconds) as u64,
         readable_per_second: (records as f64 / readable_seconds) as u64,
         reads_per_second: 0,
+        percent_kept: readers.rates_kept(&readable),
         cpu_ns_per_record: Cpu::now().per_record(cpu, records),
         delays: Delays::new(&due, &readable),
         series,

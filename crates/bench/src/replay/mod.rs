@@ -13,6 +13,7 @@ mod generate;
 mod hooks;
 mod log;
 mod model;
+mod readers;
 mod report;
 
 use std::process::ExitCode;

@@ -45,6 +45,8 @@ pub(super) struct Figures {
     /// Counting only until the last record was readable.
     pub(super) readable_per_second: u64,
     pub(super) reads_per_second: u64,
+    /// With readers in turns: how much of its rate replay keeps while they read each store.
+    pub(super) percent_kept: Vec<u64>,
     pub(super) cpu_ns_per_record: Cpu,
     #[serde(flatten)]
     pub(super) delays: Delays,
@@ -129,6 +131,9 @@ impl fmt::Display for Report {
         }
         if figures.reads_per_second > 0 {
             writeln!(f, "reads    {} a second", figures.reads_per_second)?;
+        }
+        if !figures.percent_kept.is_empty() {
+            writeln!(f, "kept     {:?}% of the rate, as each store is read", figures.percent_kept)?;
         }
         writeln!(
             f,
