@@ -8,17 +8,16 @@
 use abreast_log::{BatchHeader, Position, Write};
 use smallvec::SmallVec;
 
+use crate::Shared;
 use crate::key::{Key, SHARDS, Tag};
-use crate::memory::Memory;
+use crate::memory::{Memory, ShardGuard};
 use crate::rows::{Context, Row};
 use crate::shard::Shard;
 use crate::trail::{self, Goal};
-use crate::{Pace, Shared, tree};
+use crate::tree;
 
 /// How many writes are installed in one shard before its readers get a turn.
 const WRITES_A_TURN: usize = 64;
-/// How many are fetched before any is installed. Their pages have to fit in a core's cache.
-const FETCHED_AHEAD: usize = 256;
 /// How many shards a worker holds at once, to follow their [`trail`]s together.
 const GROUP: usize = 32;
 /// This many writes to one shard in one batch are hardly chance: they are to a busy key.
@@ -75,70 +74,62 @@ impl<'a> Change<'a> {
 }
 
 /// Neighbouring changes in one shard, and its index.
-type Run<'a> = (usize, &'a [Change<'a>]);
+type Turn<'a> = (usize, &'a [Change<'a>]);
 
 pub(crate) fn install(store: &Shared, batch: &BatchHeader, changes: &[Change<'_>]) {
-    let (memory, prefix) = (&store.memory, store.prefixes.current());
+    let prefix = store.prefixes.current();
     let context = Context { batch: (batch.first(), batch.end.position), prefix: &prefix };
-    let (mut quiet, mut busy) = (SmallVec::<[Run<'_>; GROUP]>::new(), Vec::new());
+    let mut turns = SmallVec::<[Turn<'_>; GROUP]>::new();
     let shard_of = |change: &Change<'_>| change.key().map(Key::shard);
     for run in changes.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
-        match shard_of(&run[0]) {
-            Some(index) if run.len() < BUSY_WRITES => quiet.push((index, run)),
-            Some(index) => busy.extend(run.chunks(FETCHED_AHEAD).map(|run| (index, run))),
-            None => run.iter().for_each(|wipe| {
-                (0..SHARDS).for_each(|index| memory.write(index).wipe(wipe.position, &prefix));
-            }),
+        if let Some(index) = shard_of(&run[0]) {
+            turns.extend(run.chunks(WRITES_A_TURN).map(|turn| (index, turn)));
+            continue;
+        }
+        for (wipe, index) in run.iter().flat_map(|wipe| (0..SHARDS).map(move |i| (wipe, i))) {
+            store.memory.write(index).wipe(wipe.position, &prefix);
         }
     }
-    let put_off = install_free(memory, &quiet, context);
+    let put_off = install_free(&store.memory, &turns, context);
     // By now most of these are free.
-    for run in install_free(memory, &put_off, context).into_iter().chain(busy) {
-        install_contended(memory, run, context);
+    for (index, turn) in install_free(&store.memory, &put_off, context) {
+        apply_group(&mut [(store.memory.write(index), turn)], context);
     }
 }
 
-/// Installs the runs whose shards are free, and returns the others. It holds several shards at a
+/// Installs the turns whose shards are free, and returns the others. It holds several shards at a
 /// time, but never waits for one, so it cannot deadlock.
-fn install_free<'a>(memory: &Memory, runs: &[Run<'a>], context: Context<'_>) -> Vec<Run<'a>> {
+fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -> Vec<Turn<'a>> {
     let mut put_off = Vec::new();
     let mut group = SmallVec::<[_; GROUP]>::new();
-    runs.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
-    for (at, &(index, run)) in runs.iter().enumerate() {
-        runs.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
+    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
+    for (at, &(index, turn)) in turns.iter().enumerate() {
+        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
         match memory.try_write(index) {
-            Some(shard) => group.push((shard, run)),
-            None => put_off.push((index, run)),
+            // A busy key's shard is wanted by other workers, so it is held for no one else's sake.
+            Some(shard) if turn.len() >= BUSY_WRITES => apply_group(&mut [(shard, turn)], context),
+            Some(shard) => group.push((shard, turn)),
+            None => put_off.push((index, turn)),
         }
-        if group.len() == GROUP || at + 1 == runs.len() {
-            trail::follow(group.iter().flat_map(|(shard, run)| goals(shard, run)), |_| {});
-            group.iter_mut().for_each(|(shard, run)| apply_all(shard, run, context));
+        if group.len() == GROUP {
+            apply_group(&mut group, context);
             group.clear();
         }
     }
+    apply_group(&mut group, context);
     put_off
 }
 
-/// Installs a run in a shard that others want. Most of a write is waiting for memory, and that is
-/// done as a reader, beside other workers and clients. Only the rest is done one worker at a time.
-fn install_contended(memory: &Memory, (index, run): Run<'_>, context: Context<'_>) {
-    if let Some(shard) = memory.read_at(index, Pace::Patient) {
-        run.chunks(WRITES_A_TURN).for_each(|turn| trail::follow(goals(&shard, turn), |_| {}));
-    }
-    for turn in run.chunks(WRITES_A_TURN) {
-        apply_all(&mut memory.write_first(index), turn, context);
-    }
-}
-
-#[inline]
-fn goals<'a>(shard: &'a Shard, run: &[Change<'_>]) -> impl Iterator<Item = (&'a Shard, Tag, Goal)> {
-    run.iter().map(move |change| (shard, Tag::of(change.hash), change.goal()))
-}
-
-fn apply_all(shard: &mut Shard, run: &[Change<'_>], context: Context<'_>) {
-    for change in run {
-        let key = change.key().expect("a wipe is in no shard's run");
-        apply(shard, key, change.position, change.write, context);
+fn apply_group(group: &mut [(ShardGuard<'_>, &[Change<'_>])], context: Context<'_>) {
+    let goals = group.iter().flat_map(|(shard, turn)| {
+        turn.iter().map(|change| (&**shard, Tag::of(change.hash), change.goal()))
+    });
+    trail::follow(goals, |_| {});
+    for (shard, turn) in group {
+        for change in *turn {
+            let key = change.key().expect("a wipe is in no shard's turn");
+            apply(shard, key, change.position, change.write, context);
+        }
     }
 }
 

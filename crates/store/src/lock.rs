@@ -7,7 +7,7 @@
 //! running when the lock comes free takes it.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
@@ -21,8 +21,6 @@ const SPIN: Duration = Duration::from_micros(30);
 const STAY_AWAKE: Duration = Duration::from_millis(1);
 /// How long a quick view waits for a holder that may be slow, since most turn out not to be.
 const WAIT_FOR_SLOW: Duration = Duration::from_micros(200);
-/// How long a reader gives way to writers that go first. One of them may have lost its core.
-const GIVE_WAY: Duration = Duration::from_micros(100);
 const POISONED: &str = "a thread panicked while changing a shard";
 
 /// Keeps a value out of the lock's cache line, which those who spin would take from its holder.
@@ -45,8 +43,6 @@ pub(crate) type ReadGuard<'a, T> = RwLockReadGuard<'a, Spaced<T>>;
 #[repr(C, align(64))]
 pub(crate) struct Lock<T> {
     waiting: AtomicU32,
-    /// Those of them that are writers who [go first](Self::write_first).
-    waiting_first: AtomicU16,
     /// The holder has no bound on its work.
     held_slowly: AtomicBool,
     value: RwLock<Spaced<T>>,
@@ -57,7 +53,6 @@ impl<T> Lock<T> {
         Self {
             value: RwLock::new(Spaced([0; 40], value)),
             waiting: 0.into(),
-            waiting_first: 0.into(),
             held_slowly: false.into(),
         }
     }
@@ -79,29 +74,14 @@ impl<T> Lock<T> {
     #[inline]
     pub(crate) fn read(&self, pace: Pace) -> Option<ReadGuard<'_, T>> {
         let block = || self.value.read().expect(POISONED);
-        let attempt = |waited| {
-            let gives_way = waited < GIVE_WAY && self.waiting_first.load(Relaxed) > 0;
-            if gives_way { None } else { self.try_read() }
-        };
-        attempt(Duration::ZERO).or_else(|| self.wait(pace, attempt, block))
+        self.try_read().or_else(|| self.wait(pace, || self.try_read(), block))
     }
 
     /// As [`read`](Self::read).
     #[inline]
     pub(crate) fn write(&self, pace: Pace) -> Option<WriteGuard<'_, T>> {
         let block = || self.guard(self.value.write().expect(POISONED));
-        self.try_write().or_else(|| self.wait(pace, |_| self.try_write(), block))
-    }
-
-    /// Waits only for the readers that are in already. Otherwise a writer gets in only when no
-    /// reader is, and a viral album's shard is seldom without one.
-    pub(crate) fn write_first(&self) -> WriteGuard<'_, T> {
-        self.try_write().unwrap_or_else(|| {
-            self.waiting_first.fetch_add(1, Relaxed);
-            let guard = self.write(Pace::Patient).expect("a patient caller waits");
-            self.waiting_first.fetch_sub(1, Relaxed);
-            guard
-        })
+        self.try_write().or_else(|| self.wait(pace, || self.try_write(), block))
     }
 
     /// For a caller that has other shards in hand: it keeps its core, and does not wait long.
@@ -137,20 +117,19 @@ impl<T> Lock<T> {
     fn wait<G>(
         &self,
         pace: Pace,
-        attempt: impl Fn(Duration) -> Option<G>,
+        attempt: impl Fn() -> Option<G>,
         block: impl FnOnce() -> G,
     ) -> Option<G> {
         self.waiting.fetch_add(1, Relaxed);
         let started = Instant::now();
         let guard = loop {
-            let waited = started.elapsed();
-            if let Some(guard) = attempt(waited) {
+            if let Some(guard) = attempt() {
                 break Some(guard);
             }
-            match pace == Pace::Quick && self.held_slowly.load(Relaxed) {
-                true if waited > WAIT_FOR_SLOW => break None,
-                false if waited > STAY_AWAKE => break Some(block()),
-                _ if waited > SPIN => std::thread::yield_now(),
+            match (started.elapsed(), pace == Pace::Quick && self.held_slowly.load(Relaxed)) {
+                (waited, true) if waited > WAIT_FOR_SLOW => break None,
+                (waited, false) if waited > STAY_AWAKE => break Some(block()),
+                (waited, _) if waited > SPIN => std::thread::yield_now(),
                 _ => spin(),
             }
         };

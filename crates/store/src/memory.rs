@@ -76,11 +76,6 @@ impl Memory {
         self.write_at(shard, Pace::Patient).expect("a patient caller waits")
     }
 
-    /// Locks a shard ahead of the readers that come meanwhile.
-    pub(crate) fn write_first(&self, shard: usize) -> ShardGuard<'_> {
-        self.guard(self.shards[shard].write_first())
-    }
-
     /// Locks a shard for a few tens of microseconds of background `work`. If that made anybody
     /// wait, it then stays away for a while, or for less if it is `urgent`.
     pub(crate) fn take_turn<T>(
