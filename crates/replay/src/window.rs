@@ -33,6 +33,8 @@ pub struct Holdup {
 
 pub(crate) struct Window {
     store: Arc<Store>,
+    /// The most bytes that may be in it, but for one batch.
+    limit: u64,
     state: Mutex<State>,
     moved: Condvar,
 }
@@ -82,7 +84,8 @@ impl Ticket {
 
 impl Window {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        Self { store, state: Mutex::default(), moved: Condvar::new() }
+        let limit = RUN_AHEAD_BYTES.min(store.checkpoint_bytes() * 2 / 3);
+        Self { store, limit, state: Mutex::default(), moved: Condvar::new() }
     }
 
     /// Waits for room, and adds the next batch.
@@ -90,10 +93,9 @@ impl Window {
         while self.store.is_congested() {
             std::thread::sleep(Duration::from_millis(1));
         }
-        let limit = RUN_AHEAD_BYTES.min(self.store.checkpoint_bytes() * 2 / 3);
         let header = *batch.header();
         let mut state = self.state.lock();
-        self.moved.wait_while(&mut state, |state| state.bytes >= limit);
+        self.moved.wait_while(&mut state, |state| state.bytes >= self.limit);
         let last = state.batches.back().map_or_else(|| self.store.readable(), |b| b.header.end);
         assert_eq!(header.first(), last.position.next(), "batches are submitted in order");
         state.bytes += header.batch_size() as u64;
@@ -111,8 +113,10 @@ impl Window {
             state.bytes -= header.batch_size() as u64;
             state.batches.pop_front();
         }
+        // Waking the submitter for each batch would cost it more than all the rest of its work.
+        let has_room = state.bytes <= self.limit - self.limit / 16;
         drop(state);
-        if index == 0 {
+        if index == 0 && has_room {
             self.moved.notify_all();
         }
     }

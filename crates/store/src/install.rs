@@ -16,8 +16,9 @@ use crate::shard::Shard;
 use crate::trail::{self, Goal};
 use crate::tree;
 
-/// How many writes are installed in one shard before its readers get a turn.
-const WRITES_A_TURN: usize = 64;
+/// How many writes are installed in one shard before its readers get a turn. Their pages fit in the
+/// core's nearest cache.
+const WRITES_A_TURN: usize = 32;
 /// How many shards a worker holds at once, to follow their [`trail`]s together.
 const GROUP: usize = 32;
 /// This many writes to one shard in one batch are hardly chance: they are to a busy key.

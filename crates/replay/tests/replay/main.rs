@@ -3,6 +3,7 @@
 mod digests;
 mod equivalence;
 mod held;
+mod viral;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
