@@ -5,12 +5,15 @@
 #   scripts/bench-replay.sh            everything
 #   scripts/bench-replay.sh GROUP…     only these groups; they are listed in replay/measure.py
 #   scripts/bench-replay.sh --redraw   only the plots, from the figures in docs/img/replay/
+#
+# ABREAST names a program that is built already, and REPEATS=N reports the fastest of N runs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh python3-matplotlib
 if [[ ${1:-} != --redraw ]]; then
-  make build
+  [[ -n ${ABREAST:-} ]] || make build
+  mkdir -p target
   for group in ${*:-$(scripts/replay/measure.py --list)}; do
     scripts/replay/measure.py "$group" | tee "target/replay-$group.csv"
     mv "target/replay-$group.csv" "docs/img/replay/$group.csv"

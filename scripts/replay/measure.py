@@ -17,6 +17,8 @@ from pathlib import Path
 ABREAST = os.environ.get("ABREAST", Path(__file__).parents[2] / "target/release/abreast")
 # Long enough for sixteen workers to be timed, with nothing but replay running.
 ALONE = "--no-checkpoints --records 2000000"
+# On a shared machine, others can only slow a run down, so the fastest of several is reported.
+REPEATS = int(os.environ.get("REPEATS", 1))
 
 
 def row(*cells):
@@ -32,19 +34,24 @@ def abreast(arguments):
 def table(runs):
     """Each run is a series, its x and the options. Rates are in thousands a second, the CPU time
     of each stage in nanoseconds a record, and delays in milliseconds."""
-    row("series,x,rate,submit,analyse,replay,store,stall,lag_max,stale,reads")
-    for series, x, options in runs:
-        got = abreast(f"bench replay {options}")
+    row("series,x,rate,readable,submit,analyse,replay,store,stall,lag_max,stale,reads,percent_kept")
+    runs = list(runs)
+    rounds = [[abreast(f"bench replay {options}") for *_, options in runs] for _ in range(REPEATS)]
+    for (series, x, _), results in zip(runs, zip(*rounds)):
+        got = max(results, key=lambda got: got["readable_per_second"])
+        rates = (got[name] // 1000 for name in ["records_per_second", "readable_per_second"])
         delays = (got[name] for name in ["longest_stall_ms", "lag_max_ms", "stale_ms"])
-        row(series, x, got["records_per_second"] // 1000, *got["cpu_ns_per_record"].values(),
-            *delays, got["reads_per_second"] // 1000)
+        row(series, x, *rates, *got["cpu_ns_per_record"].values(), *delays,
+            got["reads_per_second"] // 1000, " ".join(map(str, got["percent_kept"])))
 
 
 def workers():
-    """Replay's own limit, by strategy and workers."""
-    counts = {"serial": [1], "graph": [2, 4, 16], "sharded": [1, 4, 8, 16, 28]}
-    table((f"{strategy} {load}", n, f"{ALONE} --workload {load} --replay {strategy} --replay-threads {n}")
-          for load in ["uniform", "viral"] for strategy in counts for n in counts[strategy])
+    """Replay's own limit, by strategy and workers. In the control each worker has its own store."""
+    counts = {"serial": [1], "graph": [4, 16], "sharded": [1, 4, 8, 16, 28]}
+    control = "--no-checkpoints --records 1000000 --workload uniform --replay-threads 1 --stores 16"
+    table([*((f"{name} {load}", n, f"{ALONE} --workload {load} --replay {name} --replay-threads {n}")
+             for load in ["uniform", "viral"] for name in counts for n in counts[name]),
+           ("control uniform", 16, control)])
 
 
 def heat():
@@ -71,18 +78,37 @@ def pauses():
     paced = "--rate 400000 --records 1200000 --replay-threads 8 --memory-mib 8192"
     upsets = ["many-keys", "many-members", "delete-album", "held-worker"]
     busy = "--readers 8 --upset full-digest"
-    flat_out = "--records 3000000 --replay-threads 4 --memory-mib 4096"
     table([("paced", "calm", paced),
            *(("paced", upset, f"{paced} --upset {upset}") for upset in upsets),
            ("paced", "readers", f"{paced} {busy}"),
-           ("flat out", "calm", flat_out),
-           ("flat out", "readers", f"{flat_out} {busy}")])
+           ("classic paced", "readers", f"{paced} {busy} --classic-snapshots 10")])
+
+
+def snapshots():
+    """Four workers flat out, with and without readers; and sixteen, with the classic pauses."""
+    four = "--records 3000000 --replay-threads 4 --memory-mib 8192"
+    busy = "--readers 8 --upset full-digest"
+    sixteen = f"{ALONE} --replay-threads 16"
+    table([("four", "calm", four),
+           ("four", "readers and digest", f"{four} {busy}"),
+           ("four", "readers in turns", f"{four} {busy} --in-turns"),
+           ("four", "control", f"{ALONE} --replay-threads 4 --readers 8 --in-turns --stores 2"),
+           ("classic four", "readers and digest", f"{four} {busy} --classic-snapshots 10"),
+           ("sixteen", "calm", sixteen),
+           *(("classic sixteen", ms, f"{sixteen} --classic-snapshots {ms}") for ms in [0, 1, 10])])
 
 
 def stages():
     """The stages that all workers share, alone; and the contract's default run."""
-    table([("empty", 16, "--empty --no-checkpoints --records 100000000 --replay-threads 16"),
+    empty = "--empty --no-checkpoints --records 30000000"
+    table([*(("empty", n, f"{empty} --replay-threads {n}") for n in [1, 4, 16]),
            *(("default", n, f"--replay-threads {n}") for n in [1, 4, 16])])
+
+
+def half():
+    """Replay and checkpoints together on half as many cores as the primary has in `lag`."""
+    os.sched_setaffinity(0, range(6))
+    table([("six cores", 3, "--records 6000000 --replay-threads 3 --memory-mib 4096")])
 
 
 def sustained():
@@ -181,7 +207,7 @@ def catch_up():
     lags("--rate 400000 --seconds 26", stop=range(3, 13))
 
 
-GROUPS = [workers, heat, emulated, pauses, stages, sustained, lag, catch_up]
+GROUPS = [workers, heat, emulated, pauses, snapshots, stages, half, sustained, lag, catch_up]
 
 if __name__ == "__main__":
     by_name = {group.__name__: group for group in GROUPS}
