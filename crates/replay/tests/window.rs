@@ -159,6 +159,12 @@ fn share_a_lane(workers: u64) {
 }
 
 #[test]
-fn three_workers_at_one_lane_in_every_order() {
-    shuttle::check_dfs(|| share_a_lane(3), None);
+fn two_workers_at_one_lane_in_every_order() {
+    shuttle::check_dfs(|| share_a_lane(2), None);
+}
+
+#[test]
+fn five_workers_at_one_lane_in_many_orders() {
+    let scheduler = shuttle::scheduler::RandomScheduler::new_from_seed(1, 20_000);
+    shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| share_a_lane(5));
 }

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::Shared;
 use crate::key::{Key, SHARDS, Tag};
 use crate::memory::{Memory, ShardGuard};
+use crate::prefetch::Intent;
 use crate::rows::{Context, Row};
 use crate::shard::Shard;
 use crate::trail::{self, Goal};
@@ -103,9 +104,9 @@ pub(crate) fn install(store: &Shared, batch: &BatchHeader, changes: &[Change<'_>
 fn install_free<'a>(memory: &Memory, turns: &[Turn<'a>], context: Context<'_>) -> Vec<Turn<'a>> {
     let mut put_off = Vec::new();
     let mut group = SmallVec::<[_; GROUP]>::new();
-    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index));
+    turns.iter().take(GROUP).for_each(|(index, _)| memory.prefetch(*index, Intent::Write));
     for (at, &(index, turn)) in turns.iter().enumerate() {
-        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later));
+        turns.get(at + GROUP).inspect(|(later, _)| memory.prefetch(*later, Intent::Write));
         match memory.try_write(index) {
             // A busy key's shard is wanted by other workers, so it is held for no one else's sake.
             Some(shard) if turn.len() >= BUSY_WRITES => apply_group(&mut [(shard, turn)], context),

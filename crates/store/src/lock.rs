@@ -12,7 +12,7 @@ use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
 use crate::Pace;
-use crate::prefetch::{prefetch, prefetch_for_writing};
+use crate::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 /// Several usual holds. After this a waiter offers its core, in case the holder needs it.
 const SPIN: Duration = Duration::from_micros(30);
@@ -57,16 +57,17 @@ impl<T> Lock<T> {
         }
     }
 
-    /// Even a reader writes to the lock.
+    /// Prefetches what is written: the lock, even by a reader, and the value's first cache line.
     #[inline]
-    pub(crate) fn prefetch_lock(&self) {
-        prefetch_for_writing(&raw const self.waiting, 1);
+    pub(crate) fn prefetch_front(&self, intent: Intent) {
+        let lines = if intent == Intent::Write { 2 } else { 1 };
+        prefetch_for_writing(&raw const self.waiting, lines * align_of::<Self>());
     }
 
     /// Prefetches the lock and what it guards.
     #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.prefetch_lock();
+    pub(crate) fn prefetch(&self, intent: Intent) {
+        self.prefetch_front(intent);
         prefetch(self);
     }
 

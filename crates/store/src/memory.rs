@@ -11,6 +11,7 @@ use crate::filter::Filter;
 use crate::heat::Thermometer;
 use crate::key::SHARDS;
 use crate::lock::{Lock, ReadGuard, WriteGuard};
+use crate::prefetch::Intent;
 use crate::shard::Shard;
 use crate::{Options, Pace};
 
@@ -45,13 +46,13 @@ impl Memory {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, shard: usize) {
-        self.shards[shard].prefetch();
+    pub(crate) fn prefetch(&self, shard: usize, intent: Intent) {
+        self.shards[shard].prefetch(intent);
     }
 
     #[inline]
     pub(crate) fn prefetch_lock(&self, shard: usize) {
-        self.shards[shard].prefetch_lock();
+        self.shards[shard].prefetch_front(Intent::Write);
     }
 
     /// Only a quick caller is ever refused.

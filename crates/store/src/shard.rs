@@ -17,6 +17,7 @@ use crate::rows::{Context, Row};
 #[derive(Debug)]
 pub(crate) struct Miss;
 
+/// What a write changes lies in its first cache line.
 #[derive(Debug)]
 #[repr(C)]
 pub(crate) struct Shard {

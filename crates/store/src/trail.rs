@@ -31,7 +31,7 @@ pub(crate) enum Goal {
 
 impl Goal {
     #[inline]
-    fn intent(self) -> Intent {
+    pub(crate) fn intent(self) -> Intent {
         match self {
             Self::Read | Self::Member(_) => Intent::Read,
             Self::Update | Self::Replace(_) | Self::Insert(_) => Intent::Write,

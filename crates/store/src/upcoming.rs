@@ -40,10 +40,11 @@ impl<'a> Upcoming<'a> {
     pub fn add(&mut self, key: &[u8], written: bool) {
         let hash = Key::new(key).hash;
         if !is_recent(hash) {
+            let goal = if written { Goal::Update } else { Goal::Read };
             // This much needs no lock, so it arrives while the caller goes on parsing.
-            self.memory.prefetch(shard_of(hash));
+            self.memory.prefetch(shard_of(hash), goal.intent());
             self.make_room();
-            self.goals.push((hash, if written { Goal::Update } else { Goal::Read }));
+            self.goals.push((hash, goal));
         }
     }
 
