@@ -110,7 +110,11 @@ async fn send_round(
     link.receiver.receive::<Receipt>().await?;
     let mut pace = Pace { rate, total, sent: 0, room_for_log: shared.room_for_log() };
     for name in new {
-        send_file(shared, link, (&dir, name), mark, &mut pace).await?;
+        let path = dir.join(&name);
+        send_file(shared, link, (&path, name), mark, &mut pace).await?;
+        // Now it need take no room once the store has merged it away. No sooner: the store cuts
+        // pieces off such a file, even an open one, unless it has another name.
+        fs::remove_file(path)?;
     }
     link.sender.send(&Part::End(mark)).await?;
     Ok(mark)
@@ -119,13 +123,11 @@ async fn send_round(
 async fn send_file(
     shared: &Shared,
     link: &mut Link,
-    (dir, name): (&Path, String),
+    (path, name): (&Path, String),
     mark: Mark,
     pace: &mut Pace,
 ) -> io::Result<()> {
-    let mut file = File::open(dir.join(&name))?;
-    // Once it is sent, it need take no room here after the store has merged it away.
-    fs::remove_file(dir.join(&name))?;
+    let mut file = File::open(path)?;
     let size = file.metadata()?.len();
     link.sender.send(&Part::File { name, size }).await?;
     let mut chunk = vec![0; CHUNK_SIZE.min(size) as usize];

@@ -2,12 +2,13 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_store::Pace;
 
-use crate::harness::{Cluster, PLENTY, eventually, get, name, put, unsuspecting};
+use crate::harness::{Cluster, PLENTY, eventually, get, name, noise, put, unsuspecting};
 
 /// With segments of 256 KiB and little data, a node with this much free is short, but not out.
 const SHORT: u64 = 2 << 20;
@@ -121,6 +122,28 @@ fn a_backup_whose_checkpoints_are_ahead_of_the_primarys_is_sent_one_copy() {
         assert_eq!(copies.len(), 1);
         cluster.check();
     }
+}
+
+/// The store deletes a merged table by cutting pieces off its end, unless it has another name.
+#[test]
+fn a_table_keeps_a_second_name_while_it_is_sent() {
+    const SIZE: u64 = 48 << 20;
+    let cluster = Cluster::start_with(unsuspecting(), Some(32 << 20));
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+    assert!(cluster.is_saved(&service, put(&service, b"large", &noise(7, SIZE as usize)).unwrap()));
+    cluster.check();
+    let mut tables = fs::read_dir(cluster.dir(primary).join("store")).unwrap().flatten();
+    let table = tables.find(|table| table.metadata().is_ok_and(|it| it.len() >= SIZE)).unwrap();
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    let (names, arrived) = eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+        let copy = scratches.next()?.path().join(table.file_name());
+        let names = copy.exists().then(|| table.metadata().unwrap().nlink())?;
+        Some((names, copy.metadata().map_or(SIZE, |copy| copy.len())))
+    });
+    // Less than half of it fits in the sockets.
+    assert!(names > 1 || arrived > SIZE / 2, "it had one name after {arrived} bytes");
+    cluster.check();
 }
 
 /// Writes so many kibibytes that do not compress.
