@@ -27,7 +27,7 @@ pub(crate) trait Job {
     fn scope(&self) -> Scope;
     /// Does the work and writes one reply.
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted>;
-    /// The same, in a transaction that has yet to lock its hot keys.
+    /// The same, in a transaction that may have yet to lock its hot keys.
     fn run_in_stages(
         &mut self,
         transaction: &mut Transaction<'_>,
@@ -118,8 +118,8 @@ fn read(
     Ok(Outcome::Read(snapshot.end().position))
 }
 
-fn transact(
-    job: &mut impl Job,
+fn transact<J: Job>(
+    job: &mut J,
     store: &Store,
     sequencer: &Sequencer,
     pace: Pace,
@@ -130,23 +130,27 @@ fn transact(
         return Ok(Outcome::Refused(closed));
     }
     let start = reply.mark();
-    let mut attempt = |is_first: bool| {
-        if is_first {
-            let mut transaction =
-                store.begin(sequencer, job.scope().in_stages(), wall_ms(), pace)?;
-            job.run_in_stages(&mut transaction, reply)?;
-            return Ok(transaction.commit());
-        }
+    let rehearse = |job: &mut J, reply: &mut Reply<'_>| {
         reply.rewind(start);
-        job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)?;
-        reply.rewind(start);
-        let mut transaction = store.begin(sequencer, job.scope(), wall_ms(), pace)?;
-        job.run(&mut transaction, reply).map(|()| transaction.commit())
+        job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)
     };
-    // Most jobs find all that they need in memory, and their hot keys soon free.
+    let attempt = |job: &mut J, reply: &mut Reply<'_>, in_stages: bool| {
+        reply.rewind(start);
+        let scope = if in_stages { job.scope().in_stages() } else { job.scope() };
+        let mut transaction = store.begin(sequencer, scope, wall_ms(), pace)?;
+        job.run_in_stages(&mut transaction, reply).map(|()| transaction.commit())
+    };
     let committed = match pace {
-        Pace::Quick => attempt(true).or_else(|Interrupted| attempt(false))?,
-        Pace::Patient | Pace::Ahead => attempt(false)?,
+        // Most jobs find all that they need in memory, and their hot keys soon free. One that is not
+        // in stages can make all the others give up, so if they followed it there would be no end.
+        Pace::Quick => attempt(job, reply, true).or_else(|Interrupted| {
+            rehearse(job, reply)?;
+            attempt(job, reply, true).or_else(|Interrupted| attempt(job, reply, false))
+        })?,
+        Pace::Patient | Pace::Ahead => {
+            rehearse(job, reply)?;
+            attempt(job, reply, false)?
+        }
     };
     match committed {
         Ok(position) => Ok(Outcome::Tentative(position)),

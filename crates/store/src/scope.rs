@@ -115,11 +115,12 @@ impl<'a> Locks<'a> {
     }
 
     /// Takes the next stage's shards. They are out of order with those in hand, and threads may
-    /// disagree on which are which, so this gives up rather than deadlock.
-    pub(crate) fn acquire_more(&mut self, memory: &'a Memory) -> Result<(), Interrupted> {
+    /// disagree on which are which, so rather than deadlock this gives up, and says on which.
+    pub(crate) fn acquire_more(&mut self, memory: &'a Memory) -> Result<(), usize> {
         let next = self.0.iter().filter(|claim| claim.shard.is_none()).map(|c| c.heat).min();
         for claim in self.0.iter_mut().filter(|claim| Some(claim.heat) == next) {
-            claim.shard = Some(memory.write_soon(claim.index.into()).ok_or(Interrupted)?);
+            let index = claim.index.into();
+            claim.shard = Some(memory.write_soon(index).ok_or(index)?);
         }
         Ok(())
     }

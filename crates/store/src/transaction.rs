@@ -9,7 +9,7 @@
 //! A hot key's lock is what limits the primary, so a transaction may run *in stages*: first the work
 //! on its cold keys, then on the hot ones, and last on the hottest. Its locks only grow until it has
 //! its position, so the argument above still holds. But they are taken out of order, so the later
-//! stages wait only briefly, and if that fails the transaction is run again in one.
+//! stages wait only briefly, and if that fails the transaction is run again.
 //!
 //! Nor should a lock be held across a disk read. A transaction that misses the cache is dropped,
 //! and *rehearsed* on a snapshot, with no locks, to bring in what it needs.
@@ -73,10 +73,14 @@ impl<'a> Transaction<'a> {
         self.reader.locks.as_ref().is_none_or(|locks| locks.holds(Key::new(key).shard()))
     }
 
-    /// Begins the next stage. If that is interrupted, try again without stages.
+    /// Begins the next stage. If that is interrupted, the transaction must be dropped.
     pub fn lock_more(&mut self) -> Result<(), Interrupted> {
-        if let Some(locks) = &mut self.reader.locks {
-            locks.acquire_more(&self.reader.store.memory)?;
+        let Reader { locks, store, .. } = &mut self.reader;
+        if let Some(Err(taken)) = locks.as_mut().map(|locks| locks.acquire_more(&store.memory)) {
+            // Its holder may want one of ours, or have no core. Either way, keep out of its way.
+            *locks = None;
+            drop(store.memory.read_at(taken, Pace::Quick));
+            return Err(Interrupted);
         }
         // As at the start.
         if self.sequencer.is_closed() { Err(Interrupted) } else { Ok(()) }
@@ -274,5 +278,33 @@ impl Overlay<'_> {
             }
         }
         stored.map_or(ControlFlow::Continue(()), |(field, value)| visit(field, value))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Epoch;
+
+    use super::*;
+    use crate::{Options, Store};
+
+    #[test]
+    fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::default(), |_| {}).unwrap();
+        let sequencer = Sequencer::new(store.readable(), Epoch(1));
+        let scope = |keys: &[&str]| {
+            let mut scope = Scope::default();
+            keys.iter().for_each(|key| scope.add(key.as_bytes()));
+            scope
+        };
+        let in_stages = |keys| store.begin(&sequencer, scope(keys).in_stages(), 0, Pace::Quick);
+        (0..100).for_each(|_| drop(in_stages(&["hot"])));
+
+        let _holder = store.begin(&sequencer, scope(&["hot"]), 0, Pace::Patient).unwrap();
+        let mut waiter = in_stages(&["cold", "hot"]).unwrap();
+        assert!(waiter.has_locked(b"cold") && !waiter.has_locked(b"hot"));
+        assert_eq!(waiter.lock_more(), Err(Interrupted));
+        assert!(store.shared.memory.try_read(Key::new(b"cold").shard()).is_some());
     }
 }
