@@ -46,6 +46,10 @@ threads than the rate needs. I had guessed that more threads would be harmless: 
 Mio rounds its timeouts up to a millisecond, which would swamp a light load's latency. The thread
 sleeps in `ppoll` on mio's descriptor instead, and is 0.04 ms late at the median and 0.1 ms at p99.
 
+Its threads are counted for the height of a burst: with `--burst 3` it used to have a third of what it needed. That is no gain of the server's, and on a busy machine
+the bursts were still not fresh (p99 of acks 179 ms before, 103 after). Touching a page's expected texts together, and building its
+`MGET` without allocating, gave 6.3, 5.8, 5.8 and 5.0 µs against 6.5, 6.0, 5.8 and 5.0, side by side. That was not kept.
+
 ## Being fair to Valkey
 
 `WAITAOF` blocks its connection, so one behind every write makes a connection's writes take turns at

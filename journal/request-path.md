@@ -25,6 +25,34 @@ ignored by the store. The primary's system time rose, we think because replies w
 **Wrong guess:** that the second parse mattered. In a profile the server and the parser are about a tenth of a pipelined request, and the rest
 waits for the store's memory. Without pipelining the kernel has 55%, in one read and one write a request.
 
+## A second round
+
+Side by side again, with the data in `/dev/shm`: three client threads, one backup, 70,000 writes/s with their reads, `1da4b5a` against `5453f05`. A key's shard is now asked for while parsing goes on,
+arguments and fields are copied less, a transaction's cold shards are all written before any is unlocked, and [the sequencer and hot keys changed](slowest-requests.md#4-the-viral-albums-lock).
+
+| client threads' µs a write | before | after |
+| --- | --- | --- |
+| primary | 12.7; 12.0; 12.1 | 11.2; 12.3; 11.8 |
+| backup | 5.7; 6.6; 6.3 | 5.4; 6.0; 5.9 |
+
+That is **4% and 7%, far less than was hoped**. With three backups at 300,000 a second, run in turn, no gain showed at all: 8.2 and 10.0 before, 9.3 and 9.6 after.
+What is left is flat: a sixth is waiting for prefetches, a fifth is the kernel, and nothing else has 4%. Sharing and waking cost more than any function:
+at 80,000 a second, two threads took 9.7 to 9.9 µs a write and eight took 12.2 to 12.9.
+
+**As the data grows** from about 1 million writes to 11 million, at 200,000 a second, the primary went from 11.0 to 13.3 µs and its one backup from 6.0 to 8.2 (one run each, under the profiler).
+Half of each rise is in following trails: more collections have spilled, and pages of comments have more texts to fetch, we infer.
+
+### Thousands of connections
+
+With `--connections 1000 --pipeline 1` at 100,000 a second, a write and its reads cost the generator 47 to 60 µs, 85% of it in the kernel. The primary takes 31 to 39, and each backup 15 to 18,
+about 60% of it in the kernel. Twice that rate at those costs is more than the generator's ten threads, and with replay more than 32 cores. It is carried only because requests queue and go several at a time.
+Acks' median and p99 were then 64 and 301 ms before, and 36 and 157 after, of which the generator was 5 and 30, and 4 and 25, late in sending (one run each, on a busy machine). **It is not fresh.**
+
+| option | |
+| --- | --- |
+| warm keys across connections | not built: trails are 5% of this profile |
+| **a thread with many busy connections [naps](../crates/server/src/naps.rs) for up to 0.25 ms** | kept. In three pairs: a third as many switches, 4 to 7% less CPU on the primary, 3 to 6% on a backup and 9 to 16% in whoever sends. The median answer takes 0.5 ms longer |
+
 ## Not done
 
 - *Warming across the connections that are ready together.* Warming is a tenth of an unpipelined request, so that is the most it could save. The
@@ -43,6 +71,8 @@ An overloaded node should say `TRYAGAIN`, and a bulk load, which retries nothing
 | many connections have waited long | so have sixteen loaders side by side |
 | the queue keeps growing | it grows only until TCP stops the sender. From then on it grows in the client, unseen, and looks just like a loader's |
 | **the client has asked, with `CLIENT MAX-DELAY`, and the node has been behind with it for that long** | chosen: only the client knows which it is |
+
+`--max-delay-ms` sets it for all of a node's clients. It is off by default, since any default would fail a `redis-cli --pipe` that runs for longer, and that retries nothing.
 
 Offered 130,000 writes a second with their reads, for 10 s:
 

@@ -51,6 +51,39 @@ From 65 s on, 400,000 also fills the cores: 76 µs a write with merges, of the 8
 
 ## 4. The viral album's lock
 
-It holds writes alone to 840,000–940,000 a second, where `uniform` reaches 1.3 to 1.4 million. At 400,000, waiting for it is a tenth of the client threads' time, so it was left.
-Running each key on its own thread (Calvin, Bohm) was not built, since every batch would then wait for the slowest thread, on machines that take cores away.
-Cheaper things to try first: run a block's cold commands before locking its hot keys, and copy records outside the sequencer's lock.
+It held writes alone to 840,000–940,000 a second, where `uniform` reached 1.3 to 1.4 million. Running each key on its own thread (Calvin, Bohm) was not built,
+since every batch would then wait for the slowest thread, on machines that take cores away.
+
+These figures are from a machine that other work kept busy, with the data in memory (`/dev/shm`): writes only, one backup, 16 threads, a closed loop of 4 s.
+Runs of one program differed by a factor of two, so beside the mean is the best fifth of a second. The first four rows were run in turn, at a quiet moment and before batches were packed.
+
+| attempt | thousands a second: mean, best | |
+| --- | --- | --- |
+| as it was | 889, 1,067 | |
+| 1. a lane for each thread in the sequencer (`0fddc90`) | 963, 1,031; on `uniform` 1,335, 2,131 | kept: it is what helped `uniform` |
+| 2. a block's cold commands first, then all its hot keys at once (`4f3f0a4`) | 900, 1,098 | no gain by itself |
+| 3. the hottest shard in a stage of its own, last (`3b170f3`) | 1,097, 1,491 | kept |
+
+Later pairs, before all this (`1da4b5a`) → after it (`a7b6cb0`), with packing and under more load:
+
+| | mean | best | clients' threads, µs a write |
+| --- | --- | --- | --- |
+| `viral`, 16 threads | 595 → 603; 523 → 727 | 707 → 879; 756 → 1,240 | 16.3 → 10.9; 18.2 → 12.0 |
+| `viral`, 4 threads | 490 → 376; 401 → 593 | 563 → 659; 521 → 627 | 7.8 → 6.6; 8.2 → 6.3 |
+| `uniform`, 16 threads | 569 → 754 | 730 → 1,476 | 24.0 → 7.2 |
+
+So **three times the rate of 4 threads was missed**: by the best figures it is 1.3 to 2.0 times.
+
+**What failed.** A stage waits 0.2 ms at most, since its locks are out of order. At first a transaction that gave up was run again in plain order. But one that holds the album's counter and waits
+for its likes makes all the others give up, and they then did the same. Two runs of eight cost 20 and 35 µs a write, and the others 10 to 14; that this was the cause is inferred. Now it waits with nothing
+held and tries in stages once more (`a7b6cb0`), and seven runs of seven cost 10.6 to 12.0. Keeping each record's size in front of it in its lane cost the sealer 0.16 µs a record, for waiting on each in turn (`d67a0bb`).
+
+**What remains.** Medians in µs, for a viral transaction on 16 threads, from a build that read the clock between the steps:
+
+| its hot keys' commands | waiting for the hottest | the counter | encoding, position | installing the counter | installing the rest that is hot |
+| --- | --- | --- | --- | --- | --- |
+| 1.6 | 0.2 | 0.7 | 0.3 | 0.2 | 0.9 |
+
+The counter is now held for 1.3 µs, but the set of likes for all 4.0, and 11% of writes want that: a ceiling of 2.2 million, before hand-offs. Waiting for it is a quarter of the threads' time.
+Fetching a stage's headers together as it begins only moved time between these columns, and not fetching the hot set's members beforehand made the first 2.2. Neither was committed.
+The sealer, at 0.5 to 0.7 µs a record with its share of the packing, stops at 1.4 to 2 million too. Handing blocks to the lock's holder was not built, as it could gain little before that.

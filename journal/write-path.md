@@ -11,7 +11,7 @@ single runs of 4 to 20 s unless said. Machines of the same kind differed by 20%,
 | --- | --- |
 | optimistic, with retries | not built: a fifth of the transactions write one counter, and would mostly abort |
 | one thread executes | not built: a transaction holds its locks for 3.5 µs on one thread, which caps it near 290,000 |
-| **lock the keys' shards in order** | built: Redis's commands name their keys, so there are no aborts and no deadlocks |
+| **lock the keys' shards in order** | built: Redis's commands name their keys, so there are no aborts and no deadlocks. Hot keys are now [locked last](slowest-requests.md#4-the-viral-albums-lock) |
 | order a batch first, then run each key's commands on that key's thread (Calvin, Bohm) | not built: see the end, and [slowest-requests.md](slowest-requests.md) |
 
 ## What was in the way, in the order found

@@ -1,6 +1,6 @@
 //! Writing on the primary.
 //!
-//! A Redis command names its keys, so a transaction locks their shards before it starts, in
+//! A Redis command names its keys, so a transaction locks their shards before it uses them, in
 //! order, and can neither deadlock nor conflict. It reads the newest versions, committed or not,
 //! and gathers its writes aside. Only when it is complete does it take a position, and it installs
 //! its writes before it lets go. So records that touch one object get positions in the order they
