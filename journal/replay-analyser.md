@@ -35,3 +35,23 @@ throughout and eviction fell behind, so that is not a rate that can be held.
 
 **Later.** The table with its tags in its slots was built, as part of [a new memory layer](log-structured-headers.md). Uniform went to 1.23 / 9.4 million/s and viral to 7.8.
 One worker gained more than sixteen did, so the ratio is still missed, at 7.6 and 8.8 in two runs.
+
+## A third attempt at sixteen over one
+
+- **The batch itself was cold.** A quarter of a worker's time went on stepping from record to record in bytes that another core had received. Batches now come packed, and a worker
+  unpacks its own, which costs about 0.25 µs a record and leaves it in that core's cache.
+- **Lines were fetched twice,** first to be read and then to be written. Trails now say which they are for, and a shard's open chunk lies in the shard. With links written in place,
+  which had been waiting for all earlier stores, sixteen workers gained 5 to 17% in runs in turn, and a paced backup 5% (2.43 to 2.31 µs, side by side on a busy machine).
+- **The submitter** was woken for every batch when the window was full, which was most of its 57 ns a record. It now waits for a sixteenth of the window.
+
+**The profile** is nearly the same for one worker and sixteen: following trails and installing 23 to 30%, taking locks 13%, unpacking 12%, growing indexes 3%. The kernel's share rises from
+1% to 15% (on a busy machine, so some of it is yielding). Sixteen workers grow the store by about 3 GB a second, all of it new pages: a process that replayed the log repeatedly, into memory that it had
+used before, reached 13 million records/s in the machine's quietest minute, at 1.2 to 1.3 µs a record against 1.1 for four workers.
+
+**The control** (`--stores 16`: sixteen workers with a store each, sharing nothing) was much *slower* than one shared store, at 2.2 million/s against 8.2. It touches sixteen times as many
+shards and eight times the memory, so it shows only that the machine's memory binds before anything that our workers share does.
+
+**Not found.** A checkpoint's copying out is a fifth of its time, or about 0.25 µs a record; LZ4 is two fifths. We left it. Memory for each object is unchanged: the one saving that we saw, shorter links
+between versions, would be under a tenth.
+
+**One queue.** `graph` and `serial` now use the queue of `sharded`. We could not measure what that costs `graph`: in one noisy pair of runs it was 11 to 21% slower, at the same CPU.
