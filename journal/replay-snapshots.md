@@ -50,4 +50,5 @@ Four workers and eight readers on a shared machine, with no checkpoints; the rat
 
 **The profile.** Samples from the turns with readers, less those from the turns without, for the same amount of unpacking and sorting: 4% more in all. Of that, 2.0 was appending to a shard's open chunk
 (hence the last attempt), 0.9 taking locks whose line a reader had, and 0.7 waiting for readers of the hot album. Prefixes' counts and pinned versions did not show.
+With checkpoints and a digest running as well, on a machine that was short of cores, 87 to 94% was kept in five runs and 70% in one.
 We had guessed that it was mostly the waiting. What is left is cache lines that readers take from workers, which only readers that write to no lock could avoid.
