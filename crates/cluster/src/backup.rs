@@ -172,15 +172,16 @@ type Linked = (Links, Mark, Vec<(String, u64)>);
 /// Links the first checkpoint that it sees at `position` or beyond.
 fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
     let links = Links(Some(shared.folder.scratch()?));
-    let store = Arc::clone(&shared.driver.lock().store);
+    // A rebuild may put another in its place meanwhile.
+    let store = || Arc::clone(&shared.driver.lock().store);
     let deadline = clock::now() + CHECKPOINT_LIMIT;
-    while store.checkpointed().position < position {
+    while store().checkpointed().position < position {
         if clock::now() > deadline || !shared.is_running() {
             return Err(BackupError::NoCheckpoint);
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-    let mark = store.export(&links.dir()).map_err(Error::from)?;
+    let mark = store().export(&links.dir()).map_err(Error::from)?;
     let describe = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))

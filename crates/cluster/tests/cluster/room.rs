@@ -146,6 +146,21 @@ fn a_table_keeps_a_second_name_while_it_is_sent() {
     cluster.check();
 }
 
+#[test]
+fn a_node_that_is_being_rebuilt_gives_a_backup_from_its_new_store() {
+    let cluster = Cluster::start_with(unsuspecting(), Some(2 << 20));
+    write_noise(&cluster, 3000);
+    cluster.check();
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap();
+        fs::read_dir(scratches.next()?.ok()?.path()).ok()?.next()
+    })
+    .unwrap();
+    cluster.runtime.block_on(cluster.node(backup).backup()).unwrap();
+}
+
 /// Writes so many kibibytes that do not compress.
 fn write_noise(cluster: &Cluster, count: u32) {
     for first in (0..count).step_by(100) {
