@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use abreast_log::{Mark, Point};
+use abreast_log::{Mark, Point, Position};
 use crossbeam_channel::Receiver;
 
 use crate::changes::{Changes, Span};
@@ -29,8 +29,8 @@ use crate::{Error, Event, Shared};
 pub(crate) const WORTHWHILE_BYTES: u64 = 16 << 20;
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
-/// With more checkpoints due than this, they no longer leave the disk to the log.
-const PATIENT_UP_TO: usize = 2;
+/// With this many checkpoints due, they no longer make way for clients.
+const URGENT_AT: usize = 3;
 const VERIFY_THREADS: u64 = 4;
 
 /// A checkpoint that the log has asked for.
@@ -57,7 +57,7 @@ pub(crate) fn run(
             let mark = prefix.end;
             let records = mark.position.0 - store.checkpointed.lock().position.0;
             let interval = made - std::mem::replace(&mut last_made, made);
-            let schedule = Schedule::new(records, interval, point == Point::Verify);
+            let schedule = Schedule::new(records, interval, made);
             let (files, digests) = write_files(store, engine, &marks, &schedule)?;
             engine.pace_merges(&files, interval)?;
             take(store, engine, files, group)?;
@@ -125,6 +125,7 @@ fn write_files(
     ends: &[Mark],
     schedule: &Schedule,
 ) -> Result<(Vec<PathBuf>, Vec<Digest>), Error> {
+    let (end, saved) = (ends[ends.len() - 1], store.checkpointed.lock().position);
     let next = AtomicUsize::new(0);
     let work = || -> Result<Vec<_>, Error> {
         let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -134,7 +135,8 @@ fn write_files(
     std::thread::scope(|scope| {
         let mut workers = vec![scope.spawn(work)];
         while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
-            let wanted = schedule.threads(store.checkpoints_due.load(Ordering::Relaxed));
+            let unhurried = schedule.threads(arrived_since(store, end));
+            let wanted = if is_urgent(store, saved) { PARTS } else { unhurried };
             workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
             std::thread::sleep(Duration::from_millis(2));
         }
@@ -147,6 +149,17 @@ fn write_files(
         }
         Ok((files, totals))
     })
+}
+
+/// Whether the checkpoint after `saved` should go flat out, since writers will soon have to wait
+/// for it or a full digest already does.
+fn is_urgent(store: &Shared, saved: Position) -> bool {
+    store.checkpoints_due.load(Ordering::Relaxed) >= URGENT_AT
+        || store.last_to_verify.load(Ordering::Relaxed) > saved.0
+}
+
+fn arrived_since(store: &Shared, end: Mark) -> u64 {
+    store.prefixes.current().end.position.0 - end.position.0
 }
 
 fn write_part(
@@ -162,14 +175,10 @@ fn write_part(
     let mut changes = Changes::default();
     for index in shards.clone() {
         store.check_open()?;
-        let due = store.checkpoints_due.load(Ordering::Relaxed);
-        if due <= PATIENT_UP_TO && store.last_to_verify.load(Ordering::Relaxed) <= saved.0 {
-            file.share_disk()?;
-        }
-        let urgent = due > 1;
+        let urgent = is_urgent(store, saved);
         if !urgent {
-            let arrived = store.prefixes.current().end.position.0 - end.position.0;
-            schedule.wait_for_next_shard(arrived);
+            file.share_disk()?;
+            schedule.wait_for_next_shard(arrived_since(store, end));
         }
         let (mut output, mut from) = (Output::new(&mut file), saved);
         for (&Mark { position: to, .. }, digest) in ends.iter().zip(&mut digests) {
