@@ -72,4 +72,4 @@ the machine fuller. That was seen in profiles with `patient` threads and no limi
 - *Free memory means that the files are cached.* `SstFileWriter` drops what it writes, so checkpoints are now read back. And these virtual machines run the kernel's DAMON reclaim:
   files began to leave the page cache after about 40 s, with over 20 GB free.
 
-**Not measured:** whether merges delay the log's syncs, and whether merges at the lowest priority starve on a full machine. If they do, checkpoints wait at 48 unmerged files, and then writers.
+**Not measured:** whether merges delay the log's syncs, and whether merges at the lowest priority starve on a full machine. [Both turned out to be so](background-work.md), and merges are now paced.

@@ -34,7 +34,9 @@ Scheduling was not the cure. At 560,000 a second for 16 s, which is too much for
 
 None was kept. A low priority helped a little at best, and lets a starved thread sit on a lock.
 
-## 3. The disk (**not fixed: this is the bottleneck**)
+## 3. The disk (eased later)
+
+This is as it stood then. [background-work.md](background-work.md) has what was built since, which also replaced the merges of section 2.
 
 After 35 to 120 s, acks stall for 0.1 to 5 s at a time, with cores idle. A separate process that overwrote and synced 4 KiB every 3 ms stalled in the same seconds: its syncs took
 50 to 180 ms on average, where they usually take 1, and up to 720. It began before the first merge, and at as little as 300 to 600 MB/s. We infer that the host is
