@@ -36,6 +36,8 @@ pub(super) enum Request {
 pub(super) struct Pending {
     pub(super) request: Request,
     pub(super) due: Nanos,
+    /// How many writes its lane had seen acknowledged when it was made.
+    pub(super) acks_before: u64,
     /// Whether `POSITION` follows it.
     pub(super) with_position: bool,
 }

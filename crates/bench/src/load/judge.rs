@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use super::check::{self, Wrong, ensure};
 use super::clock::Nanos;
 use super::connection::{Answer, Broken, Pending, Request};
+use super::current::Current;
 use super::links::{Listener, PoolId};
 use super::probes::{Lag, Probes, Sighting};
 use super::stats::Stats;
@@ -36,9 +37,7 @@ pub(super) struct Judge<'a> {
     pub(super) nodes: Vec<SocketAddr>,
     /// The pools that probes are sent to.
     pub(super) backups: Vec<PoolId>,
-    /// The node that last acknowledged a write. It has all that were acknowledged before, even
-    /// if it has stopped being the primary since.
-    pub(super) current: Option<SocketAddr>,
+    pub(super) current: Current,
     /// How many requests have been sent and have not ended.
     pub(super) in_flight: usize,
     /// Comments that have just been acknowledged, to be looked for on the primary.
@@ -55,7 +54,7 @@ impl<'a> Judge<'a> {
             follow_ups: Vec::new(),
             nodes: Vec::new(),
             backups: Vec::new(),
-            current: None,
+            current: Current::default(),
             in_flight: 0,
             to_read_back: Vec::new(),
             fetch_texts,
@@ -94,7 +93,7 @@ impl<'a> Judge<'a> {
                 self.stats.acks.record(now - pending.due);
                 self.stats.objects += write.objects();
                 self.workload.confirm(write);
-                self.current = Some(self.nodes[pool]);
+                self.current.acknowledged(self.nodes[pool], pending.acks_before);
                 if let (&Write::Comment { id, .. }, true) = (write, probed) {
                     self.probes.start(id, position, &self.backups, now);
                     self.to_read_back.push(id);

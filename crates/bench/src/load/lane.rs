@@ -183,9 +183,10 @@ impl<'a> Lane<'a> {
             self.send(pool, pending, clock, now);
         }
         let with_position = self.has_positions;
+        let acks_before = self.judge.current.acks;
         let probe = |id, on_backup, at| {
             let request = Request::Probe { id, on_backup, at };
-            Pending { request, due: now, with_position }
+            Pending { request, due: now, acks_before, with_position }
         };
         while let Some(id) = self.judge.to_read_back.pop() {
             if self.is_current(self.links.routes.primary) {
@@ -244,11 +245,12 @@ impl<'a> Lane<'a> {
             let read = self.judge.workload.next_read(now_ms);
             (pool, Request::Read { read, current: self.is_current(pool) })
         };
-        (pool, Pending { request, due, with_position: with_position && self.has_positions })
+        let with_position = with_position && self.has_positions;
+        (pool, Pending { request, due, acks_before: self.judge.current.acks, with_position })
     }
 
     fn is_current(&self, pool: PoolId) -> bool {
-        self.judge.current == Some(self.judge.nodes[pool])
+        self.judge.current.is(self.judge.nodes[pool])
     }
 
     /// Says whether a connection took it.

@@ -15,6 +15,7 @@ mod check;
 mod clock;
 mod connection;
 mod control;
+mod current;
 mod judge;
 mod lane;
 mod links;

@@ -38,7 +38,8 @@ impl Court<'_> {
         let bytes = format!("{replies}{position_reply}").replace('|', "\r\n");
         let whole = (1..100).map_while(|count| Scanner(bytes.as_bytes()).replies(count).ok());
         let answer = Answer { replies: whole.last().unwrap(), position: &mut self.position };
-        let pending = Pending { request, due: self.now, with_position: position.is_some() };
+        let (due, acks_before) = (self.now, self.judge.current.acks);
+        let pending = Pending { request, due, acks_before, with_position: position.is_some() };
         self.judge.in_flight += 1;
         self.judge.answered(self.pool, pending, answer, self.now);
         std::mem::take(&mut self.judge.stats.wrong).examples.concat()
