@@ -50,6 +50,7 @@ used before, reached 13 million records/s in the machine's quietest minute, at 1
 
 **The control** (`--stores 16`: sixteen workers with a store each, sharing nothing) was much *slower* than one shared store, at 2.2 million/s against 8.2. It touches sixteen times as many
 shards and eight times the memory, so it shows only that the machine's memory binds before anything that our workers share does.
+On an idle machine it was the quicker, at 8.8 million/s against 7.6, where one worker did 1.0. So the machine allows 8.9 times at most, and sharing costs a seventh of that.
 
 **Not found.** A checkpoint's copying out is a fifth of its time, or about 0.25 µs a record; LZ4 is two fifths. We left it. Memory for each object is unchanged: the one saving that we saw, shorter links
 between versions, would be under a tenth.
