@@ -45,8 +45,8 @@ At 400,000 the slow spells came about every 35 s whatever we did. So after a slo
 | 400,000, the first 150 s | machine | seconds with a p99 over 20 | the worst second's p99 | |
 | --- | --- | --- | --- | --- |
 | no standing aside | B | 29 | 246 ms | bad during the spells |
-| standing aside (`63e83dd`) | B | 87 | 579 | better during the spells, and far worse after them |
-| and catching up at only 1.5 times the log's pace (`eb956a7`) | C | 7; and 5, which was fresh | 50; 56 | kept |
+| standing aside (`63e83dd`) | B | 77 | 579 | better during the spells, and far worse after them |
+| and catching up at only 1.5 times the log's pace (`eb956a7`) | C | 9; and 5, which was fresh | 50; 56 | kept |
 
 A late checkpoint had gone flat out on three threads in every node. That took the machine from 19 busy cores to 26, which slowed the primary's eight client threads below the load (inferred).
 **The last row is another machine, and also has a fix to the primary's locking,** so that standing aside is now better than not doing so is likely, and not shown.
