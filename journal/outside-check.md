@@ -125,6 +125,30 @@ four times, and the other three lost it together. It passed, and that backup was
 The runs before the fix also showed the backup's digests as `unknown`: it was more than 32 checkpoints behind, which was all that a node knew of another.
 A node now remembers the last 4,096 that it has heard from each.
 
+## A write that was not missing
+
+Two of the 50 runs on `eb956a7` failed. **Seed 311 stands as failed and is not fixed:** with 48 MiB and a disk capped at 400 operations a
+second, a backup caught up about 5 s late, and it fell behind with no other fault too (312). So the cure above is not enough.
+
+In seed 414 the crowd twice said that an acknowledged picture was missing on n1. It took the node whose acknowledgement it had *read* last
+to hold every acknowledged write. Nothing promises that: an old primary's can be read after a new one's. But a deposed primary's stale
+read would look the same, so somebody who wrote neither the store nor the generator dated the reads, from the nodes' logs and the history:
+
+| seconds | what is on record |
+| --- | --- |
+| 92.622 | n0 serves as primary of epoch 19, from position 9,149,058. n1 has been frozen. |
+| 92.626 | n1 stops leading, and is a backup until 94.389. |
+| 92.628, 92.636 | Recorded clients get n1's acknowledgements of writes of epoch 18, which n0 has too. |
+| 92.668, 92.721 | The two "missing" writes are logged in epoch 19, in batches at 9,149,188 and 9,150,445. |
+| 92.720 to 92.754 | n1 answers recorded reads at 9,148,991, without either. By 92.775 it has both. |
+| 92.784, 93.402 | The pictures' next edits are logged. The generator no longer asks for a version once it has begun to edit it. |
+
+So both reads were made while n1 was a backup, and missed writes about 0.1 s old at most, where 2 s are allowed. **Inferred,** as the crowd's
+operations are not recorded: that it read an acknowledgement of n1's after n0's. Its code has no other way to call n1 current then.
+
+Since `56e27df` a node is current only once it has acknowledged a write that was sent after every other node's last acknowledgement was read.
+Seed 414 and 9 new seeds with its options then passed, once each, two at a time, at 14,000 to 73,000 writes in the median second. That shows little: a seed does not fix the timing, and the old rule failed only once.
+
 ## Tests that were changed after failing
 
 A test may be replaced only by one as strict. Somebody who wrote none of these changes read each.
@@ -145,6 +169,7 @@ A test may be replaced only by one as strict. Somebody who wrote none of these c
 | Forged handshakes carry version 2 | As strict. Only the protocol's number changed. The seed and the rounds are the same, and so is the demand that over 100 reach the proof, which the old number could not meet. | |
 | The check takes `--nodes` | As strict. With four nodes every random draw has the range that it had, so each seed gives the same faults, and no limit moved. The run with seven is added. | |
 | `hostile.rs` gives its receiver `Blocks` | As strict. The field is new; the frames, the seed and the assertions are not. | |
+| The crowd's rule for a current node (`56e27df`) | **Right, but a little less strict.** It is sound, by promise 3 and the order of writes, and the same as before while one node acknowledges. But if a new primary's first acknowledgements are of writes sent before the old one's last was read, it is not current for about one more write's latency. The old rule's demand was true there, though it could not know that. A write that is lost for good can still be met afterwards. Neither rule catches a deposed primary's stale read, but by accident. | Nothing yet. `Linearizable` judges both cases for the recorded clients, unchanged. Ordering acknowledgements by position would close the gap. |
 
 ## A test that failed and was not changed
 
