@@ -146,8 +146,34 @@ read would look the same, so somebody who wrote neither the store nor the genera
 So both reads were made while n1 was a backup, and missed writes about 0.1 s old at most, where 2 s are allowed. **Inferred,** as the crowd's
 operations are not recorded: that it read an acknowledgement of n1's after n0's. Its code has no other way to call n1 current then.
 
-Since `56e27df` a node is current only once it has acknowledged a write that was sent after every other node's last acknowledgement was read.
+With `56e27df` a node was current only once it had acknowledged a write that was sent after every other node's last acknowledgement was read.
 Seed 414 and 9 new seeds with its options then passed, once each, two at a time, at 14,000 to 73,000 writes in the median second. That shows little: a seed does not fix the timing, and the old rule failed only once.
+
+### A rule that is as strict
+
+That second rule demanded less than the first just after a failover. Both asked whether a node holds *every* write, which is too coarse:
+seed 414's n1 lacked two, and still owed millions. The [third](../crates/bench/src/load/ledger.rs) asks about the one write that a read looks for.
+
+The first rule demanded write W of node X whenever X's acknowledgement was the last to be read. The contract promises W in these cases, and no others:
+
+| the promise | the third rule demands W if |
+| --- | --- |
+| 3: X never shows anything older than it has shown | X acknowledged W, or a write sent after W's acknowledgement; or X has reported a position at or beyond W's |
+| 3: a read reflects a whole prefix | the read's own position, which it then asks for, is at or beyond W's |
+| 4: fresh or refused | W was acknowledged over 2 s before the read was sent |
+| reads on the primary are linearizable | X says `role:master`, with one epoch, just before the read and just after. `Linearizable` tells a primary in the same way. The last node to acknowledge is always asked, and so is the supposed primary |
+
+So where the first rule's demand was promised, the third makes it, **provided that W's position is known.** The check's crowd therefore asks for every write's
+(`--place-every-write`), which adds a `POSITION` to its writes and changes no random draw. "Has shown" means to the same thread of the generator, under all three rules.
+The third also demands more: the first three rows hold for every backup, and the last catches a deposed primary's stale read.
+[Tests](../crates/bench/src/load/tests/failover.rs) put the three rules side by side.
+
+A benchmark asks for one position in 32, since each costs over 20 bytes. One case is then let pass that the first rule would have caught by luck: W is under 2 s old,
+and X acknowledged a later write that was sent before W's acknowledgement was read, and X has *already* stopped being primary again. Redis promises none of this. There, the first
+and last rows apply without positions, and the last node to acknowledge owes whatever is 2 s old.
+
+A steady primary is asked nothing more. A backup is asked for a position when a read looks for a recent write whose position is known. The generator took 9.6, 10.4 and 8.8 µs of CPU a write,
+against 10.9, 8.4 and 9.0 before (in turn, 60,000 a second, data in `/dev/shm`, a busy machine). Seed 414 passed, in one run, with 18 changes of primary and 8,826,548 of the crowd's writes.
 
 ## Tests that were changed after failing
 
@@ -169,7 +195,7 @@ A test may be replaced only by one as strict. Somebody who wrote none of these c
 | Forged handshakes carry version 2 | As strict. Only the protocol's number changed. The seed and the rounds are the same, and so is the demand that over 100 reach the proof, which the old number could not meet. | |
 | The check takes `--nodes` | As strict. With four nodes every random draw has the range that it had, so each seed gives the same faults, and no limit moved. The run with seven is added. | |
 | `hostile.rs` gives its receiver `Blocks` | As strict. The field is new; the frames, the seed and the assertions are not. | |
-| The crowd's rule for a current node (`56e27df`) | **Right, but a little less strict.** It is sound, by promise 3 and the order of writes, and the same as before while one node acknowledges. But if a new primary's first acknowledgements are of writes sent before the old one's last was read, it is not current for about one more write's latency. The old rule's demand was true there, though it could not know that. A write that is lost for good can still be met afterwards. Neither rule catches a deposed primary's stale read, but by accident. | Nothing yet. `Linearizable` judges both cases for the recorded clients, unchanged. Ordering acknowledgements by position would close the gap. |
+| The crowd's rule for a current node (`56e27df`) | **Right, but a little less strict.** It is sound, by promise 3 and the order of writes, and the same as before while one node acknowledges. But if a new primary's first acknowledgements are of writes sent before the old one's last was read, it is not current for about one more write's latency. The old rule's demand was true there, though it could not know that. A write that is lost for good can still be met afterwards. Neither rule catches a deposed primary's stale read, but by accident. | It was [replaced again](#a-rule-that-is-as-strict). |
 
 ## A test that failed and was not changed
 

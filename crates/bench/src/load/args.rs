@@ -29,6 +29,9 @@ pub struct Args {
     /// What a write waits for after EXEC [default: none on Abreast, aof elsewhere]
     #[arg(long)]
     pub(super) wait: Option<Wait>,
+    /// Ask for the position of every write, and not of one in 32, to check more. Abreast only
+    #[arg(long)]
+    pub(super) place_every_write: bool,
     /// Measure lag with one AT to each backup, and not by asking again and again. Abreast only
     #[arg(long)]
     pub(super) lag_by_at: bool,

@@ -1,8 +1,7 @@
 //! Whether an answer can be right.
 //!
 //! A backup may be behind, so most answers cannot be predicted; but they must be those of *some*
-//! prefix of the log. Where the node is known to hold every confirmed write (`current`), more is
-//! demanded.
+//! prefix of the log. Whether one may lack a write that was confirmed is for the `ledger` to say.
 
 use super::wire::{Scanner, Token, integer};
 use crate::workload::{ALBUM_PAGE_PICTURES, Dataset, IMPORT, PAGE, Picture, Read, Write};
@@ -11,7 +10,22 @@ use crate::workload::{ALBUM_PAGE_PICTURES, Dataset, IMPORT, PAGE, Picture, Read,
 pub(super) type Wrong = &'static str;
 
 const SHAPE: Wrong = "the reply has the wrong shape";
-const LOST: Wrong = "an acknowledged write is missing";
+
+/// What a read found, in an answer that is otherwise right.
+pub(super) enum Found {
+    /// All that it looked for.
+    All,
+    /// A state from before the write that it looked for.
+    Older,
+    /// A page of comments, with these ids.
+    Page(Vec<u64>),
+}
+
+impl Found {
+    pub(super) fn all_if(shown: bool) -> Self {
+        if shown { Self::All } else { Self::Older }
+    }
+}
 
 pub(super) fn ensure(holds: bool, wrong: Wrong) -> Result<(), Wrong> {
     if holds { Ok(()) } else { Err(wrong) }
@@ -52,17 +66,12 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
     })
 }
 
-/// Checks the replies to a read. Returns the ids that a page of comments listed.
-pub(super) fn read(
-    data: &Dataset,
-    read: &Read,
-    current: bool,
-    replies: &mut Scanner<'_>,
-) -> Result<Vec<u64>, Wrong> {
+/// Checks the replies to a read.
+pub(super) fn read(data: &Dataset, read: &Read, replies: &mut Scanner<'_>) -> Result<Found, Wrong> {
     match *read {
-        Read::Comments { album, count } => return comments(album, count, replies),
-        Read::Picture(confirmed) => picture(data, confirmed, current, replies),
-        Read::Liked(_) => ensure(flag(replies)? || !current, LOST),
+        Read::Comments { album, count } => return comments(album, count, replies).map(Found::Page),
+        Read::Picture(confirmed, _) => return picture(data, confirmed, replies),
+        Read::Liked(..) => return flag(replies).map(Found::all_if),
         Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
         Read::Texts(ref ids) => {
             ensure(array(replies)? == ids.len(), SHAPE)?;
@@ -72,7 +81,7 @@ pub(super) fn read(
         }
         Read::AlbumPage { album } => album_page(album, replies),
     }?;
-    Ok(Vec::new())
+    Ok(Found::All)
 }
 
 /// Checks the reply to reading one comment's text, and says whether it was there.
@@ -95,6 +104,13 @@ pub(super) fn position(last: &mut u64, replies: &mut Scanner<'_>) -> Result<u64,
     Ok(position)
 }
 
+/// Reads the reply to `INFO replication`. Gives a primary's epoch, which is empty on other servers.
+pub(super) fn term<'a>(replies: &mut Scanner<'a>) -> Result<Option<&'a str>, Wrong> {
+    let info = str::from_utf8(bulk(replies)?).map_err(|_| SHAPE)?;
+    let field = |name| info.lines().find_map(|line| line.strip_prefix(name));
+    Ok((field("role:") == Some("master")).then(|| field("epoch:").unwrap_or("")))
+}
+
 fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
     match token(replies)? {
         Token::Nil => Ok(false),
@@ -103,14 +119,9 @@ fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wron
     }
 }
 
-fn picture(
-    data: &Dataset,
-    confirmed: Picture,
-    current: bool,
-    replies: &mut Scanner<'_>,
-) -> Result<(), Wrong> {
+fn picture(data: &Dataset, confirmed: Picture, replies: &mut Scanner<'_>) -> Result<Found, Wrong> {
     match array(replies)? {
-        0 => return ensure(!current, LOST),
+        0 => return Ok(Found::Older),
         elements => ensure(elements == 8, "a picture has the wrong number of fields")?,
     }
     let (mut album, mut owner, mut version, mut caption) = (None, None, None, None);
@@ -128,7 +139,7 @@ fn picture(
         && owner == Some(data.owner(confirmed.id))
         && caption == Some(data.caption(confirmed.id, version));
     ensure(right, "a picture has the wrong contents")?;
-    ensure(version >= confirmed.version || !current, LOST)
+    Ok(Found::all_if(version >= confirmed.version))
 }
 
 fn comments(album: u32, most: usize, replies: &mut Scanner<'_>) -> Result<Vec<u64>, Wrong> {

@@ -11,8 +11,9 @@ use std::io::{self, ErrorKind, Read as _, Write as _};
 use mio::net::TcpStream;
 
 use super::clock::Nanos;
+use super::ledger::Owed;
 use super::wire::{self, Replies, Scanner, Stop};
-use crate::workload::{Dataset, Read, Write};
+use crate::workload::{Dataset, Read, Receipt, Write};
 
 /// No more requests are taken while this much is unsent.
 const MAX_OUTBOX: usize = 16 << 20;
@@ -20,24 +21,33 @@ const MAX_OUTBOX: usize = 16 << 20;
 const MAX_INBOX: usize = 64 << 20;
 /// Whatever is behind an `AT` on its connection waits too, so it soon gives up and asks again.
 const AT_TIMEOUT_MS: &[u8] = b"100";
+const ASK_ROLE: &[&[u8]] = &[b"INFO", b"replication"];
 
 #[derive(Debug)]
 pub(super) enum Request {
     /// If it is `probed`, its way to the backups is followed.
     Write { write: Write, probed: bool },
-    /// The node is `current` if it must hold every write that was confirmed when this was chosen.
-    Read { read: Read, current: bool },
-    /// Looks for the comment with this id, on a backup or else on a node that is current. With
-    /// a position, it goes inside an `AT` that waits for that.
-    Probe { id: u64, on_backup: bool, at: Option<u64> },
+    /// What is `owed` is the write that it looks for.
+    Read { read: Read, owed: Owed },
+    /// Looks on the primary for the comment with this id, which has just been acknowledged.
+    ReadBack { id: u64, owed: Owed },
+    /// Looks for a comment on a backup. With a position, it goes inside an `AT` that waits for that.
+    Probe { id: u64, at: Option<u64> },
+}
+
+impl Request {
+    /// Whether `INFO` goes before it and after it.
+    pub(super) fn asks_role(&self) -> bool {
+        matches!(self, Self::Read { owed, .. } | Self::ReadBack { owed, .. } if owed.asks_role())
+    }
 }
 
 /// A request that has no answer yet.
 pub(super) struct Pending {
     pub(super) request: Request,
     pub(super) due: Nanos,
-    /// How many writes its lane had seen acknowledged when it was made.
-    pub(super) acks_before: u64,
+    /// The writes with lower receipts had been acknowledged when it was made.
+    pub(super) next_receipt: Receipt,
     /// Whether `POSITION` follows it.
     pub(super) with_position: bool,
 }
@@ -130,6 +140,10 @@ impl Connection {
             wire::encode(&mut self.outbox, command);
             replies += 1;
         };
+        let asks_role = pending.request.asks_role();
+        if asks_role {
+            out(ASK_ROLE);
+        }
         match &pending.request {
             Request::Write { write, .. } => {
                 out(&[b"MULTI"]);
@@ -142,7 +156,8 @@ impl Connection {
                 out(&[b"EXEC"]);
             }
             Request::Read { read, .. } => read.commands(data, &mut out),
-            Request::Probe { id, at, .. } => {
+            Request::ReadBack { id, .. } => Read::Texts(vec![*id]).commands(data, &mut out),
+            Request::Probe { id, at } => {
                 let min = at.map(|position| position.to_string());
                 let wrapper = min.as_ref().map(|min| [b"AT", min.as_bytes(), AT_TIMEOUT_MS]);
                 Read::Texts(vec![*id]).commands(data, &mut |command: &[&[u8]]| {
@@ -152,6 +167,9 @@ impl Connection {
         }
         if pending.with_position {
             out(&[b"POSITION"]);
+        }
+        if asks_role {
+            out(ASK_ROLE);
         }
         self.pending.push_back((pending, replies));
         self.gathered += 1;

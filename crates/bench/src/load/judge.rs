@@ -2,15 +2,15 @@
 
 use std::net::SocketAddr;
 
-use super::check::{self, Wrong, ensure};
+use super::check::{self, Found, Wrong};
 use super::clock::Nanos;
 use super::connection::{Answer, Broken, Pending, Request};
-use super::current::Current;
+use super::ledger::{Ledger, Owed};
 use super::links::{Listener, PoolId};
 use super::probes::{Lag, Probes, Sighting};
 use super::stats::Stats;
 use super::wire::Scanner;
-use crate::workload::{PAGE, Read, Workload, Write};
+use crate::workload::{PAGE, Read, Receipt, Workload, Write};
 
 /// The errors by which a server may decline a right request. Any other is a wrong answer.
 const REFUSALS: [&str; 9] = [
@@ -37,24 +37,24 @@ pub(super) struct Judge<'a> {
     pub(super) nodes: Vec<SocketAddr>,
     /// The pools that probes are sent to.
     pub(super) backups: Vec<PoolId>,
-    pub(super) current: Current,
+    pub(super) ledger: Ledger,
     /// How many requests have been sent and have not ended.
     pub(super) in_flight: usize,
     /// Comments that have just been acknowledged, to be looked for on the primary.
-    pub(super) to_read_back: Vec<u64>,
+    pub(super) to_read_back: Vec<(u64, Receipt)>,
     fetch_texts: bool,
 }
 
 impl<'a> Judge<'a> {
-    pub(super) fn new(workload: &'a mut Workload, fetch_texts: bool) -> Self {
+    pub(super) fn new(workload: &'a mut Workload, abreast: bool, fetch_texts: bool) -> Self {
         Self {
+            ledger: Ledger::new(abreast, workload.next_receipt()),
             workload,
             stats: Stats::default(),
             probes: Probes::default(),
             follow_ups: Vec::new(),
             nodes: Vec::new(),
             backups: Vec::new(),
-            current: Current::default(),
             in_flight: 0,
             to_read_back: Vec::new(),
             fetch_texts,
@@ -66,10 +66,8 @@ impl<'a> Judge<'a> {
         match *request {
             Request::Write { .. } => self.stats.acks.missed += 1,
             Request::Read { .. } => self.stats.reads.missed += 1,
-            Request::Probe { id, on_backup: true, .. } => {
-                return self.note_probe(id, pool, false, now);
-            }
-            Request::Probe { on_backup: false, .. } => return,
+            Request::Probe { id, .. } => return self.note_probe(id, pool, false, now),
+            Request::ReadBack { .. } => return,
         }
         *self.stats.misses.entry(why).or_default() += 1;
     }
@@ -82,42 +80,55 @@ impl<'a> Judge<'a> {
         now: Nanos,
     ) -> Result<(), Wrong> {
         let replies = &mut Scanner(answer.replies.bytes);
-        let mut position = |replies: &mut Scanner<'_>| {
-            pending.with_position.then(|| check::position(answer.position, replies)).transpose()
+        let (node, data) = (self.nodes[pool], self.workload.data());
+        let asks_role = pending.request.asks_role();
+        let term = if asks_role { check::term(replies)? } else { None };
+        let found = match pending.request {
+            Request::Write { ref write, .. } => {
+                check::write(write, replies).map(|()| Found::All)?
+            }
+            Request::Read { ref read, .. } => check::read(data, read, replies)?,
+            Request::ReadBack { id, .. } => Found::all_if(check::probe(data, id, replies)?),
+            Request::Probe { id, at } => {
+                at.map(|min| check::wrapper(min, replies)).transpose()?;
+                Found::all_if(check::probe(data, id, replies)?)
+            }
         };
-        let data = self.workload.data();
-        match pending.request {
-            Request::Write { ref write, probed } => {
-                check::write(write, replies)?;
-                let position = position(replies)?;
+        let position = pending.with_position.then(|| check::position(answer.position, replies));
+        let position = position.transpose()?;
+        if let Some(position) = position {
+            self.ledger.reported(node, position);
+        }
+        let from_primary = term.is_some() && check::term(replies)? == term;
+
+        match (&pending.request, found) {
+            (&Request::Write { write, probed }, _) => {
                 self.stats.acks.record(now - pending.due);
                 self.stats.objects += write.objects();
-                self.workload.confirm(write);
-                self.current.acknowledged(self.nodes[pool], pending.acks_before);
-                if let (&Write::Comment { id, .. }, true) = (write, probed) {
+                if let (Write::Comment { id, .. }, true) = (write, probed) {
                     self.probes.start(id, position, &self.backups, now);
-                    self.to_read_back.push(id);
+                    self.to_read_back.push((id, self.ledger.next()));
                 }
+                self.workload.confirm(&write);
+                self.ledger.acknowledged(node, pending.next_receipt, position, now);
             }
-            Request::Read { ref read, current } => {
-                let ids = check::read(data, read, current, replies)?;
-                position(replies)?;
-                if self.fetch_texts && (1..=PAGE).contains(&ids.len()) {
-                    // The same node, which never shows anything older than it has shown.
-                    let request = Request::Read { read: Read::Texts(ids), current };
-                    self.follow_ups.push((pool, Pending { request, ..*pending }));
-                } else {
-                    self.stats.reads.record(now - pending.due);
-                }
+            (Request::Read { owed, .. } | Request::ReadBack { owed, .. }, Found::Older)
+                if owed.is_due(position, from_primary) =>
+            {
+                return Err("an acknowledged write is missing");
             }
-            Request::Probe { id, on_backup, at } => {
-                at.map(|min| check::wrapper(min, replies)).transpose()?;
-                let seen = check::probe(data, id, replies)?;
-                let sighting = Sighting { seen, position: position(replies)?, asked: pending.due };
-                if !on_backup {
-                    return ensure(seen, "the primary does not show a write that it acknowledged");
-                }
-                self.probes.check(id, sighting)?;
+            (Request::Read { .. }, Found::Page(ids))
+                if self.fetch_texts && (1..=PAGE).contains(&ids.len()) =>
+            {
+                // The same node, which never shows anything older than it has shown.
+                let request = Request::Read { read: Read::Texts(ids), owed: Owed::NOTHING };
+                self.follow_ups.push((pool, Pending { request, ..*pending }));
+            }
+            (Request::Read { .. }, _) => self.stats.reads.record(now - pending.due),
+            (Request::ReadBack { .. }, _) => {}
+            (&Request::Probe { id, .. }, found) => {
+                let seen = matches!(found, Found::All);
+                self.probes.check(id, Sighting { seen, position, asked: pending.due })?;
                 self.note_probe(id, pool, seen, now);
             }
         }

@@ -20,12 +20,13 @@ use super::arrivals::Arrivals;
 use super::clock::{Clock, MICROSECOND, MILLISECOND, Nanos, SECOND, thread_cpu};
 use super::connection::{Pending, Request};
 use super::judge::Judge;
+use super::ledger::Owed;
 use super::links::{Links, PoolId, TIMEOUT};
 use super::phase::Plan;
 use super::probes::PROBES_PER_SECOND;
 use super::stats::Stats;
 use super::topology::Topology;
-use crate::workload::{Workload, Write};
+use crate::workload::{Read, Receipt, Workload, Write};
 
 /// The share of ordinary requests that also ask for their position.
 const POSITION_SHARE: f64 = 1.0 / 32.0;
@@ -63,6 +64,7 @@ pub(super) struct Lane<'a> {
     end: Nanos,
     tick: Option<Nanos>,
     has_positions: bool,
+    place_every_write: bool,
     lag_by_at: bool,
     probe_interval: Nanos,
     next_probe: Nanos,
@@ -84,7 +86,7 @@ impl<'a> Lane<'a> {
         let busy = rate.map_or(window > args.pipeline as usize, |rate| rate > BUSY_RATE);
         Ok(Self {
             links: Links::new(args, topology, args.connections.div_ceil(lanes) as usize)?,
-            judge: Judge::new(workload, !args.ids_only),
+            judge: Judge::new(workload, topology.abreast, !args.ids_only),
             arrivals: rate.map(|rate| Arrivals::new(rate, args.burst, rng.random())),
             rng,
             window,
@@ -94,6 +96,7 @@ impl<'a> Lane<'a> {
             end: plan.end(),
             tick: busy.then_some(Nanos::from(args.tick_us) * MICROSECOND),
             has_positions: topology.abreast,
+            place_every_write: args.place_every_write,
             lag_by_at: args.lag_by_at,
             probe_interval: SECOND * u64::from(lanes) / PROBES_PER_SECOND,
             next_probe: 0,
@@ -183,19 +186,16 @@ impl<'a> Lane<'a> {
             self.send(pool, pending, clock, now);
         }
         let with_position = self.has_positions;
-        let acks_before = self.judge.current.acks;
-        let probe = |id, on_backup, at| {
-            let request = Request::Probe { id, on_backup, at };
-            Pending { request, due: now, acks_before, with_position }
-        };
-        while let Some(id) = self.judge.to_read_back.pop() {
-            if self.is_current(self.links.routes.primary) {
-                self.send(self.links.routes.primary, probe(id, false, None), clock, now);
-            }
+        let next_receipt = self.judge.ledger.next();
+        let pending = |request| Pending { request, due: now, next_receipt, with_position };
+        while let Some((id, receipt)) = self.judge.to_read_back.pop() {
+            let pool = self.links.routes.primary;
+            let owed = self.owed(receipt, pool, now);
+            self.send(pool, pending(Request::ReadBack { id, owed }), clock, now);
         }
         while let Some((id, pool)) = self.judge.probes.take_due(now) {
             let at = self.judge.probes.position(id).filter(|_| self.lag_by_at);
-            self.send(pool, probe(id, true, at), clock, now);
+            self.send(pool, pending(Request::Probe { id, at }), clock, now);
         }
     }
 
@@ -212,7 +212,7 @@ impl<'a> Lane<'a> {
             }
             self.arrivals.iter_mut().for_each(Arrivals::advance);
             self.judge.stats.send_delay.record(now - due);
-            let (pool, pending) = self.choose(due, clock.unix_ms(due));
+            let (pool, pending) = self.choose(due, now, clock.unix_ms(due));
             if now - due > TOO_LATE {
                 self.judge.miss(pool, &pending.request, "unsent", now);
             } else if self.judge.in_flight >= MAX_IN_FLIGHT {
@@ -225,7 +225,7 @@ impl<'a> Lane<'a> {
         false
     }
 
-    fn choose(&mut self, due: Nanos, now_ms: u64) -> (PoolId, Pending) {
+    fn choose(&mut self, due: Nanos, now: Nanos, now_ms: u64) -> (PoolId, Pending) {
         let routes = &self.links.routes;
         let mut with_position = self.rng.random_bool(POSITION_SHARE);
         let (pool, request) = if self.rng.random_bool(self.write_share) {
@@ -235,6 +235,7 @@ impl<'a> Lane<'a> {
             if probed {
                 (self.next_probe, with_position) = (due + self.probe_interval, true);
             }
+            with_position |= self.place_every_write;
             (routes.writes, Request::Write { write, probed })
         } else {
             let pool = if !routes.backups.is_empty() && self.rng.random_bool(self.backup_share) {
@@ -243,14 +244,20 @@ impl<'a> Lane<'a> {
                 routes.primary
             };
             let read = self.judge.workload.next_read(now_ms);
-            (pool, Request::Read { read, current: self.is_current(pool) })
+            let owed = match read {
+                Read::Picture(_, write) | Read::Liked(_, write) => self.owed(write, pool, now),
+                _ => Owed::NOTHING,
+            };
+            with_position |= owed.asks_position();
+            (pool, Request::Read { read, owed })
         };
         let with_position = with_position && self.has_positions;
-        (pool, Pending { request, due, acks_before: self.judge.current.acks, with_position })
+        (pool, Pending { request, due, next_receipt: self.judge.ledger.next(), with_position })
     }
 
-    fn is_current(&self, pool: PoolId) -> bool {
-        self.judge.current.is(self.judge.nodes[pool])
+    fn owed(&mut self, write: Receipt, pool: PoolId, now: Nanos) -> Owed {
+        let seems_primary = pool == self.links.routes.primary;
+        self.judge.ledger.owed(write, self.judge.nodes[pool], seems_primary, now)
     }
 
     /// Says whether a connection took it.

@@ -8,15 +8,14 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
 use super::check::{Wrong, ensure};
-use super::clock::{MICROSECOND, Nanos, SECOND};
+use super::clock::{MICROSECOND, Nanos};
+use super::ledger::STALE;
 use super::links::{PoolId, TIMEOUT};
 
 /// How many writes a second are followed, by all threads together. With [`TIMEOUT`], this bounds
 /// how many are being followed at once.
 pub(super) const PROBES_PER_SECOND: u64 = 250;
 const SHORTEST_PAUSE: Nanos = 200 * MICROSECOND;
-/// Abreast refuses a read rather than miss a write that was acknowledged this long before.
-const STALE: Nanos = 2 * SECOND;
 
 struct Probe {
     acknowledged: Nanos,

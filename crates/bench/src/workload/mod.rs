@@ -31,7 +31,9 @@ use rand_distr::Zipf;
 
 use dataset::mix;
 pub use dataset::{Dataset, Shape, Skew};
-pub use requests::{ALBUM_PAGE_PICTURES, Commands, IMPORT, Like, PAGE, Picture, Read, Write};
+pub use requests::{
+    ALBUM_PAGE_PICTURES, Commands, IMPORT, Like, PAGE, Picture, Read, Receipt, Write,
+};
 
 /// The most lanes that can share a dataset.
 pub const MAX_LANES: u32 = 64;
@@ -51,13 +53,14 @@ pub struct Workload {
     lanes: u32,
     /// How many ids this lane has handed out.
     ids: u64,
+    next_receipt: Receipt,
     /// The number of this lane's next like of each album. It counts from 1 so that its pages are
     /// touched at the start, and not while a thread is keeping time.
     next_like: Vec<u32>,
     /// The fate of a like or picture is settled when it is made, so that no read by id can race
     /// with a removal: these two are never removed.
-    lasting_likes: Memory<Like>,
-    lasting_pictures: Memory<Picture>,
+    lasting_likes: Memory<(Like, Receipt)>,
+    lasting_pictures: Memory<(Picture, Receipt)>,
     /// And these two are never read by id.
     doomed_likes: Memory<Like>,
     doomed_pictures: Memory<Picture>,
@@ -74,6 +77,7 @@ impl Workload {
             lane,
             lanes,
             ids: 0,
+            next_receipt: 0,
             next_like: vec![1; albums as usize],
             lasting_likes: Memory::new(),
             lasting_pictures: Memory::new(),
@@ -101,22 +105,28 @@ impl Workload {
                 Some(Write::Comment { album, id: self.new_ids(album, 1) })
             }
             72..82 => None,
-            82..90 => self.lasting_pictures.take(rng).map(|old| Write::Edit(old.edited())),
+            82..90 => self.lasting_pictures.take(rng).map(|(old, _)| Write::Edit(old.edited())),
             90..94 => self.doomed_pictures.take(rng).map(Write::Delete),
             _ => self.doomed_likes.take(rng).map(Write::Unlike),
         };
         change.unwrap_or_else(|| Write::Upload(self.new_pictures(now_ms, 1)))
     }
 
+    /// The receipt of the next write to be confirmed.
+    pub fn next_receipt(&self) -> Receipt {
+        self.next_receipt
+    }
+
     /// Notes that a write has taken effect, so that later requests may build on it.
     pub fn confirm(&mut self, write: &Write) {
-        let rng = &mut self.rng;
+        let (rng, receipt) = (&mut self.rng, self.next_receipt);
+        self.next_receipt += 1;
         match *write {
             Write::Like(like) if rng.random_ratio(1, 4) => self.doomed_likes.put(like, rng),
-            Write::Like(like) => self.lasting_likes.put(like, rng),
+            Write::Like(like) => self.lasting_likes.put((like, receipt), rng),
             Write::Upload(picture) if rng.random() => self.doomed_pictures.put(picture, rng),
             Write::Upload(picture) | Write::Edit(picture) => {
-                self.lasting_pictures.put(picture, rng);
+                self.lasting_pictures.put((picture, receipt), rng);
             }
             Write::Unlike(_) | Write::Comment { .. } | Write::Delete(_) | Write::Import(_) => {}
         }
@@ -129,9 +139,9 @@ impl Workload {
         }
         let rng = &mut self.rng;
         let read = match rng.random_range(0..8) {
-            0..2 => self.lasting_pictures.peek(rng).map(Read::Picture),
+            0..2 => self.lasting_pictures.peek(rng).map(|(it, receipt)| Read::Picture(it, receipt)),
             2..4 => Some(Read::Comments { album: self.next_album(now_ms), count: PAGE }),
-            4 => self.lasting_likes.peek(rng).map(Read::Liked),
+            4 => self.lasting_likes.peek(rng).map(|(it, receipt)| Read::Liked(it, receipt)),
             5 => {
                 let user = self.data.lurker(rng.random());
                 Some(Read::NotLiked(Like { album: self.next_album(now_ms), user }))

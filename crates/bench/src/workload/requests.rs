@@ -21,6 +21,9 @@ impl<F: FnMut(&[&[u8]])> Commands for F {
     }
 }
 
+/// Numbers a workload's confirmed writes, from 0. A read by id names the write that it looks for.
+pub type Receipt = u64;
+
 /// A user's like of an album.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Like {
@@ -153,9 +156,9 @@ fn upload(data: &Dataset, picture: Picture, now: &[u8], out: &mut impl Commands)
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Read {
     /// A picture's row. Holds the last version that was confirmed.
-    Picture(Picture),
+    Picture(Picture, Receipt),
     /// "Did I like this?", of a like that was confirmed and is never taken back.
-    Liked(Like),
+    Liked(Like, Receipt),
     /// "Did I like this?", of a user who never likes anything.
     NotLiked(Like),
     /// The ids of an album's newest comments: the first half of reading a page of them.
@@ -185,10 +188,10 @@ impl Read {
         let album_key = |album: u32, part| Word::key(data, "album:", album.into(), part);
         let last = |count: usize| Word::number(count as u64 - 1);
         match *self {
-            Self::Picture(Picture { id, .. }) => {
+            Self::Picture(Picture { id, .. }, _) => {
                 out.push(&[b"HGETALL", &Word::key(data, "picture:", id, "")]);
             }
-            Self::Liked(Like { album, user }) | Self::NotLiked(Like { album, user }) => {
+            Self::Liked(Like { album, user }, _) | Self::NotLiked(Like { album, user }) => {
                 out.push(&[b"SISMEMBER", &album_key(album, ":likes"), &Word::number(user)]);
             }
             Self::Comments { album, count } => {

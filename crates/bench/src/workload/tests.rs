@@ -48,9 +48,9 @@ fn the_mix_is_as_stated() {
 
     let reads: Vec<_> = (0..DRAWS).map(|_| workload.next_read(0)).collect();
     let count = |is: fn(&&Read) -> bool| reads.iter().filter(is).count();
-    assert_share(count(|read| matches!(read, Read::Picture(_))), 0.25);
+    assert_share(count(|read| matches!(read, Read::Picture(..))), 0.25);
     assert_share(count(|read| matches!(read, Read::Comments { count: 20, .. })), 0.25);
-    assert_share(count(|read| matches!(read, Read::Liked(_) | Read::NotLiked(_))), 0.25);
+    assert_share(count(|read| matches!(read, Read::Liked(..) | Read::NotLiked(_))), 0.25);
     assert_share(count(|read| matches!(read, Read::AlbumPage { .. })), 0.25);
 }
 

@@ -27,6 +27,7 @@ impl Crowd {
         let output = folder.join("crowd.log");
         let log = File::create(&output)?;
         let mut command = cluster.command(&["bench", "load", "--json", "--warmup", "0"]);
+        command.arg("--place-every-write");
         command.args(["--seconds", &seconds.to_string()]).args(options.split_whitespace());
         command.args(cluster.addresses.iter().map(ToString::to_string));
         let process = command.stdout(log.try_clone()?).stderr(log).spawn()?;

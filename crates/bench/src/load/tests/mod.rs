@@ -1,2 +1,3 @@
+mod failover;
 mod planted;
 mod redis;

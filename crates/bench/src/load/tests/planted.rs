@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crate::load::clock::{Nanos, SECOND};
 use crate::load::connection::{Answer, Pending, Request};
 use crate::load::judge::Judge;
+use crate::load::ledger::Owed;
 use crate::load::links::{Listener, TIMEOUT};
 use crate::load::wire::Scanner;
 use crate::workload::{Dataset, Like, Picture, Read, Shape, Workload, Write};
@@ -25,7 +26,7 @@ struct Court<'a> {
 fn court(trial: impl FnOnce(&mut Court<'_>, &Dataset)) {
     let data = Arc::new(Dataset::new(Shape { albums: 10, ..Shape::default() }));
     let mut workload = Workload::new(data.clone(), 0, 0, 1);
-    let mut judge = Judge::new(&mut workload, true);
+    let mut judge = Judge::new(&mut workload, true, true);
     judge.nodes = (0..3).map(|port| ([127, 0, 0, 1], port).into()).collect();
     judge.backups = vec![1, 2];
     trial(&mut Court { judge, position: 0, pool: 0, now: 0 }, &data);
@@ -38,15 +39,16 @@ impl Court<'_> {
         let bytes = format!("{replies}{position_reply}").replace('|', "\r\n");
         let whole = (1..100).map_while(|count| Scanner(bytes.as_bytes()).replies(count).ok());
         let answer = Answer { replies: whole.last().unwrap(), position: &mut self.position };
-        let (due, acks_before) = (self.now, self.judge.current.acks);
-        let pending = Pending { request, due, acks_before, with_position: position.is_some() };
+        let (due, next_receipt) = (self.now, self.judge.ledger.next());
+        let pending = Pending { request, due, next_receipt, with_position: position.is_some() };
         self.judge.in_flight += 1;
         self.judge.answered(self.pool, pending, answer, self.now);
         std::mem::take(&mut self.judge.stats.wrong).examples.concat()
     }
 
-    fn read(&mut self, read: Read, current: bool, replies: &str) -> String {
-        self.hear(Request::Read { read, current }, replies, None)
+    fn read(&mut self, read: Read, is_owed: bool, replies: &str) -> String {
+        let owed = if is_owed { Owed::Surely } else { Owed::NOTHING };
+        self.hear(Request::Read { read, owed }, replies, None)
     }
 
     fn acknowledge_comment(&mut self, position: u64) {
@@ -59,11 +61,11 @@ impl Court<'_> {
         let text = text(self.judge.workload.data().comment(COMMENT));
         let replies = if seen { strings(&[&text]) } else { "*1|$-1|".into() };
         (self.pool, self.position) = (pool, 0);
-        self.hear(
-            Request::Probe { id: COMMENT, on_backup: pool > 0, at: None },
-            &replies,
-            Some(position),
-        )
+        let request = match pool {
+            0 => Request::ReadBack { id: COMMENT, owed: Owed::Surely },
+            _ => Request::Probe { id: COMMENT, at: None },
+        };
+        self.hear(request, &replies, Some(position))
     }
 }
 
@@ -97,8 +99,8 @@ fn a_write_that_finds_its_like_already_there() {
 #[test]
 fn a_refusal_is_a_miss_and_another_error_is_wrong() {
     court(|court, _| {
-        assert_eq!(court.read(Read::Liked(LIKE), true, "-MASTERDOWN too far behind|"), "");
-        assert!(court.read(Read::Liked(LIKE), true, "-ERR oops|").contains("not a refusal"));
+        assert_eq!(court.read(Read::Liked(LIKE, 0), true, "-MASTERDOWN too far behind|"), "");
+        assert!(court.read(Read::Liked(LIKE, 0), true, "-ERR oops|").contains("not a refusal"));
         assert_eq!(court.judge.stats.misses, [("MASTERDOWN", 1), ("wrong", 1)].into());
     });
 }
@@ -106,9 +108,9 @@ fn a_refusal_is_a_miss_and_another_error_is_wrong() {
 #[test]
 fn a_like_that_is_lost_or_invented() {
     court(|court, _| {
-        assert_eq!(court.read(Read::Liked(LIKE), true, ":1|"), "");
-        assert_eq!(court.read(Read::Liked(LIKE), false, ":0|"), "", "a backup may be behind");
-        assert!(court.read(Read::Liked(LIKE), true, ":0|").contains("missing"));
+        assert_eq!(court.read(Read::Liked(LIKE, 0), true, ":1|"), "");
+        assert_eq!(court.read(Read::Liked(LIKE, 0), false, ":0|"), "", "a backup may be behind");
+        assert!(court.read(Read::Liked(LIKE, 0), true, ":0|").contains("missing"));
         assert_eq!(court.read(Read::NotLiked(LIKE), false, ":0|"), "");
         assert!(court.read(Read::NotLiked(LIKE), false, ":1|").contains("never made"));
     });
@@ -122,7 +124,7 @@ fn a_picture_that_is_torn_old_or_gone() {
             let (owner, caption) = (owner.to_string(), text(caption));
             strings(&["caption", &caption, "album", "7", "owner", &owner, "version", version])
         };
-        let mut read = |current, row: &str| court.read(Read::Picture(PICTURE), current, row);
+        let mut read = |is_owed, row: &str| court.read(Read::Picture(PICTURE, 0), is_owed, row);
         assert_eq!(read(true, &row("2", 2)) + &read(true, &row("3", 3)), "");
         assert_eq!(read(false, &row("1", 1)) + &read(false, "*0|"), "");
         assert!(read(false, &row("2", 1)).contains("wrong contents"));
@@ -168,7 +170,7 @@ fn half_a_transaction_on_an_album_page() {
 fn a_position_that_goes_back() {
     court(|court, _| {
         let mut read_at = |position| {
-            let request = Request::Read { read: Read::Liked(LIKE), current: false };
+            let request = Request::Read { read: Read::Liked(LIKE, 0), owed: Owed::NOTHING };
             court.hear(request, ":1|", Some(position))
         };
         assert_eq!(read_at(10) + &read_at(10), "");
@@ -181,7 +183,7 @@ fn a_write_that_disagrees_with_its_position_or_is_stale() {
     court(|court, _| {
         court.acknowledge_comment(10);
         assert_eq!(court.probe(0, true, 10) + &court.probe(1, false, 9), "");
-        assert!(court.probe(0, false, 10).contains("the primary does not show"));
+        assert!(court.probe(0, false, 10).contains("missing"));
         assert!(court.probe(1, false, 10).contains("position that includes it"));
         assert!(court.probe(1, true, 9).contains("before its own"));
         court.now = 2 * SECOND + 1;
@@ -201,11 +203,7 @@ fn lag_is_the_slowest_backups_and_a_backup_that_never_shows_is_a_miss() {
 
         court.acknowledge_comment(11);
         court.now += TIMEOUT + 1;
-        court.hear(
-            Request::Probe { id: COMMENT, on_backup: true, at: None },
-            "-MASTERDOWN|",
-            Some(0),
-        );
+        court.hear(Request::Probe { id: COMMENT, at: None }, "-MASTERDOWN|", Some(0));
         assert!(court.judge.stats.lag.missed == 1 && court.judge.probes.is_empty());
     });
 }
