@@ -34,7 +34,7 @@ a second's backlog was readable a millisecond after it was let go.
 **Later.** [A tree that can be prefetched](log-structured-headers.md) took 80% from 1.39 to 2.7 and 3.0 million/s. The uniform rate rose too, so the share is 29%.
 Remembering where a page's last row starts took the stall for 100,000 members from 70 ms to 35, in one run each.
 
-## Lanes
+## Claims
 
 **Problem.** At 80%, sixteen workers queued at one lock. A quarter of their time went on waiting, and a worker that fell asleep there held the readable
 position for 60 to 100 ms. On a busy machine a like held the lock for 850 ns with one worker and 1,050 with twelve; we infer that its page, the branch above it and the allocator's
@@ -51,11 +51,11 @@ Each line is from a few runs in turn with the old code, at 80% on sixteen worker
 | pages that grow in steps of 256 bytes, not 128 | 3.5 against that 3.0 | not kept: we reckon 8% more memory for members |
 | **leave the writes to the worker that is at the key**, with a quicker search of pages and branches | 3.9 to 5.1 against 2.8 | 1.9 µs of CPU a record against 3.3, and stalls of 1 ms against 80 |
 
-**Chosen: [lanes](../crates/replay/src/lanes.rs).** The clue was that making the lock fairer made it slower: sleepers had been keeping the album on a few cores. A worker that finds a
-key's lane taken copies its writes into it and takes the next batch. Nobody waits, the order is fair, and under a light load the only cost is two uncontended locks for each busy key in a batch.
+**Chosen: [claims](../crates/replay/src/claims.rs).** The clue was that making the lock fairer made it slower: sleepers had been keeping the album on a few cores. A worker that finds a
+key's claim taken copies its writes into it and takes the next batch. Nobody waits, the order is fair, and under a light load the only cost is two uncontended locks for each busy key in a batch.
 This is the ownership that lost above, but only of a key that is in demand, and only while it is.
 
-**Wrong guesses.** We expected most of the time under the lock to be waiting for memory. With its pages fetched, an insertion still took two thirds of it. And the first lanes were *slower* (2.6), because
+**Wrong guesses.** We expected most of the time under the lock to be waiting for memory. With its pages fetched, an insertion still took two thirds of it. And the first claims were *slower* (2.6), because
 whoever finished a batch also sampled its keys for `status`, which had the album's worker read every batch from another core's cache.
 
 **The profile** of the album's worker, which is now the limit: following trails 22%, searching the page 17%, descending the tree again 14% and editing it 6%, `memmove` 7%, the allocator 4%. Waking the

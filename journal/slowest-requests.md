@@ -62,7 +62,7 @@ Runs of one program differed by a factor of two, so beside the mean is the best 
 | attempt | thousands a second: mean, best | |
 | --- | --- | --- |
 | as it was | 889, 1,067 | |
-| 1. a lane for each thread in the sequencer (`0fddc90`) | 963, 1,031; on `uniform` 1,335, 2,131 | kept: it is what helped `uniform` |
+| 1. a tray for each thread in the sequencer (`0fddc90`) | 963, 1,031; on `uniform` 1,335, 2,131 | kept: it is what helped `uniform` |
 | 2. a block's cold commands first, then all its hot keys at once (`4f3f0a4`) | 900, 1,098 | no gain by itself |
 | 3. the hottest shard in a stage of its own, last (`3b170f3`) | 1,097, 1,491 | kept |
 
@@ -78,7 +78,7 @@ So **three times the rate of 4 threads was missed**: by the best figures it is 1
 
 **What failed.** A stage waits 0.2 ms at most, since its locks are out of order. At first a transaction that gave up was run again in plain order. But one that holds the album's counter and waits
 for its likes makes all the others give up, and they then did the same. Two runs of eight cost 20 and 35 µs a write, and the others 10 to 14; that this was the cause is inferred. Now it waits with nothing
-held and tries in stages once more (`a7b6cb0`), and seven runs of seven cost 10.6 to 12.0. Keeping each record's size in front of it in its lane cost the sealer 0.16 µs a record, for waiting on each in turn (`d67a0bb`).
+held and tries in stages once more (`a7b6cb0`), and seven runs of seven cost 10.6 to 12.0. Keeping each record's size in front of it in its tray cost the sealer 0.16 µs a record, for waiting on each in turn (`d67a0bb`).
 
 **What remains.** Medians in µs, for a viral transaction on 16 threads, from a build that read the clock between the steps:
 

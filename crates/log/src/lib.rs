@@ -9,11 +9,11 @@
 mod batch;
 mod blocks;
 mod disk;
-mod lane;
 mod packing;
 mod position;
 mod record;
 mod sequencer;
+mod tray;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};

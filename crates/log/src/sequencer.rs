@@ -7,14 +7,14 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 
 use crate::batch::OpenBatch;
-use crate::lane::Lane;
+use crate::tray::Tray;
 use crate::{
     Batch, BatchHeader, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
     varint,
 };
 
-/// Threads beyond this many share lanes.
-const LANES: usize = 32;
+/// Threads beyond this many share trays.
+const TRAYS: usize = 32;
 /// Some tens of microseconds' worth.
 const SPINS: usize = 800;
 const POISONED: &str = "a thread panicked while appending to the log";
@@ -67,14 +67,14 @@ pub enum Refusal {
 ///
 /// Giving out a position is the write path's only step that all records take in turn, and what it
 /// costs is cache lines that move between cores. So it touches just one. The record itself goes to
-/// its thread's [`Lane`], and the sealer puts the lanes' records in order.
+/// its thread's [`Tray`], and the sealer puts the trays' records in order.
 ///
 /// Locks are taken in the order of the fields. None is a fair one, which on a busy machine would be
 /// handed to threads that have no core.
 #[derive(Debug)]
 pub struct Sequencer {
     sealer: Mutex<Sealer>,
-    lanes: [CachePadded<Mutex<Lane>>; LANES],
+    trays: [CachePadded<Mutex<Tray>>; TRAYS],
     head: CachePadded<Mutex<Head>>,
     has_records: Condvar,
     /// Set only under the head's lock. Every transaction reads it, so it is kept away from that.
@@ -99,8 +99,8 @@ struct Head {
 #[derive(Debug, Default)]
 struct Sealer {
     sealed: Position,
-    /// Empty between seals. They change places with the threads' lanes.
-    lanes: [Lane; LANES],
+    /// Empty between seals. They change places with the threads' trays.
+    trays: [Tray; TRAYS],
     batch: OpenBatch,
     blocks: Blocks,
 }
@@ -117,10 +117,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect(POISONED)
 }
 
-fn this_threads_lane() -> usize {
+fn this_threads_tray() -> usize {
     static THREADS: AtomicUsize = AtomicUsize::new(0);
-    thread_local!(static LANE: usize = THREADS.fetch_add(1, Ordering::Relaxed) % LANES);
-    LANE.with(|lane| *lane)
+    thread_local!(static TRAY: usize = THREADS.fetch_add(1, Ordering::Relaxed) % TRAYS);
+    TRAY.with(|tray| *tray)
 }
 
 impl Sequencer {
@@ -128,7 +128,7 @@ impl Sequencer {
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         Self {
             sealer: Mutex::new(Sealer { sealed: end.position, ..Sealer::default() }),
-            lanes: Default::default(),
+            trays: Default::default(),
             head: Mutex::new(Head { end: Mark { epoch, ..end }, ..Head::default() }).into(),
             has_records: Condvar::new(),
             closed: CachePadded::default(),
@@ -141,7 +141,7 @@ impl Sequencer {
             return Err(Refusal::TooLarge);
         }
         // While this is held, nothing is sealed.
-        let mut lane = lock(&self.lanes[this_threads_lane()]);
+        let mut tray = lock(&self.trays[this_threads_tray()]);
         let mut head = lock(&self.head);
         if self.is_closed() {
             return Err(Refusal::Closed);
@@ -149,8 +149,8 @@ impl Sequencer {
         let slot = head.advance(&draft)?;
         let wake_sealer = std::mem::take(&mut head.sealer_waits);
         drop(head);
-        lane.push(slot.position, draft.record);
-        drop(lane);
+        tray.push(slot.position, draft.record);
+        drop(tray);
         if wake_sealer {
             self.has_records.notify_one();
         }
@@ -188,10 +188,10 @@ impl Sequencer {
     pub fn seal(&self, point: Point) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
-            let mut lanes = self.lanes.each_ref().map(|lane| lock(lane));
+            let mut trays = self.trays.each_ref().map(|tray| lock(tray));
             let ends = lock(&self.head).end_batches();
-            for (lane, empty) in lanes.iter_mut().zip(&mut sealer.lanes) {
-                std::mem::swap(&mut **lane, empty);
+            for (tray, empty) in trays.iter_mut().zip(&mut sealer.trays) {
+                std::mem::swap(&mut **tray, empty);
             }
             ends
         };
@@ -245,18 +245,18 @@ impl Head {
 }
 
 impl Sealer {
-    /// Empties its lanes into batches with these `ends`.
+    /// Empties its trays into batches with these `ends`.
     fn gather(&mut self, ends: &[Mark], point: Point) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
         let mut records = vec![None; (last.position.0 - self.sealed.0) as usize];
-        for (position, record) in self.lanes.iter().flat_map(Lane::records) {
+        for (position, record) in self.trays.iter().flat_map(Tray::records) {
             records[(position.0 - first) as usize] = Some(record);
         }
         let mut batches = Vec::with_capacity(ends.len());
         for end in ends {
             for position in self.sealed.next().0..=end.position.0 {
-                let record = records[(position - first) as usize].expect("it is in some lane");
+                let record = records[(position - first) as usize].expect("it is in some tray");
                 self.batch.make_room(record, &mut self.blocks);
                 self.batch.push(record);
             }
@@ -264,7 +264,7 @@ impl Sealer {
             let point = if end == last { point } else { Point::Plain };
             batches.push(self.batch.take().seal(*end, point));
         }
-        self.lanes.iter_mut().for_each(Lane::clear);
+        self.trays.iter_mut().for_each(Tray::clear);
         batches
     }
 }

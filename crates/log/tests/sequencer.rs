@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use abreast_log::{Batch, Draft, Epoch, Mark, Point, RecordBuilder, Sequencer, Totals, Write};
 
-/// More than there are lanes.
+/// More than there are trays.
 const THREADS: u64 = 40;
 const RECORDS_EACH: u64 = 500;
 

@@ -4,8 +4,8 @@
 //! any order; the [`window`] publishes the longest finished prefix, and readers ignore everything
 //! past it. The strategies differ only in how they share out the work.
 
+mod claims;
 mod graph;
-mod lanes;
 mod queue;
 mod serial;
 mod sharded;

@@ -9,7 +9,7 @@
 //! A viral album is what is left to deal with. The worker sorts its batch by key, which gathers
 //! the album's writes under one taking of its shard's lock, and installs only the last write of
 //! each header, since nobody reads inside a batch. The album's chain has one link a batch. If
-//! another worker is at the album, its writes are left to that one, in the key's [`Lanes`].
+//! another worker is at the album, its writes are left to that one, in the key's [`Claims`].
 //!
 //! A batch with a very large record is cut by key into pieces for several workers.
 
@@ -19,25 +19,25 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use abreast_log::{Batch, Position, RecordBuilder, Write};
 use abreast_store::Change;
 
-use crate::lanes::Lanes;
+use crate::claims::Claims;
 use crate::queue::{Queue, Workers};
 use crate::window::Ticket;
 use crate::{Hook, Options, Scheduler};
 
-/// With this many writes to one key in a batch, the key is worth a [lane](crate::lanes).
+/// With this many writes to one key in a batch, the key is worth a [claim](crate::claims).
 const BUSY_WRITES: usize = 16;
 
 /// Each unfinished batch holds it too, so the workers end when the last has finished.
 pub(crate) struct Sharded {
     jobs: Queue<Job>,
-    lanes: Lanes<Run>,
+    claims: Claims<Run>,
     threads: usize,
 }
 
 enum Job {
     Piece(Piece),
-    /// A lane that is taken, and the first of the runs that were left in it.
-    Lane(Run),
+    /// A claim that is taken, and the first of the runs that were left in it.
+    Claim(Run),
 }
 
 /// A batch, and how many of its pieces and runs are unfinished.
@@ -54,7 +54,7 @@ struct Piece {
     of: u64,
 }
 
-/// A batch's writes to one busy key, copied out for the worker that has its lane.
+/// A batch's writes to one busy key, copied out for the worker that has its claim.
 struct Run {
     whole: Arc<Whole>,
     key_hash: u64,
@@ -66,10 +66,10 @@ pub(crate) fn start(options: Options, workers: &mut Workers) -> Arc<Sharded> {
     let threads = options.threads.max(1);
     let work = move |job| match job {
         Job::Piece(piece) => piece.replay(options.before_write.as_ref()),
-        Job::Lane(first) => first.replay_lane(),
+        Job::Claim(first) => first.replay_claim(),
     };
     let jobs = workers.spawn("replay", std::iter::repeat_n(work, threads));
-    Arc::new(Sharded { jobs, lanes: Lanes::new(), threads })
+    Arc::new(Sharded { jobs, claims: Claims::new(), threads })
 }
 
 impl Scheduler for Arc<Sharded> {
@@ -127,12 +127,12 @@ impl Piece {
         let Whole { ticket, unfinished, sharded } = &*self.whole;
         let key_hash = run[0].key_hash();
         unfinished.fetch_add(1, Ordering::Relaxed);
-        if sharded.lanes.take_or_leave(key_hash, || Run::copy(&self.whole, run)) {
+        if sharded.claims.take_or_leave(key_hash, || Run::copy(&self.whole, run)) {
             ticket.install(run);
             self.whole.finish_part();
             // What others have left meanwhile may never end, and this piece has to.
-            if let Some(left) = sharded.lanes.next(key_hash) {
-                sharded.jobs.push_front(Job::Lane(left));
+            if let Some(left) = sharded.claims.next(key_hash) {
+                sharded.jobs.push_front(Job::Claim(left));
             }
         }
     }
@@ -146,15 +146,15 @@ impl Run {
         Self { whole: whole.clone(), key_hash: changes[0].key_hash(), writes, positions }
     }
 
-    /// Installs this and the runs behind it, until the lane is empty.
-    fn replay_lane(self) {
+    /// Installs this and the runs behind it, until the claim is empty.
+    fn replay_claim(self) {
         let mut next = Some(self);
         while let Some(Self { whole, key_hash, writes, positions }) = next {
             let writes = positions.into_iter().zip(writes.record().writes());
             let changes: Vec<_> = writes.map(|(at, write)| Change::new(at, write)).collect();
             whole.ticket.install(&changes);
             whole.finish_part();
-            next = whole.sharded.lanes.next(key_hash);
+            next = whole.sharded.claims.next(key_hash);
         }
     }
 }

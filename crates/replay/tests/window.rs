@@ -1,4 +1,4 @@
-//! Interleavings of the locks and waits of the window and the lanes.
+//! Interleavings of the locks and waits of the window and the claims.
 //!
 //! The shipped source files are compiled here as they are. Only the crates that they name are swapped:
 //! the locks for shuttle's, and the store for one that checks how it is used.
@@ -8,8 +8,8 @@
 extern crate self as abreast_store;
 extern crate self as parking_lot;
 
-#[path = "../src/lanes.rs"]
-mod lanes;
+#[path = "../src/claims.rs"]
+mod claims;
 #[expect(dead_code, reason = "what installs records takes no part in the protocol")]
 #[path = "../src/window.rs"]
 mod window;
@@ -139,32 +139,32 @@ fn eight_batches_in_many_orders() {
     shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| replay(8));
 }
 
-/// Each worker has one piece of work for the same key. All of it must be done, once, and the lane
+/// Each worker has one piece of work for the same key. All of it must be done, once, and the claim
 /// must be free at the end.
-fn share_a_lane(workers: u64) {
-    let lanes = Arc::new(lanes::Lanes::new());
+fn share_a_claim(workers: u64) {
+    let claims = Arc::new(claims::Claims::new());
     let work = |own| {
-        let lanes = lanes.clone();
+        let claims = claims.clone();
         shuttle::thread::spawn(move || {
-            let has_lane = lanes.take_or_leave(0, || own);
-            let first = has_lane.then_some(own);
-            Vec::from_iter(std::iter::successors(first, |_| lanes.next(0)))
+            let has_claim = claims.take_or_leave(0, || own);
+            let first = has_claim.then_some(own);
+            Vec::from_iter(std::iter::successors(first, |_| claims.next(0)))
         })
     };
     let threads: Vec<_> = (0..workers).map(work).collect();
     let mut done: Vec<_> = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
     done.sort_unstable();
     assert!(done.into_iter().eq(0..workers));
-    assert!(lanes.take_or_leave(0, || 0));
+    assert!(claims.take_or_leave(0, || 0));
 }
 
 #[test]
-fn two_workers_at_one_lane_in_every_order() {
-    shuttle::check_dfs(|| share_a_lane(2), None);
+fn two_workers_at_one_claim_in_every_order() {
+    shuttle::check_dfs(|| share_a_claim(2), None);
 }
 
 #[test]
-fn five_workers_at_one_lane_in_many_orders() {
+fn five_workers_at_one_claim_in_many_orders() {
     let scheduler = shuttle::scheduler::RandomScheduler::new_from_seed(1, 20_000);
-    shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| share_a_lane(5));
+    shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| share_a_claim(5));
 }

@@ -1,4 +1,4 @@
-//! Every batch is about the same two keys, so workers keep finding their lanes taken.
+//! Every batch is about the same two keys, so workers keep finding their claims taken.
 
 use std::sync::{OnceLock, Weak};
 

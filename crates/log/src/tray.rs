@@ -2,15 +2,15 @@
 
 use crate::{Position, Record};
 
-/// A lane keeps this much memory after a burst, or a large record.
+/// A tray keeps this much memory after a burst, or a large record.
 const KEEP_BYTES: usize = 1 << 20;
 /// The sealer has had this memory in its cache, and taking it back costs as much for several records
 /// at once as for one. So it is written to this far ahead.
 const STRIDE: usize = 2 << 10;
 
-/// Records in order of position, with gaps where other lanes have theirs.
+/// Records in order of position, with gaps where other trays have theirs.
 #[derive(Debug, Default)]
-pub(crate) struct Lane {
+pub(crate) struct Tray {
     /// The records, and then zeros.
     bytes: Vec<u8>,
     /// Each record's position, and where it ends. With these among the bytes, the sealer would wait
@@ -18,7 +18,7 @@ pub(crate) struct Lane {
     ends: Vec<(Position, usize)>,
 }
 
-impl Lane {
+impl Tray {
     #[inline]
     pub(crate) fn push(&mut self, position: Position, record: Record<'_>) {
         let start = self.ends.last().map_or(0, |(_, end)| *end);
