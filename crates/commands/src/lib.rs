@@ -14,6 +14,7 @@ mod glob;
 mod handlers;
 mod layout;
 pub mod limits;
+mod lookup;
 mod reference;
 mod table;
 

@@ -22,7 +22,7 @@ use super::connection::{Pending, Request};
 use super::judge::Judge;
 use super::ledger::Owed;
 use super::links::{Links, PoolId, TIMEOUT};
-use super::phase::Plan;
+use super::plan::Plan;
 use super::probes::PROBES_PER_SECOND;
 use super::stats::Stats;
 use super::topology::Topology;

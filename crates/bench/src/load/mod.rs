@@ -21,6 +21,7 @@ mod ledger;
 mod links;
 mod nuisance;
 mod phase;
+mod plan;
 mod probes;
 mod report;
 mod search;
@@ -36,7 +37,8 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use args::Args;
-use phase::{Generator, Pace, Plan};
+use phase::Generator;
+use plan::{Pace, Plan};
 
 /// Runs the load and prints the results. The exit code says whether every answer was right.
 pub fn run(mut args: Args) -> Result<ExitCode> {

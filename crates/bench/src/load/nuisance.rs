@@ -11,7 +11,6 @@ use abreast_security::Credentials;
 use anyhow::Result;
 
 use super::control::Control;
-use super::topology::Topology;
 
 /// The size of the set that the nuisance reads, and how many members are added at a time.
 const MEMBERS: u64 = 200_000;
@@ -46,14 +45,15 @@ impl Nuisance {
     /// Makes the set, and starts a client for each node.
     pub(super) fn start(
         self,
-        topology: &Topology,
+        primary: SocketAddr,
+        backups: &[SocketAddr],
         credentials: Option<&Credentials>,
         prefix: &str,
     ) -> Result<Running> {
         let key = format!("{prefix}nuisance").into_bytes();
-        fill(&mut Control::open(topology.primary, credentials, TIMEOUT)?, &key)?;
+        fill(&mut Control::open(primary, credentials, TIMEOUT)?, &key)?;
         let rounds = Arc::default();
-        for &node in topology.backups.iter().chain([&topology.primary]) {
+        for &node in backups.iter().chain([&primary]) {
             let (credentials, key) = (credentials.cloned(), key.clone());
             let rounds = Arc::downgrade(&rounds);
             thread::spawn(move || {

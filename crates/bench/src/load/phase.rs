@@ -13,10 +13,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::args::Args;
-use super::clock::{Clock, Nanos, SECOND};
+use super::clock::{Clock, SECOND};
 use super::lane::{Lane, Shared};
 use super::nuisance::Running;
-use super::report::{Report, Second, Setup};
+use super::plan::Plan;
+use super::report::{Report, Second, Setup, Totals};
 use super::stats::{Stats, WrongAnswers};
 use super::topology::Scout;
 use crate::workload::{Dataset, Workload};
@@ -25,54 +26,6 @@ use crate::workload::{Dataset, Workload};
 const WATCH: Duration = Duration::from_millis(25);
 /// How many seconds a lane can report ahead of the slowest.
 const REPORTS_AHEAD: usize = 64;
-
-#[derive(Clone, Copy)]
-pub(super) enum Pace {
-    /// Writes a second, however the server does.
-    Open(u64),
-    /// A new request for each that is answered.
-    Closed,
-}
-
-pub(super) struct Plan {
-    pub(super) pace: Pace,
-    pub(super) reads_per_write: f64,
-    pub(super) warmup: u32,
-    pub(super) seconds: u32,
-    /// It ends early after this many writes.
-    pub(super) writes: u64,
-}
-
-impl Plan {
-    pub(super) fn measure(args: &Args, pace: Pace) -> Self {
-        let Args { reads_per_write, warmup, seconds, .. } = *args;
-        Self { pace, reads_per_write, warmup, seconds, writes: u64::MAX }
-    }
-
-    pub(super) fn preload(writes: u64) -> Self {
-        Self { pace: Pace::Closed, reads_per_write: 0.0, warmup: 0, seconds: u32::MAX, writes }
-    }
-
-    pub(super) fn rate(&self) -> Option<u64> {
-        if let Pace::Open(rate) = self.pace { Some(rate) } else { None }
-    }
-
-    pub(super) fn end(&self) -> Nanos {
-        (u64::from(self.warmup) + u64::from(self.seconds)) * SECOND
-    }
-}
-
-/// What a phase measured.
-#[derive(Default)]
-pub(super) struct Totals {
-    /// Everything after the warm-up, with what ended after the last second.
-    pub(super) stats: Stats,
-    pub(super) series: Vec<Second>,
-    /// Every topology after the first.
-    pub(super) changes: usize,
-    /// Whether at some time there were fewer backups than at the start.
-    pub(super) lost_a_backup: bool,
-}
 
 /// What lasts from phase to phase.
 pub(super) struct Generator<'a> {
@@ -108,9 +61,8 @@ impl<'a> Generator<'a> {
     pub(super) fn start_nuisance(&mut self) -> Result<Option<Running>> {
         let Some(nuisance) = self.args.nuisance else { return Ok(None) };
         let topology = self.scout.wait_until_serving(self.args)?;
-        nuisance
-            .start(&topology, self.args.credentials.as_ref(), &self.data.shape().prefix)
-            .map(Some)
+        let (credentials, prefix) = (self.args.credentials.as_ref(), &self.data.shape().prefix);
+        nuisance.start(topology.primary, &topology.backups, credentials, prefix).map(Some)
     }
 
     pub(super) fn run(&mut self, plan: &Plan) -> Result<Report> {

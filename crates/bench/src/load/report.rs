@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::args::{Args, Wait};
 use super::clock::{MICROSECOND, Nanos};
 use super::nuisance::Nuisance;
-use super::phase::{Plan, Totals};
+use super::plan::Plan;
 use super::stats::{Stats, Times, WrongAnswers};
 use super::topology::Topology;
 use crate::workload::Shape;
@@ -21,6 +21,18 @@ const LAG_LIMIT_MS: f64 = 100.0;
 const READ_LIMIT_MS: f64 = 100.0;
 /// If the generator's own delay is above this at p99, it has used a good part of the first limit.
 const SEND_DELAY_LIMIT_MS: f64 = 5.0;
+
+/// What a phase measured.
+#[derive(Default)]
+pub(super) struct Totals {
+    /// Everything after the warm-up, with what ended after the last second.
+    pub(super) stats: Stats,
+    pub(super) series: Vec<Second>,
+    /// Every topology after the first.
+    pub(super) changes: usize,
+    /// Whether at some time there were fewer backups than at the start.
+    pub(super) lost_a_backup: bool,
+}
 
 /// What was run, and on what.
 #[derive(Serialize)]

@@ -4,7 +4,8 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::args::Args;
-use super::phase::{Generator, Pace, Plan};
+use super::phase::Generator;
+use super::plan::{Pace, Plan};
 use super::report::Report;
 
 /// The search ends when a rate that failed is within this factor of one that passed.

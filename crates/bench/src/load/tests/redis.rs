@@ -11,7 +11,8 @@ use clap::Parser;
 use tempfile::TempDir;
 
 use crate::load::control::{Control, Value};
-use crate::load::phase::{Generator, Pace, Plan};
+use crate::load::phase::Generator;
+use crate::load::plan::{Pace, Plan};
 use crate::load::report::Report;
 use crate::load::{Args, run};
 
