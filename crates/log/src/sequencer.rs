@@ -195,7 +195,9 @@ impl Sequencer {
             }
             ends
         };
-        sealer.gather(&ends, point)
+        let batches = sealer.gather(&ends, point);
+        sealer.trays.iter_mut().for_each(Tray::clear);
+        batches
     }
 
     /// Refuses all further records. Those already appended can still be sealed.
@@ -245,7 +247,7 @@ impl Head {
 }
 
 impl Sealer {
-    /// Empties its trays into batches with these `ends`.
+    /// Copies its trays into batches with these `ends`.
     fn gather(&mut self, ends: &[Mark], point: Point) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
@@ -264,7 +266,27 @@ impl Sealer {
             let point = if end == last { point } else { Point::Plain };
             batches.push(self.batch.take().seal(*end, point));
         }
-        self.trays.iter_mut().for_each(Tray::clear);
         batches
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trays_keep_their_memory_between_bursts_and_give_it_back_when_idle() {
+        let sequencer = Sequencer::new(Mark::default(), Epoch(1));
+        let memory = || -> usize {
+            let in_use: usize = sequencer.trays.iter().map(|tray| lock(tray).memory()).sum();
+            in_use + lock(&sequencer.sealer).trays.iter().map(Tray::memory).sum::<usize>()
+        };
+        let seal = |times| (0..times).for_each(|_| drop(sequencer.seal(Point::Plain)));
+        sequencer.append(Draft { record: Record(&[0; 500_000]), ..Draft::tick(0) }).unwrap();
+        let after_burst = memory();
+        seal(100);
+        assert!(memory() == after_burst && after_burst >= 500_000);
+        seal(5000);
+        assert_eq!(memory(), 0);
     }
 }

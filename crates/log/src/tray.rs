@@ -2,8 +2,11 @@
 
 use crate::{Position, Record};
 
-/// A tray keeps this much memory after a burst, or a large record.
+/// A tray keeps at most this much memory after a burst, or a large record.
 const KEEP_BYTES: usize = 1 << 20;
+/// It forgets a burst by this share each time that it is emptied, which halves it in a few seconds.
+/// Sooner, and a steady load would keep paying for fresh memory.
+const FORGET: usize = 256;
 /// The sealer has had this memory in its cache, and taking it back costs as much for several records
 /// at once as for one. So it is written to this far ahead.
 const STRIDE: usize = 2 << 10;
@@ -16,6 +19,8 @@ pub(crate) struct Tray {
     /// Each record's position, and where it ends. With these among the bytes, the sealer would wait
     /// for each record's memory before it could ask for the next's.
     ends: Vec<(Position, usize)>,
+    /// The most bytes that it has held lately.
+    lately: usize,
 }
 
 impl Tray {
@@ -36,10 +41,22 @@ impl Tray {
         })
     }
 
+    /// Empties it, and gives back memory that it has not needed for a while.
     pub(crate) fn clear(&mut self) {
+        self.lately -= self.lately.div_ceil(FORGET);
+        self.lately = self.lately.max(self.bytes.len()).min(KEEP_BYTES);
         self.bytes.clear();
-        self.bytes.shrink_to(KEEP_BYTES);
         self.ends.clear();
-        self.ends.shrink_to(KEEP_BYTES / 64);
+        if self.bytes.capacity() > KEEP_BYTES.min(4 * self.lately) {
+            let keep = KEEP_BYTES.min(2 * self.lately);
+            self.bytes.shrink_to(keep);
+            self.ends.shrink_to(keep / 64);
+        }
+    }
+
+    /// The bytes of memory that it takes.
+    #[cfg(test)]
+    pub(crate) fn memory(&self) -> usize {
+        self.bytes.capacity() + self.ends.capacity() * size_of::<(Position, usize)>()
     }
 }
