@@ -4,8 +4,9 @@ use abreast_commands::{Access, Command};
 use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
+use crate::client::Client;
 use crate::errors;
-use crate::local::{Client, Port};
+use crate::sentinel::Port;
 
 /// After this many wrong passwords a connection can no longer sign in.
 const MAX_FAILURES: u8 = 10;

@@ -12,8 +12,8 @@ use abreast_store::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::buffers::Share;
+use crate::client::Client;
 use crate::input::Input;
-use crate::local::Client;
 use crate::naps::Visitor;
 use crate::output::KEEP_BYTES;
 use crate::relay::Listener;

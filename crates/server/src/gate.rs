@@ -12,8 +12,8 @@ use abreast_resp::{Limits, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::client::Client;
 use crate::input::Input;
-use crate::local::Client;
 use crate::worker::Worker;
 use crate::{REQUEST_LIMITS, Server, auth, connection};
 

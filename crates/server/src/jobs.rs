@@ -9,9 +9,9 @@ use abreast_resp::Reply;
 use abreast_store::{Scope, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
+use crate::client::Client;
 use crate::execute::Job;
 use crate::input::Request;
-use crate::local::Client;
 use crate::output::KEEP_BYTES;
 
 fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {

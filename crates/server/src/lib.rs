@@ -8,6 +8,7 @@
 mod admin;
 mod auth;
 mod buffers;
+mod client;
 mod connection;
 mod errors;
 mod execute;
@@ -42,7 +43,8 @@ use tokio::sync::{broadcast, mpsc};
 pub use admin::Report;
 
 use crate::buffers::Buffers;
-use crate::local::{Client, Port};
+use crate::client::Client;
+use crate::sentinel::Port;
 use crate::worker::{Arrival, Worker};
 
 /// There is room for well over the largest record, so that a request that is only somewhat too

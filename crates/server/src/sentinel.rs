@@ -10,12 +10,18 @@ use abreast_commands::unknown_subcommand;
 use abreast_resp::Reply;
 
 use crate::Server;
-use crate::local::Port;
 
 /// The one service that every cluster monitors.
 const SERVICE: &str = "abreast";
 pub(crate) const SWITCH_CHANNEL: &str = "+switch-master";
 const ANNOUNCE_POLL: Duration = Duration::from_millis(50);
+
+/// Which listener a client came in by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Port {
+    Data,
+    Sentinel,
+}
 
 /// The host and the port of `HOST:PORT`.
 pub(crate) fn split(address: &str) -> (&str, &str) {

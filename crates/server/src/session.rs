@@ -12,9 +12,9 @@ use abreast_store::Pace;
 
 use crate::admin::{self, HeldBackup};
 use crate::buffers::Share;
+use crate::client::Client;
 use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
-use crate::local::Client;
 use crate::output::Output;
 use crate::read_ahead::DiskReads;
 use crate::runner::{Manner, Pause, Runner};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 
-use crate::local::Client;
+use crate::client::Client;
 use crate::relay::Relay;
 use crate::{Server, gate, naps};
 
