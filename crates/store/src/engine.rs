@@ -75,6 +75,11 @@ fn parse_name(name: &[u8]) -> Result<(Key<'_>, &[u8]), Error> {
     Ok((Key { bytes, hash: u64::from_be_bytes(*hash) }, rest))
 }
 
+/// RocksDB also asks about bounds, which need not be names.
+fn is_member(name: &[u8]) -> bool {
+    parse_name(name).is_ok_and(|(_, field)| !field.is_empty())
+}
+
 /// RocksDB takes the loss of its list of files for a failure of the disk, or for a new database.
 fn has_lost_manifest(dir: &Path) -> std::io::Result<bool> {
     let files = std::fs::read_dir(dir)?.map(|entry| Ok(entry?.path()));
@@ -358,6 +363,18 @@ mod tests {
             }
             assert!(Engine::open(dir.path()).is_err_and(|error| error.is_damage()), "{lost}");
         }
+    }
+
+    #[test]
+    fn a_key_with_no_members_takes_one_entry_in_a_filter() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Engine::open(dir.path()).unwrap();
+        let mut file = engine.file(0).unwrap();
+        for hash in 0..100_000 {
+            file.add(&name(Key { bytes: b"key", hash }, &[]), Some(b"value")).unwrap();
+        }
+        engine.ingest(file.finish().unwrap().into_iter().collect()).unwrap();
+        assert!((100_000..200_000).contains(&engine.memory_bytes()), "{}", engine.memory_bytes());
     }
 
     #[test]

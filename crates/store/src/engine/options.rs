@@ -7,7 +7,7 @@ use rocksdb::{
 };
 
 use super::pace::MergePace;
-use super::{FAMILIES, HASH_BYTES, PARTS, STALL_AFTER};
+use super::{FAMILIES, HASH_BYTES, PARTS, STALL_AFTER, is_member};
 use crate::Error;
 
 /// What the bindings have no method for. Names start with a hash, so their place in an index can be
@@ -30,12 +30,16 @@ pub(super) fn common() -> Result<Options, Error> {
     table.set_block_size(4 << 10);
     // The oldest files have them too, since most members that are looked for do not exist yet.
     table.set_bloom_filter(10.0, false);
+    // An index halves when its entries can share their beginnings and leave out their offsets.
+    table.set_index_block_restart_interval(8);
 
     let mut options = Options::default();
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     options.set_block_based_table_factory(&table);
-    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(HASH_BYTES));
+    // A scan asks the filters for its key's hash. Most keys have no members, and need no such entry.
+    let hash = SliceTransform::create("member-hash", |name| &name[..HASH_BYTES], Some(is_member));
+    options.set_prefix_extractor(hash);
     options.set_compression_type(DBCompressionType::Lz4);
     // Every checkpoint overlaps all the data, so levels would rewrite most of it each time.
     options.set_compaction_style(DBCompactionStyle::Universal);
