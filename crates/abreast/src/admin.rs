@@ -147,8 +147,12 @@ fn print_report(Report { cluster, store }: &Report) {
         println!("{}", cells.collect::<String>().trim_end());
     }
     if let Some(store) = store {
-        let [memory, disk] = [store.memory_bytes, store.disk_bytes].map(ByteSize);
-        println!("\n{} has {memory} in memory and {disk} on disk.", cluster.name);
+        let [memory, log, files] =
+            [store.memory_bytes, cluster.log_bytes, store.disk_bytes].map(ByteSize);
+        let name = &cluster.name;
+        println!(
+            "\n{name} has {memory} in memory. On disk, its log takes {log} and its store {files}."
+        );
         let hot = store.hot_keys.iter().take(3).filter(|(_, share)| *share >= 0.01);
         hot.for_each(|(key, share)| println!("Hot: {key}, in {:.0}% of writes", share * 100.0));
     }
@@ -202,9 +206,13 @@ fn print_verification(verification: &Verification) -> ExitCode {
     }
     if verification.passed() {
         println!("All {} nodes are identical.", verification.members.len());
-        ExitCode::SUCCESS
-    } else {
-        println!("The nodes differ, or not all could be compared.");
-        ExitCode::FAILURE
+        return ExitCode::SUCCESS;
     }
+    let digests: Vec<_> = verification.members.iter().flat_map(|member| &member.digest).collect();
+    if digests.iter().all(|digest| *digest == digests[0]) {
+        println!("No difference was found, but not every node could be compared.");
+    } else {
+        println!("The nodes differ.");
+    }
+    ExitCode::FAILURE
 }

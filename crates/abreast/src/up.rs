@@ -20,6 +20,7 @@ const PEER_OFFSET: u16 = 100;
 const SENTINEL_OFFSET: u16 = 200;
 const HTTP_OFFSET: u16 = 300;
 const POLL: Duration = Duration::from_millis(50);
+const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
 const STOP_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Debug, clap::Args)]
@@ -163,8 +164,12 @@ fn options_of(command: &Command) -> anyhow::Result<Box<node::Args>> {
 /// Says when the cluster is ready and when a node dies. Returns only if there is no use going on.
 async fn supervise(nodes: &mut Vec<Process>) -> anyhow::Error {
     let mut ready = false;
+    let mut explain_at = Some(Instant::now() + EXPLAIN_AFTER);
     loop {
         tokio::time::sleep(POLL).await;
+        if !ready && explain_at.take_if(|at| *at < Instant::now()).is_some() {
+            println!("Waiting for the nodes. Each replays its log from its last checkpoint.");
+        }
         if let Err(error) = look(nodes, &mut ready) {
             return error;
         }
