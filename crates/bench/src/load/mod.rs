@@ -6,8 +6,9 @@
 //!
 //! A run is one or more *phases* (`phase`), each at one pace. In a phase, a few threads (`lane`)
 //! each send their share of the workload over their own connections (`links`, `connection`). The
-//! `judge` checks and times every answer, and `probes` follow a sample of writes to the backups.
-//! One more thread watches the `topology`, so that the load follows a failover.
+//! `judge` checks and times every answer, the `ledger` says which writes a read must show, and
+//! `probes` follow a sample of writes to the backups. One more thread watches the `topology`,
+//! so that the load follows a failover.
 
 mod args;
 mod arrivals;
@@ -34,7 +35,6 @@ mod wire;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use args::Args;
 use phase::Generator;
@@ -45,10 +45,6 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     if args.credentials.is_none() {
         args.credentials = args.sign_in.credentials()?;
     }
-    let most_files = getrlimit(Resource::Nofile).maximum;
-    // If this is refused and the files do run short, connecting says so.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });
-
     let mut generator = Generator::new(&args)?;
     if args.preload > 0 {
         let acks = generator.run(&Plan::preload(args.preload))?.ack_ms;
