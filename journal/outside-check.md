@@ -213,3 +213,22 @@ other, the last read got `-MASTERDOWN` from the old primary, by then a backup. T
 
 **Two digest tests were changed** (`f14dddc`). They plant faults in RocksDB's files, and could no longer open a store with eight column families. A second reader found the same
 faults and the same assertions in them as before.
+
+## A switchover that timed out
+
+`within_the_real_timeouts` failed in two suite runs of three on a crowded machine. **It was the test's process that stalled, in a way that its bystander could not see.**
+
+Alone, it passed 90 times of 90 with up to 15 busy processes a core. With the rest of its suite (two copies and 16 busy loops on 8 cores) it failed 2 times of 6, both times
+because the request's handshake, which may take 2 s, timed out. The suite runs over a hundred nodes and 1,800 threads in one process. Dozens of those were waiting for the lock on
+its address space (`ps -L -o wchan`), and starting a thread, as each call does, took up to 11 s. The bystander only sleeps and syncs, and was held up for 0.1 s at most in the runs that passed.
+That the first failures had this cause is inferred: their output was not kept.
+
+| option | result |
+| --- | --- |
+| The shipped allocator in the tests, since we suspected the system's | Wrong guess: 2 failures of 2, and threads started later still. |
+| A bystander that also starts threads | Not tried: it would excuse more. |
+| The test starts itself again as a child | 6 passes of 6 under the same crowding, and no thread of the child took 250 ms to start. But another test found its port taken, we infer by the child's copy of a socket. |
+| **A test program of its own** | Chosen. The story, its timeouts and the excuse are unchanged. The other stories no longer run beside it. |
+
+Two things are left. Other stories fail under that crowding too, such as `members_come_and_go` when a stall causes an election. And the bystander overwrites a byte, so it
+may miss a disk that is slow only to sync new files: with up to 0.9 s added to each of those, the test failed 3 times of 4, unexcused.

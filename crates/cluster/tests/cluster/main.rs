@@ -4,7 +4,6 @@ mod harness;
 mod room;
 mod slow_link;
 mod strain;
-mod switchover;
 
 use std::fs;
 use std::num::NonZeroUsize;

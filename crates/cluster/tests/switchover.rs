@@ -1,4 +1,13 @@
 //! A switchover leaves no write uncertain, unless something is taken for a failure meanwhile.
+//!
+//! This is a program of its own. In one process with the other stories' hundred nodes, starting a
+//! thread can wait seconds for the lock on the address space, which the bystander never takes.
+
+#[path = "cluster/harness.rs"]
+#[expect(dead_code, reason = "nothing fails in these stories")]
+mod harness;
+#[path = "cluster/slow_link.rs"]
+mod slow_link;
 
 use std::os::unix::fs::FileExt;
 use std::panic::resume_unwind;
