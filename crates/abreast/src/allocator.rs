@@ -20,8 +20,9 @@ const MAX_RESERVE: u64 = 256 << 20;
 const BLOCK: usize = 31 << 20;
 const PAGE: usize = 4 << 10;
 const HUGE_PAGE: usize = 2 << 20;
-/// One thread could not keep up with a slow host.
-const TOUCHERS: usize = 4;
+/// One thread could not keep up with a slow host. But several take cores from clients' threads, so
+/// there is only one for each block that the reserve is short of.
+const MAX_TOUCHERS: usize = 4;
 const POLL: Duration = Duration::from_millis(10);
 
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
@@ -55,13 +56,14 @@ fn keep_reserve(blocks: usize) {
     loop {
         let mut new: Vec<Vec<u8>> = (0..blocks).map(|_| Vec::with_capacity(BLOCK)).collect();
         new.retain(|block| touched.insert(block.as_ptr().addr()));
+        let touchers = new.len().min(MAX_TOUCHERS);
         // Each is freed as soon as it is ready.
-        new.into_iter().for_each(touch);
+        new.into_iter().for_each(|block| touch(block, touchers));
         std::thread::sleep(POLL);
     }
 }
 
-fn touch(mut block: Vec<u8>) {
+fn touch(mut block: Vec<u8>, touchers: usize) {
     let huge_pages = parking_lot::Mutex::new(block.spare_capacity_mut().chunks_mut(HUGE_PAGE));
     let work = || {
         while let Some(huge_page) = { huge_pages.lock().next() } {
@@ -69,5 +71,5 @@ fn touch(mut block: Vec<u8>) {
             black_box(huge_page);
         }
     };
-    std::thread::scope(|scope| (0..TOUCHERS).for_each(|_| drop(scope.spawn(work))));
+    std::thread::scope(|scope| (0..touchers).for_each(|_| drop(scope.spawn(work))));
 }
