@@ -15,6 +15,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Left alone, TLS asks the socket for 4 KiB at a time.
 const CIPHERTEXT_BUFFER_SIZE: usize = 256 << 10;
+/// A link sends at most one buffer a round trip. This is enough for 300 MB/s to a node 80 ms away.
+const SEND_BUFFER_SIZE: usize = 32 << 20;
 
 pub(super) type Reading = Box<dyn AsyncRead + Send + Unpin>;
 pub(super) type Writing = Box<dyn AsyncWrite + Send + Unpin>;
@@ -111,6 +113,9 @@ pub(super) struct Socket {
 impl Socket {
     pub(super) fn of(stream: &TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        if let Some(size) = send_buffer_to_ask_for() {
+            sockopt::set_socket_send_buffer_size(stream, size)?;
+        }
         let is_loopback = stream.peer_addr()?.ip().to_canonical().is_loopback();
         Ok(Self { handle: rustix::io::fcntl_dupfd_cloexec(stream, 0)?, is_loopback })
     }
@@ -123,4 +128,15 @@ impl Socket {
         sockopt::set_tcp_keepintvl(&self.handle, Duration::from_secs(1))?;
         Ok(sockopt::set_tcp_user_timeout(&self.handle, patience.as_millis() as u32)?)
     }
+}
+
+/// Linux has one limit for a send buffer that it sizes itself, and another for one that is asked
+/// for, which it doubles. By default the second is twice the first in new kernels, and a tenth in old.
+fn send_buffer_to_ask_for() -> Option<usize> {
+    let limit = |name: &str| -> Option<usize> {
+        let text = std::fs::read_to_string(format!("/proc/sys/net/{name}")).ok()?;
+        text.split_whitespace().last()?.parse().ok()
+    };
+    let size = limit("core/wmem_max")?.min(SEND_BUFFER_SIZE / 2);
+    (2 * size > limit("ipv4/tcp_wmem")?).then_some(size)
 }
