@@ -1,5 +1,8 @@
 //! What this machine has, and how it says to stop.
 
+use std::net::ToSocketAddrs;
+
+use anyhow::Context;
 use rustix::process::{
     Resource, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
 };
@@ -19,6 +22,13 @@ pub(crate) fn memory() -> u64 {
     let installed = info.totalram * u64::from(info.mem_unit);
     let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
     container.and_then(|limit| limit.trim().parse().ok()).unwrap_or(installed).min(installed)
+}
+
+/// Whether only this machine can reach `address`.
+pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
+    let resolved = address.to_socket_addrs();
+    let mut resolved = resolved.with_context(|| format!("{address} is not a HOST:PORT"))?;
+    Ok(resolved.all(|address| address.ip().to_canonical().is_loopback()))
 }
 
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.

@@ -17,6 +17,8 @@ use crate::{allocator, machine, repair};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+/// With this many, the threads that serve clients already wait for a hot key a quarter of the time.
+const MOST_DEFAULT_THREADS: usize = 16;
 const HOUR: Duration = Duration::from_secs(3600);
 /// How long a client may be silent before its machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(300);
@@ -50,9 +52,9 @@ pub(crate) struct Args {
     /// The address that clients are told [default: --listen]
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
     advertise: Option<String>,
-    /// Threads that serve clients [default: a quarter of the cores, and at least 4 if there are that many]
+    /// Threads that serve clients [default: three quarters of the cores, up to 16; a quarter if --peer-listen is on loopback]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
-    pub(crate) threads: Option<std::num::NonZeroUsize>,
+    threads: Option<std::num::NonZeroUsize>,
     /// Threads that replay the log [default: a quarter of the cores]
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
@@ -114,6 +116,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
     let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
+    let threads = args.client_threads()?;
     let client_address = args.client_address(&listener)?;
     let host = client_address.rsplit_once(':').map_or("", |(host, _)| host);
     let sentinel_port = sentinel_listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -143,9 +146,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,
-        threads: args
-            .threads
-            .map_or((machine::cores() / 4).max(4).min(machine::cores()), usize::from),
+        threads,
         memory: memory.as_u64(),
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
@@ -175,6 +176,16 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
+    /// A request that comes alone costs three times as much as one in a pipeline, so a node with a
+    /// machine to itself gives clients most of it. If peers call on loopback, they are all here.
+    fn client_threads(&self) -> anyhow::Result<usize> {
+        Ok(match self.threads {
+            Some(threads) => threads.get(),
+            None if machine::is_loopback(&self.peer_listen)? => (machine::cores() / 4).max(2),
+            None => (3 * machine::cores()).div_ceil(4).min(MOST_DEFAULT_THREADS),
+        })
+    }
+
     fn client_address(&self, listener: &TcpListener) -> anyhow::Result<String> {
         let bound = listener.local_addr()?;
         Ok(match &self.advertise {

@@ -1,6 +1,5 @@
 //! The options for passwords, the peer secret and TLS, and the rule for listening beyond loopback.
 
-use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
 use abreast_cluster::{EtcdTls, PeerTls, Secret, Url};
@@ -9,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
 
 use crate::access::Access;
+use crate::machine;
 
 /// Whoever sees one handshake can try guesses at leisure, so a short secret is none.
 const MIN_PEER_SECRET_BYTES: usize = 16;
@@ -121,9 +121,7 @@ impl Security {
 
     /// Refuses an address beyond loopback, unless the node is guarded or is meant not to be.
     pub(crate) fn permit_listening(&self, address: &str) -> anyhow::Result<()> {
-        let resolved = address.to_socket_addrs();
-        let mut resolved = resolved.with_context(|| format!("{address} is not a HOST:PORT"))?;
-        if self.insecure || resolved.all(|address| address.ip().to_canonical().is_loopback()) {
+        if machine::is_loopback(address)? || self.insecure {
             return Ok(());
         }
         let lacking = match (self.accounts()?.is_empty(), self.peer_secret()?.is_none()) {

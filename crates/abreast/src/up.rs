@@ -135,9 +135,6 @@ impl Args {
         if options.memory.is_none() {
             command.arg(format!("--memory={}", machine::memory() / 5 * 3 / members.len() as u64));
         }
-        if options.threads.is_none() {
-            command.arg(format!("--threads={}", (machine::cores() / 4).max(2)));
-        }
         let scheme =
             if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };
         let dashboard = format!("{scheme}://{http_address}");
