@@ -152,7 +152,7 @@ Seed 414 and 9 new seeds with its options then passed, once each, two at a time,
 ### A rule that is as strict
 
 That second rule demanded less than the first just after a failover. Both asked whether a node holds *every* write, which is too coarse:
-seed 414's n1 lacked two, and still owed millions. The [third](../crates/bench/src/load/ledger.rs) asks about the one write that a read looks for.
+seed 414's n1 lacked two, and still owed millions. The [third](../crates/bench/src/load/ledger.rs) asks about each write that a read lacks.
 
 The first rule demanded write W of node X whenever X's acknowledgement was the last to be read. The contract promises W in these cases, and no others:
 
@@ -170,10 +170,27 @@ The third also demands more: the first three rows hold for every backup, and the
 
 A benchmark asks for one position in 32, since each costs over 20 bytes. One case is then let pass that the first rule would have caught by luck: W is under 2 s old,
 and X acknowledged a later write that was sent before W's acknowledgement was read, and X has *already* stopped being primary again. Redis promises none of this. There, the first
-and last rows apply without positions, and the last node to acknowledge owes whatever is 2 s old.
+and last rows apply without positions, and age counts for nothing.
 
 A steady primary is asked nothing more. A backup is asked for a position when a read looks for a recent write whose position is known. The generator took 9.6, 10.4 and 8.8 µs of CPU a write,
 against 10.9, 8.4 and 9.0 before (in turn, 60,000 a second, data in `/dev/shm`, a busy machine). Seed 414 passed, in one run, with 18 changes of primary and 8,826,548 of the crowd's writes.
+
+**Wrong guess: that a read looks for one write.** As first written (`23f6bb9`, which that run used) the rule asked only about a picture's last edit, so it was
+*not* as strict, although this journal said so. A reviewer showed it: an old primary acknowledges an upload, a new one an edit ten seconds later, and then the
+old one's late acknowledgement is read. It may lack the edit, but it was also let off for having no picture at all. The first rule caught that.
+
+| option | why not, or why |
+| --- | --- |
+| keep the receipt before each edit | two quick edits hide the upload again; not tried |
+| judge the oldest write that is missing | its position may be unknown when a later one's is known; not tried |
+| **each recent acknowledgement names the one that it replaced, and every missing write is judged** | chosen: the chain ends at the first that is 2 s old, which is owed anyway, so nothing more is kept for a picture |
+
+One thread at 100,000 writes a second took 4.6, 4.4 and 5.1 µs of CPU a write, against 4.3, 4.5 and 4.9 before, and 385 to 391 MiB against 377 to 381
+(in turn, 4 s each, data in `/dev/shm`, a busy machine). None of those six runs had a wrong answer. They had no faults.
+
+The reviewer found two more things. No test went through a lane, which could have asked for nothing and passed; [these](../crates/bench/src/load/lane/tests.rs) now do, and
+each of 13 planted mistakes failed a test. And on Redis the last node to acknowledge owed whatever was 2 s old, which could blame a demoted node that lagged.
+That demand is gone. Abreast's nodes owe those writes anyway.
 
 ## Tests that were changed after failing
 

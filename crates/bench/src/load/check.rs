@@ -15,15 +15,15 @@ const SHAPE: Wrong = "the reply has the wrong shape";
 pub(super) enum Found {
     /// All that it looked for.
     All,
-    /// A state from before the write that it looked for.
-    Older,
+    /// A state without this many writes: the one that it looked for, and those that it replaced.
+    Lacks(u32),
     /// A page of comments, with these ids.
     Page(Vec<u64>),
 }
 
 impl Found {
     pub(super) fn all_if(shown: bool) -> Self {
-        if shown { Self::All } else { Self::Older }
+        if shown { Self::All } else { Self::Lacks(1) }
     }
 }
 
@@ -49,7 +49,7 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
         Write::Unlike(_) => (&[ONE, AtLeast(0), ONE], 1),
         Write::Comment { .. } => (&[Done, ONE, AtLeast(1)], 1),
         Write::Upload(_) => (UPLOAD, 1),
-        Write::Edit(_) => (&[Exactly(0), AtLeast(0), AtLeast(1)], 1),
+        Write::Edit(..) => (&[Exactly(0), AtLeast(0), AtLeast(1)], 1),
         Write::Delete(_) => (&[ONE, ONE, AtLeast(0), ONE, AtLeast(0)], 1),
         Write::Import(_) => (UPLOAD, IMPORT as usize),
     };
@@ -121,7 +121,7 @@ fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wron
 
 fn picture(data: &Dataset, confirmed: Picture, replies: &mut Scanner<'_>) -> Result<Found, Wrong> {
     match array(replies)? {
-        0 => return Ok(Found::Older),
+        0 => return Ok(Found::Lacks(confirmed.version)),
         elements => ensure(elements == 8, "a picture has the wrong number of fields")?,
     }
     let (mut album, mut owner, mut version, mut caption) = (None, None, None, None);
@@ -139,7 +139,11 @@ fn picture(data: &Dataset, confirmed: Picture, replies: &mut Scanner<'_>) -> Res
         && owner == Some(data.owner(confirmed.id))
         && caption == Some(data.caption(confirmed.id, version));
     ensure(right, "a picture has the wrong contents")?;
-    Ok(Found::all_if(version >= confirmed.version))
+    Ok(if version < confirmed.version {
+        Found::Lacks(confirmed.version - version)
+    } else {
+        Found::All
+    })
 }
 
 fn comments(album: u32, most: usize, replies: &mut Scanner<'_>) -> Result<Vec<u64>, Wrong> {

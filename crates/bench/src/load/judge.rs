@@ -110,10 +110,11 @@ impl<'a> Judge<'a> {
                     self.to_read_back.push((id, self.ledger.next()));
                 }
                 self.workload.confirm(&write);
-                self.ledger.acknowledged(node, pending.next_receipt, position, now);
+                let replaces = write.replaces();
+                self.ledger.acknowledged(node, pending.next_receipt, replaces, position, now);
             }
-            (Request::Read { owed, .. } | Request::ReadBack { owed, .. }, Found::Older)
-                if owed.is_due(position, from_primary) =>
+            (Request::Read { owed, .. } | Request::ReadBack { owed, .. }, Found::Lacks(writes))
+                if owed.is_due(writes, position, from_primary) =>
             {
                 return Err("an acknowledged write is missing");
             }

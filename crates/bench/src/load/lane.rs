@@ -270,3 +270,6 @@ impl<'a> Lane<'a> {
         sent.is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests;

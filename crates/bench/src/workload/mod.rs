@@ -105,7 +105,10 @@ impl Workload {
                 Some(Write::Comment { album, id: self.new_ids(album, 1) })
             }
             72..82 => None,
-            82..90 => self.lasting_pictures.take(rng).map(|(old, _)| Write::Edit(old.edited())),
+            82..90 => self
+                .lasting_pictures
+                .take(rng)
+                .map(|(old, receipt)| Write::Edit(old.edited(), receipt)),
             90..94 => self.doomed_pictures.take(rng).map(Write::Delete),
             _ => self.doomed_likes.take(rng).map(Write::Unlike),
         };
@@ -125,7 +128,7 @@ impl Workload {
             Write::Like(like) if rng.random_ratio(1, 4) => self.doomed_likes.put(like, rng),
             Write::Like(like) => self.lasting_likes.put((like, receipt), rng),
             Write::Upload(picture) if rng.random() => self.doomed_pictures.put(picture, rng),
-            Write::Upload(picture) | Write::Edit(picture) => {
+            Write::Upload(picture) | Write::Edit(picture, _) => {
                 self.lasting_pictures.put((picture, receipt), rng);
             }
             Write::Unlike(_) | Write::Comment { .. } | Write::Delete(_) | Write::Import(_) => {}

@@ -66,8 +66,8 @@ pub enum Write {
     },
     /// 10%, on 5 keys.
     Upload(Picture),
-    /// 8%, on 3 keys. Holds the new version.
-    Edit(Picture),
+    /// 8%, on 3 keys. Holds the new version, and the receipt of the one that it replaces.
+    Edit(Picture, Receipt),
     /// 4%, on 5 keys.
     Delete(Picture),
     /// The huge write: [`IMPORT`] uploads in one transaction. Holds the first.
@@ -75,6 +75,11 @@ pub enum Write {
 }
 
 impl Write {
+    /// The earlier write that a read may find in place of this one.
+    pub fn replaces(&self) -> Option<Receipt> {
+        if let Self::Edit(_, earlier) = *self { Some(earlier) } else { None }
+    }
+
     /// Gives the commands that go between `MULTI` and `EXEC`.
     pub fn commands(&self, data: &Dataset, now_ms: u64, out: &mut impl Commands) {
         let now = Word::number(now_ms);
@@ -99,7 +104,7 @@ impl Write {
                 out.push(&[b"HINCRBY", &key("album:", album, ""), b"comments", b"1"]);
             }
             Self::Upload(picture) => upload(data, picture, &now, out),
-            Self::Edit(Picture { id, album, version }) => {
+            Self::Edit(Picture { id, album, version }, _) => {
                 let (row, caption) = (key("picture:", id, ""), data.caption(id, version));
                 let version = Word::number(version.into());
                 out.push(&[b"HSET", &row, b"version", &version, b"caption", caption]);
@@ -123,7 +128,7 @@ impl Write {
     pub fn objects(&self) -> u64 {
         match self {
             Self::Like(_) | Self::Unlike(_) | Self::Comment { .. } => 3,
-            Self::Edit(_) => 4,
+            Self::Edit(..) => 4,
             Self::Delete(_) => 5,
             Self::Upload(_) => 8,
             Self::Import(_) => 7 * IMPORT + 1,

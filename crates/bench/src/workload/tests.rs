@@ -43,7 +43,7 @@ fn the_mix_is_as_stated() {
     assert_share(count(|write| matches!(write, Write::Unlike(_))), 0.06);
     assert_share(count(|write| matches!(write, Write::Comment { .. })), 0.22);
     assert_share(count(|write| matches!(write, Write::Upload(_))), 0.10);
-    assert_share(count(|write| matches!(write, Write::Edit(_))), 0.08);
+    assert_share(count(|write| matches!(write, Write::Edit(..))), 0.08);
     assert_share(count(|write| matches!(write, Write::Delete(_))), 0.04);
 
     let reads: Vec<_> = (0..DRAWS).map(|_| workload.next_read(0)).collect();

@@ -195,3 +195,18 @@ fn a_backup_of_abreast_owes_what_is_over_two_seconds_old() {
         });
     }
 }
+
+#[test]
+fn a_demoted_redis_may_lag_however_long_its_acknowledgement_stays_the_last() {
+    for (abreast, caught) in
+        [(true, CaughtBy::LastHeardAndLedger), (false, CaughtBy::LastHeardAlone)]
+    {
+        story(abreast, |story| {
+            let newer = story.ack(NEW, 0, None);
+            story.ack(OLD, 0, None);
+            story.now += 3 * SECOND;
+            assert_eq!(story.lacks(OLD, newer, 0, [FOLLOWER; 2]), caught);
+            assert_eq!(story.lacks(OLD, newer, 0, [PRIMARY_1; 2]), CaughtBy::LastHeardAndLedger);
+        });
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::{block, strings, text};
 use crate::load::clock::{Nanos, SECOND};
 use crate::load::connection::{Answer, Pending, Request};
 use crate::load::judge::Judge;
@@ -67,19 +68,6 @@ impl Court<'_> {
         };
         self.hear(request, &replies, Some(position))
     }
-}
-
-fn text(bytes: &[u8]) -> String {
-    String::from_utf8(bytes.to_vec()).unwrap()
-}
-
-fn strings(items: &[&str]) -> String {
-    let bulks: String = items.iter().map(|item| format!("${}|{item}|", item.len())).collect();
-    format!("*{}|{bulks}", items.len())
-}
-
-fn block(replies: &[&str]) -> String {
-    format!("+OK|{}*{}|{}", "+QUEUED|".repeat(replies.len()), replies.len(), replies.concat())
 }
 
 #[test]
