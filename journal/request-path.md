@@ -53,6 +53,8 @@ Acks' median and p99 were then 64 and 301 ms before, and 36 and 157 after, of wh
 | warm keys across connections | not built: trails are 5% of this profile |
 | **a thread with many busy connections [naps](../crates/server/src/naps.rs) for up to 0.25 ms** | kept. In three pairs: a third as many switches, 4 to 7% less CPU on the primary, 3 to 6% on a backup and 9 to 16% in whoever sends. The median answer takes 0.5 ms longer |
 
+[many-connections.md](many-connections.md) has what was tried next.
+
 ## Not done
 
 - *Warming across the connections that are ready together.* Warming is a tenth of an unpipelined request, so that is the most it could save. The
@@ -84,6 +86,25 @@ Offered 130,000 writes a second with their reads, for 10 s:
 
 So refusing costs up to a quarter of the throughput; the noise allows no closer figure. A node that cannot even refuse as fast as requests
 come does no real work for those connections.
+
+**A safe default was looked for again, and there is none.**
+
+| refuse by default | |
+| --- | --- |
+| only reads | a pipelined export retries nothing either |
+| only a request with nothing behind it, whose client is waiting for it | safe, and of no use: such clients queue one request each, which is 0.2 s for 50,000 on six threads (by arithmetic), and most of its cost is the kernel's, refused or not |
+| by the age of the bytes in the socket | a loader's are as old as any, and so are everyone's after a stall |
+| all of a pipeline after its first refusal, so that a retry keeps its order | the node cannot see where a pipeline ends |
+
+The default does not collapse. One client thread, writes only, a ceiling of 250,000 a second, and twice that offered for 5 s, on a quiet machine with the data in `/dev/shm`:
+
+| | writes/s | longest wait for an ack | the primary's peak, MiB |
+| --- | --- | --- | --- |
+| at the ceiling | 249,000; 250,000 | 0.4 s | 900; 1,080 |
+| by default | 225,000; 228,000 | 5 s, and growing | 1,220; 1,220 |
+| `--max-delay-ms 500` | 193,000; 197,000 | 0.9 to 1.1 s | 930; 900 |
+
+With a read for each write, all on that thread, writes fell further: from 141,000 to 82,000. By its profile most of the time was still real work, and we infer that reads, whose connections were less behind, took the writes' place.
 
 **What failed.** At first an empty socket meant that the node had caught up. But refusing outruns the network, and waits still grew to 4 s.
 So a connection that refuses now gives way before it looks. A client that always has a few requests under way may never leave its socket

@@ -55,6 +55,22 @@ over the long link. If all three hubs hang at once, writes can wait 600 ms for t
 The simulator does not cover any of this, since it is below the state machine. Unit tests, one story on real
 sockets and the runs on separate machines do.
 
+## A distant backup
+
+One that was 80 ms away lagged 700 ms at 300,000 writes a second. That was repeated on one 8-core machine, by holding one backup's packets for 40 ms each way, with an MTU of 1,500.
+`ss -ti` showed the cause: the send buffer, which Linux grows to 4 MiB by default. It carried about 35 MB/s, or 350,000 writes a second, and little was left for catching up.
+
+A program may ask for a size, and gets up to twice `net.core.wmem_max`. That was 4 MiB here, but is 208 KiB in older kernels, where asking would do harm. So a link [asks only if it gains](../crates/cluster/src/link/transport.rs).
+Writes only, 8 s, data in `/dev/shm`, two runs each:
+
+| | 4 MiB | 8 MiB |
+| --- | --- | --- |
+| 300,000 a second: lag's p99, ms | 440; 455 | 69; 90 |
+| about 355,000, all that the primary could take: lag's median | 642; 733 | 41; 45 |
+| the same: time limited by the buffer | 60% | 4% |
+
+Several connections for one stream would need no setting on any kernel, but would have to be put back in order, and were not built.
+
 ## Wrong guesses
 
 - That the network would carry 110 MB/s, as an earlier one had. It carried up to 989, and with three

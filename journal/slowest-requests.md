@@ -13,7 +13,7 @@ mostly with a shard locked. Checkpoints only made it touch more at once, we infe
 | touch all of `--memory` at the start | no: minutes of work on such a host, and rude on a laptop |
 | no huge pages | not tried: the same work in smaller steps, and slower lookups |
 | touch the allocator's next two blocks of 128 MiB | built (`2886020`), and 300,000 for 30 s became fresh. But threads take chunks from the middle, so some stayed untouched and the reserve grew |
-| **touch its next eight chunks of 32 MiB** | [kept](../crates/abreast/src/allocator.rs). It costs 1 µs a write or more on each node, until memory is full |
+| **touch its next eight chunks of 32 MiB** | [kept](../crates/abreast/src/allocator.rs). It costs 1 µs a write or more on each node, until memory is full. [Four threads at once were too many](many-connections.md#2-the-reserves-bursts-fixed) |
 
 ## 2. Bursts of background work (eased)
 
