@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use abreast_log::{Mark, varint};
 use abreast_view::Direction;
-use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, ReadTier, WriteBatch, properties};
+use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properties};
 
 pub(crate) use incoming::{File, read_back};
 
@@ -104,7 +104,6 @@ pub(crate) struct Engine {
     pace: MergePace,
     /// Kept, since making them anew is a noticeable share of a read.
     point_read: ReadOptions,
-    filters_only: ReadOptions,
     dir: PathBuf,
 }
 
@@ -132,9 +131,7 @@ impl Engine {
     }
 
     fn new(db: DB, options: rocksdb::Options, pace: MergePace, dir: &Path) -> Self {
-        let (point_read, mut filters_only) = (ReadOptions::default(), ReadOptions::default());
-        filters_only.set_read_tier(ReadTier::BlockCache);
-        Self { db, options, pace, point_read, filters_only, dir: dir.to_owned() }
+        Self { db, options, pace, point_read: ReadOptions::default(), dir: dir.to_owned() }
     }
 
     fn family(&self, part: usize) -> &ColumnFamily {
@@ -159,13 +156,6 @@ impl Engine {
         let family = self.family(part_of(key.hash));
         let value = self.db.get_pinned_cf_opt(family, name(key, field), &self.point_read)?;
         Ok(value.map(|value| value.to_vec()))
-    }
-
-    /// Whether the filters alone show that an object does not exist. It reads no file.
-    pub(crate) fn surely_lacks(&self, key: Key<'_>, field: &[u8]) -> bool {
-        let family = self.family(part_of(key.hash));
-        // Where a file would have to be read, this is an error.
-        matches!(self.db.get_pinned_cf_opt(family, name(key, field), &self.filters_only), Ok(None))
     }
 
     /// Reads up to `most` members of `key`, from the end of `wanted` that a scan in `direction`

@@ -130,7 +130,6 @@ impl<'a> Reader<'a> {
             })?;
             match found {
                 Ok(len) => return self.spend(len.unwrap_or(0)).map(|()| len.is_some()),
-                Err(Miss) if self.shuns_files() => self.fill_absence(key, field)?,
                 Err(Miss) if field == HEADER => self.fill_header(key)?,
                 Err(Miss) => self.fill_member(key, field)?,
             }
@@ -239,22 +238,6 @@ impl<'a> Reader<'a> {
         })
     }
 
-    fn shuns_files(&self) -> bool {
-        self.pace == Pace::Quick && !self.store.disk_speed.is_quick()
-    }
-
-    /// Most members that are looked for are about to be added, and showing that takes no disk.
-    fn fill_absence(&mut self, key: Key<'_>, field: &[u8]) -> Result<(), Interrupted> {
-        let (position, checkpointed) = (self.position, self.begin_fill(key)?);
-        if !self.with_engine(|engine| Ok(engine.surely_lacks(key, field)))? {
-            return Err(Interrupted);
-        }
-        self.end_fill(key, checkpointed, |shard, prefix| match field {
-            HEADER => shard.fill_header(key, None),
-            _ => shard.fill_member(key, (position, prefix), field, None),
-        })
-    }
-
     fn fill_header(&mut self, key: Key<'_>) -> Result<(), Interrupted> {
         self.fill(
             key,
@@ -309,31 +292,15 @@ impl<'a> Reader<'a> {
         read: impl FnOnce(&Engine) -> Result<T, Error>,
         cache: impl FnOnce(&mut Shard, &Prefix, T),
     ) -> Result<(), Interrupted> {
-        if self.shuns_files() {
-            return Err(Interrupted);
-        }
-        let (checkpointed, started) = (self.begin_fill(key)?, Instant::now());
-        let found = self.with_engine(read)?;
-        self.store.disk_speed.note(started.elapsed());
-        self.store.fills.fetch_add(1, Ordering::Relaxed);
-        self.end_fill(key, checkpointed, |shard, prefix| cache(shard, prefix, found))
-    }
-
-    /// Returns the shard's checkpoint, for [`end_fill`](Self::end_fill).
-    fn begin_fill(&mut self, key: Key<'_>) -> Result<Position, Interrupted> {
-        if self.pace == Pace::Quick && self.locks.is_some() {
+        let checkpointed = self.with_shard(key.shard(), |shard| shard.checkpointed)?;
+        if self.pace == Pace::Quick && (self.locks.is_some() || !self.store.disk_speed.is_quick()) {
             return Err(Interrupted);
         }
         self.spend(FILL_BYTES)?;
-        self.with_shard(key.shard(), |shard| shard.checkpointed)
-    }
-
-    fn end_fill(
-        &mut self,
-        key: Key<'_>,
-        checkpointed: Position,
-        cache: impl FnOnce(&mut Shard, &Prefix),
-    ) -> Result<(), Interrupted> {
+        let started = Instant::now();
+        let found = self.with_engine(read)?;
+        self.store.disk_speed.note(started.elapsed());
+        self.store.fills.fetch_add(1, Ordering::Relaxed);
         self.check_not_overtaken()?;
         let mut locked_now;
         let shard = if let Some(locks) = &mut self.locks {
@@ -343,7 +310,7 @@ impl<'a> Reader<'a> {
             &mut *locked_now
         };
         if shard.checkpointed == checkpointed {
-            cache(shard, &self.prefix);
+            cache(shard, &self.prefix, found);
         }
         Ok(())
     }
