@@ -1,16 +1,12 @@
 //! Changes to the log, in the order in which the state machine saw them. They are queued under the
 //! driver's lock, and done in `writing`.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use abreast_log::{Batch, Position, Writer};
-use abreast_replication::Time;
 use parking_lot::{Condvar, Mutex};
 
-/// A disk is judged by this many of its last syncs, as far as they are recent.
-const SYNCS_TIMED: usize = 15;
-const RECENT: Duration = Duration::from_secs(5);
+use crate::sync_times::SyncTimes;
 
 #[derive(Debug)]
 pub(crate) enum Job {
@@ -25,31 +21,13 @@ pub(crate) struct Disk {
     /// Bounded on the primary by overload, and on a backup by not reading while it writes.
     jobs: Mutex<Vec<Job>>,
     wake_sealer: Condvar,
-    /// When each of the last syncs ended, and how long it took.
-    syncs: Mutex<VecDeque<(Time, Duration)>>,
+    pub(crate) syncs: Mutex<SyncTimes>,
 }
 
 impl Disk {
     pub(crate) fn new(writer: Writer) -> Self {
         let (jobs, wake_sealer, syncs) = Default::default();
         Self { writer: writer.into(), jobs, wake_sealer, syncs }
-    }
-
-    pub(crate) fn note_sync(&self, began: Time, ended: Time) {
-        let mut syncs = self.syncs.lock();
-        if syncs.len() == SYNCS_TIMED {
-            syncs.pop_front();
-        }
-        syncs.push_back((ended, ended - began));
-    }
-
-    /// The median time of the recent syncs, if there were any.
-    pub(crate) fn usual_sync(&self, now: Time) -> Option<Duration> {
-        let syncs = self.syncs.lock();
-        let recent = syncs.iter().filter(|(ended, _)| now < *ended + RECENT);
-        let mut times: Vec<_> = recent.map(|(_, time)| *time).collect();
-        times.sort();
-        times.get(times.len() / 2).copied()
     }
 
     pub(crate) fn queue_batch(&self, batch: Batch) {

@@ -58,6 +58,7 @@ mod shared;
 mod shipping;
 mod slow_disk;
 mod status;
+mod sync_times;
 mod tail;
 mod transfer;
 mod worker;

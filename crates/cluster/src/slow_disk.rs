@@ -40,9 +40,11 @@ fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
 
 /// If this primary is short of room, a backup that has some. It needs another, to save writes on.
 fn roomier_primary(shared: &Shared) -> Option<Name> {
-    let is_short = shared.room.lock().is_short();
+    if !shared.room.lock().is_short() {
+        return None;
+    }
     let roomy: Vec<_> = successors(&shared.driver.lock())?.collect();
-    (is_short && roomy.len() >= 2).then(|| roomy[0])
+    (roomy.len() >= 2).then(|| roomy[0])
 }
 
 /// The usual time of a sync, here and on each backup that could take over, best replayed first.
@@ -55,7 +57,7 @@ struct Syncs {
 impl Syncs {
     /// None unless this node is a primary that has been writing.
     fn gather(shared: &Shared) -> Option<Self> {
-        let own = shared.disk.usual_sync(clock::now())?;
+        let own = shared.disk.syncs.lock().recent(clock::now())?;
         let driver = shared.driver.lock();
         let timed = |name| Some((name, driver.peers.remarks(name).usual_sync?));
         Some(Self { own, backups: successors(&driver)?.filter_map(timed).collect() })

@@ -79,7 +79,7 @@ impl Remarks {
             snag,
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
-            usual_sync: shared.disk.usual_sync(clock::now()),
+            usual_sync: shared.disk.syncs.lock().recent(clock::now()),
             congested: shared.driver.lock().store.is_congested(),
         }
     }

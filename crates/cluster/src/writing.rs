@@ -24,10 +24,11 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
                 let began = clock::now();
                 writer.append(&batches)?;
                 let (ended, end) = (clock::now(), writer.end().position);
-                shared.disk.note_sync(began, ended);
                 replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                 shared.tail.synced(end);
-                shared.driver.lock().store.note_log_sync(ended - began);
+                if shared.disk.syncs.lock().note(ended - began, ended) {
+                    shared.driver.lock().store.make_way_for_log();
+                }
             }
             Job::Cut(position) => {
                 writer.cut(position)?;

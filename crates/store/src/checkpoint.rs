@@ -52,21 +52,18 @@ pub(crate) fn run(
         let mut last_made = Instant::now();
         for first in requests {
             let group = gather(store, first, requests);
-            let marks: Vec<_> = group.iter().map(|request| request.prefix.end).collect();
-            let Request { ref prefix, point, made, .. } = group[group.len() - 1];
-            let mark = prefix.end;
-            let records = mark.position.0 - store.checkpointed.lock().position.0;
+            let Request { point, made, .. } = group[group.len() - 1];
             let interval = made - std::mem::replace(&mut last_made, made);
-            let schedule = Schedule::new(records, interval, made);
-            let (files, digests) = write_files(store, engine, &marks, &schedule)?;
+            let set = Set::new(store, &group, interval);
+            let (files, digests) = set.write_files(engine)?;
             engine.pace_merges(&files, interval)?;
             take(store, engine, files, group)?;
-            for (mark, digest) in marks.into_iter().zip(digests) {
+            for (&mark, digest) in set.ends.iter().zip(digests) {
                 (store.on_event)(Event::Checkpointed { mark, digest });
             }
             if point == Point::Verify {
                 let parts = engine.everything(VERIFY_THREADS);
-                scope.spawn(move || verify(store, parts, mark));
+                scope.spawn(move || verify(store, parts, set.end));
             }
         }
         Ok(())
@@ -118,92 +115,104 @@ fn take(
     Ok(())
 }
 
-/// Writes what changed up to the last of `ends`, and digests what changed before each.
-fn write_files(
-    store: &Shared,
-    engine: &Engine,
-    ends: &[Mark],
-    schedule: &Schedule,
-) -> Result<(Vec<PathBuf>, Vec<Digest>), Error> {
-    let (end, saved) = (ends[ends.len() - 1], store.checkpointed.lock().position);
-    let next = AtomicUsize::new(0);
-    let work = || -> Result<Vec<_>, Error> {
-        let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let parts = parts.take_while(|part| *part < PARTS);
-        parts.map(|part| write_part(store, engine.file(part)?, part, ends, schedule)).collect()
-    };
-    std::thread::scope(|scope| {
-        let mut workers = vec![scope.spawn(work)];
-        while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
-            let unhurried = schedule.threads(arrived_since(store, end));
-            let wanted = if is_urgent(store, saved) { PARTS } else { unhurried };
-            workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
-            std::thread::sleep(Duration::from_millis(2));
-        }
-        let (mut files, mut totals) = (Vec::new(), vec![Digest::default(); ends.len()]);
-        for worker in workers {
-            for (file, digests) in worker.join().expect("a checkpoint thread panicked")? {
-                files.extend(file);
-                totals.iter_mut().zip(digests).for_each(|(total, digest)| *total += digest);
+/// The checkpoints that share one set of files.
+struct Set<'a> {
+    store: &'a Shared,
+    /// What the engine holds.
+    saved: Position,
+    /// Where each checkpoint ends, and where the last does.
+    ends: Vec<Mark>,
+    end: Mark,
+    schedule: Schedule,
+}
+
+impl<'a> Set<'a> {
+    /// For the `group` that arrived during `interval`.
+    fn new(store: &'a Shared, group: &[Request], interval: Duration) -> Self {
+        let (saved, last) = (store.checkpointed.lock().position, &group[group.len() - 1]);
+        let (ends, end) = (group.iter().map(|it| it.prefix.end).collect(), last.prefix.end);
+        let schedule = Schedule::new(end.position.0 - saved.0, interval, last.made);
+        Self { store, saved, ends, end, schedule }
+    }
+
+    /// Whether to go flat out, since writers will soon have to wait or a full digest already does.
+    fn is_urgent(&self) -> bool {
+        self.store.checkpoints_due.load(Ordering::Relaxed) >= URGENT_AT
+            || self.store.last_to_verify.load(Ordering::Relaxed) > self.saved.0
+    }
+
+    fn arrived_since(&self) -> u64 {
+        self.store.prefixes.current().end.position.0 - self.end.position.0
+    }
+
+    /// Writes what changed in all, and digests what changed in each.
+    fn write_files(&self, engine: &Engine) -> Result<(Vec<PathBuf>, Vec<Digest>), Error> {
+        let next = AtomicUsize::new(0);
+        let work = || -> Result<Vec<_>, Error> {
+            let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            let parts = parts.take_while(|part| *part < PARTS);
+            parts.map(|part| self.write_part(engine.file(part)?, part)).collect()
+        };
+        std::thread::scope(|scope| {
+            let mut workers = vec![scope.spawn(work)];
+            while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
+                let unhurried = self.schedule.threads(self.arrived_since());
+                let wanted = if self.is_urgent() { PARTS } else { unhurried };
+                workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
+                std::thread::sleep(Duration::from_millis(2));
             }
-        }
-        Ok((files, totals))
-    })
-}
-
-/// Whether the checkpoint after `saved` should go flat out, since writers will soon have to wait
-/// for it or a full digest already does.
-fn is_urgent(store: &Shared, saved: Position) -> bool {
-    store.checkpoints_due.load(Ordering::Relaxed) >= URGENT_AT
-        || store.last_to_verify.load(Ordering::Relaxed) > saved.0
-}
-
-fn arrived_since(store: &Shared, end: Mark) -> u64 {
-    store.prefixes.current().end.position.0 - end.position.0
-}
-
-fn write_part(
-    store: &Shared,
-    mut file: File<'_>,
-    part: usize,
-    ends: &[Mark],
-    schedule: &Schedule,
-) -> Result<(Option<PathBuf>, Vec<Digest>), Error> {
-    let shards = shards_of(part);
-    let (end, saved) = (ends[ends.len() - 1], store.checkpointed.lock().position);
-    let mut digests = vec![Digest::default(); ends.len()];
-    let mut changes = Changes::default();
-    for index in shards.clone() {
-        store.check_open()?;
-        let urgent = is_urgent(store, saved);
-        if !urgent {
-            file.share_disk()?;
-            schedule.wait_for_next_shard(arrived_since(store, end));
-        }
-        let (mut output, mut from) = (Output::new(&mut file), saved);
-        for (&Mark { position: to, .. }, digest) in ends.iter().zip(&mut digests) {
-            let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
-            // A wipe reaches every shard, so the first speaks for them all.
-            if index == shards.start && wiped > from {
-                changes.clear(engine::hash_names(hashes_of(part)));
+            let (mut files, mut totals) = (Vec::new(), vec![Digest::default(); self.ends.len()]);
+            for worker in workers {
+                for (file, digests) in worker.join().expect("a checkpoint thread panicked")? {
+                    files.extend(file);
+                    totals.iter_mut().zip(digests).for_each(|(total, digest)| *total += digest);
+                }
             }
-            changes.copy(store, index, Span { saved, from, to, wiped, urgent });
-            output.begin(wiped > from, to == end.position);
-            changes.drain_into(&mut output, digest)?;
-            from = to;
+            Ok((files, totals))
+        })
+    }
+
+    fn write_part(
+        &self,
+        mut file: File<'_>,
+        part: usize,
+    ) -> Result<(Option<PathBuf>, Vec<Digest>), Error> {
+        let Self { store, saved, end, .. } = *self;
+        let shards = shards_of(part);
+        let mut digests = vec![Digest::default(); self.ends.len()];
+        let mut changes = Changes::default();
+        for index in shards.clone() {
+            store.check_open()?;
+            let urgent = self.is_urgent();
+            if !urgent {
+                file.share_disk()?;
+                self.schedule.wait_for_next_shard(self.arrived_since());
+            }
+            let (mut output, mut from) = (Output::new(&mut file), saved);
+            for (&Mark { position: to, .. }, digest) in self.ends.iter().zip(&mut digests) {
+                let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
+                // A wipe reaches every shard, so the first speaks for them all.
+                if index == shards.start && wiped > from {
+                    changes.clear(engine::hash_names(hashes_of(part)));
+                }
+                changes.copy(store, index, Span { saved, from, to, wiped, urgent });
+                output.begin(wiped > from, to == end.position);
+                changes.drain_into(&mut output, digest)?;
+                from = to;
+            }
+            output.finish()?;
         }
-        output.finish()?;
+        if part == PARTS - 1 {
+            file.add_mark(&end)?;
+        }
+        let path = file.finish()?;
+        // A scan of any collection in the file will want it, once memory no longer holds everything.
+        // Until then, reading it would only hold up the log's syncs.
+        if let Some(path) = path.as_ref().filter(|_| store.evictions.load(Ordering::Relaxed) > 0) {
+            engine::read_back(path)?;
+        }
+        Ok((path, digests))
     }
-    if part == PARTS - 1 {
-        file.add_mark(&end)?;
-    }
-    let path = file.finish()?;
-    // A scan of any collection in the file will want it, once memory no longer holds everything.
-    // Until then, reading it would only hold up the log's syncs.
-    if let Some(path) = path.as_ref().filter(|_| store.evictions.load(Ordering::Relaxed) > 0) {
-        engine::read_back(path)?;
-    }
-    Ok((path, digests))
 }
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.

@@ -14,11 +14,14 @@ mod right_of_way;
 
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, varint};
 use abreast_view::Direction;
-use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, WriteBatch, properties};
+use rocksdb::{
+    ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, ReadOptions, WriteBatch, properties,
+};
 
 pub(crate) use incoming::{File, read_back};
 
@@ -102,6 +105,7 @@ pub(crate) struct Engine {
     db: DB,
     options: rocksdb::Options,
     pace: MergePace,
+    pub(crate) right_of_way: Arc<RightOfWay>,
     /// Kept, since making them anew is a noticeable share of a read.
     point_read: ReadOptions,
     dir: PathBuf,
@@ -115,23 +119,29 @@ impl Engine {
         }
         let mut options = options::common()?;
         options::delete_gradually(&mut options)?;
-        let pace = MergePace::default();
-        let db = DB::open_cf_descriptors(&options, dir, options::families(&pace)?)?;
-        let engine = Self::new(db, options, pace, dir);
+        let engine = Self::new(dir, options, |options, families| {
+            DB::open_cf_descriptors(options, dir, families)
+        })?;
         engine.finish_ingesting()?;
         Ok(engine)
     }
 
     /// Opens an engine without writing anything to its folder.
     pub(crate) fn open_read_only(dir: &Path) -> Result<Self, Error> {
-        let (options, pace) = (options::common()?, MergePace::default());
-        let db =
-            DB::open_cf_descriptors_read_only(&options, dir, options::families(&pace)?, false)?;
-        Ok(Self::new(db, options, pace, dir))
+        Self::new(dir, options::common()?, |options, families| {
+            DB::open_cf_descriptors_read_only(options, dir, families, false)
+        })
     }
 
-    fn new(db: DB, options: rocksdb::Options, pace: MergePace, dir: &Path) -> Self {
-        Self { db, options, pace, point_read: ReadOptions::default(), dir: dir.to_owned() }
+    fn new(
+        dir: &Path,
+        options: rocksdb::Options,
+        open: impl FnOnce(&rocksdb::Options, Vec<ColumnFamilyDescriptor>) -> Result<DB, rocksdb::Error>,
+    ) -> Result<Self, Error> {
+        let (right_of_way, point_read) = Default::default();
+        let pace = MergePace::new(&right_of_way);
+        let db = open(&options, options::families(&pace)?)?;
+        Ok(Self { db, options, pace, right_of_way, point_read, dir: dir.to_owned() })
     }
 
     fn family(&self, part: usize) -> &ColumnFamily {
@@ -250,10 +260,6 @@ impl Engine {
         let is_behind = self.most_unmerged() > STALL_AFTER * 5 / 8;
         self.pace.set(bytes, if is_behind { Duration::ZERO } else { interval });
         Ok(())
-    }
-
-    pub(crate) fn right_of_way(&self) -> &RightOfWay {
-        &self.pace.right_of_way
     }
 
     fn most_unmerged(&self) -> u64 {

@@ -201,9 +201,9 @@ impl Store {
         !self.shared.disk_speed.is_quick()
     }
 
-    /// Tells the store how long a sync of the log took, so that it can leave a busy disk to the log.
-    pub fn note_log_sync(&self, took: Duration) {
-        self.shared.engine.load().iter().for_each(|engine| engine.right_of_way().note_sync(took));
+    /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.
+    pub fn make_way_for_log(&self) {
+        self.shared.engine.load().iter().for_each(|engine| engine.right_of_way.claim());
     }
 
     /// A view of the readable prefix.

@@ -38,7 +38,7 @@ impl Engine {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
-        let (writer, right_of_way) = (SstFileWriter::create(&self.options), self.right_of_way());
+        let (writer, right_of_way) = (SstFileWriter::create(&self.options), &*self.right_of_way);
         Ok(File { writer, right_of_way, path, open: false, synced: 0 })
     }
 

@@ -29,10 +29,14 @@ pub(super) struct MergePace {
     /// Bytes a second. A file's bytes are compressed and those that a merge counts are not, but nor
     /// does it count the objects that it drops.
     rate: Arc<AtomicU64>,
-    pub(super) right_of_way: Arc<RightOfWay>,
+    right_of_way: Arc<RightOfWay>,
 }
 
 impl MergePace {
+    pub(super) fn new(right_of_way: &Arc<RightOfWay>) -> Self {
+        Self { rate: Arc::default(), right_of_way: Arc::clone(right_of_way) }
+    }
+
     /// With no `interval` there is no limit, and merges do not even stand aside for the log.
     pub(super) fn set(&self, bytes: u64, interval: Duration) {
         self.rate.store((bytes as f64 / interval.as_secs_f64()) as u64, Ordering::Relaxed);
