@@ -41,4 +41,23 @@ With 1.3 GB free on each of four machines and large writes flat out, refusals be
 resumed when room was made.
 
 **What is left.** The reserve allows for one merge, and several large ones at once can overrun it. Trimmed log files are kept for 30 s and count as used, so a sudden
-loss of room is made up for only after that. Deletions are refused like any write: they would take more room before they gave any.
+loss of room is made up for only after that.
+
+## Deleting on a full disk
+
+**Problem.** Deletions were refused like any write, so an operator could not free room. And letting them in would not have been enough: a deletion is a log record and then an entry
+in a new table, and frees nothing until that is merged with the oldest. RocksDB does that once the newer tables are twice the size of the oldest, which on a full disk is never.
+
+| option | why not, or why |
+| --- | --- |
+| let deletions in, with no limit, as Redis does | in Redis they free memory at once; here they would fill the disk; not tried |
+| drop whole tables | serves only `FLUSHALL`, and outside a checkpoint's one step; not tried |
+| always merge tables that hold many deletions | every node would pay on every day for a rare one, and one entry can delete a collection of any size; not tried |
+| **give deletions half a margin, and have a node that is short merge each part that holds some** | chosen: the reserve already allows for merging one part |
+
+A part is merged only if it fits and no other merge is running, and it goes flat out. Once begun, the round visits all eight, or `FLUSHALL` would free an eighth.
+Meanwhile the primary marks a checkpoint every 3 s and not every 60, since a deletion reaches no table before one.
+A merge's output used to count twice, as used and as owed, so making room would have stopped the deletions and the backups' logs. Now what it has written is taken off what is owed.
+A backup that is short while the others take writes merges without a break, for as long as those hold deletions. That was not measured.
+
+**Writes just after a restart or a handover** got in because a new primary began with room, until the next measurement up to 0.1 s later. It now begins with the last one.

@@ -27,7 +27,7 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     let _swapping = shared.swapping.lock();
     let status = shared.driver.lock().machine.status();
-    watch_room(shared, &status)?;
+    watch_room(shared)?;
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
         shared.folder.forget_loss()?;
@@ -39,14 +39,10 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     trim(shared, &status, held)
 }
 
-/// A write needs room here and on a backup.
-fn watch_room(shared: &Shared, status: &Status) -> io::Result<()> {
-    let own = shared.measure_room()?;
+fn watch_room(shared: &Shared) -> io::Result<()> {
+    shared.measure_room()?;
     let driver = shared.driver.lock();
-    let backups = status.members.iter().filter(|m| m.in_sync_set && m.name != shared.name);
-    let short = backups.map(|member| driver.peers.remarks(member.name).room.is_short());
-    let is_full = own.is_short() || short.min().unwrap_or_default();
-    driver.leadership.iter().for_each(|leadership| leadership.set_full(is_full));
+    driver.leadership.iter().for_each(|leadership| leadership.set_room(driver.room(shared)));
     Ok(())
 }
 

@@ -12,8 +12,9 @@ use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
-/// How many digests of each kind a node tells the others, and compares.
-const ANNOUNCED: usize = 32;
+/// How many digests of each kind a node tells the others, and compares. One set of files may
+/// end nearly 50 checkpoints at once.
+const ANNOUNCED: usize = 64;
 /// How many it remembers of each node. One that is further behind than that cannot compare.
 const REMEMBERED: usize = 4096;
 

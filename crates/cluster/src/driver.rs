@@ -19,6 +19,7 @@ use crate::leadership::Leadership;
 use crate::outflow::Outflow;
 use crate::peers::{Note, Peers};
 use crate::relay::routes::Routes;
+use crate::room::RoomFor;
 use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{clock, shipping, transfer};
@@ -201,14 +202,23 @@ impl Driver {
     }
 
     fn renew_lease(&mut self, shared: &Shared, until: Time) {
-        let leadership = self.leadership.as_mut().expect("only a leader has a lease");
+        let leadership = self.leadership.as_ref().expect("only a leader has a lease");
         if let Some(service) = &leadership.service {
             return service.renew(until);
         }
         assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");
         tracing::info!(epoch = %self.end.epoch, "serving as primary");
-        let services = &shared.outlets.services;
-        leadership.service = Some(services.lead(&self.store, &leadership.sequencer, until));
+        let (services, room) = (&shared.outlets.services, self.room(shared));
+        let service = services.lead(&self.store, &leadership.sequencer, until, room);
+        self.leadership.as_mut().expect("it is still the leader").service = Some(service);
+    }
+
+    /// A write needs room here and on a backup.
+    pub(crate) fn room(&self, shared: &Shared) -> RoomFor {
+        let members = self.machine.status().members;
+        let backups = members.iter().filter(|m| m.in_sync_set && m.name != shared.name);
+        let roomiest = backups.map(|member| self.peers.remarks(member.name).room.allows()).max();
+        shared.room.lock().allows().min(roomiest.unwrap_or(RoomFor::Writes))
     }
 
     fn stop_leading(&mut self, shared: &Shared) {

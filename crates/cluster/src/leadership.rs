@@ -7,6 +7,7 @@ use std::time::Duration;
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer};
 use abreast_replication::Time;
 
+use crate::room::RoomFor;
 use crate::{Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while any key has a deadline.
@@ -20,6 +21,8 @@ const FULL_PACE_RATE: f64 = 500_000.0;
 const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
 /// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
+/// The longest between checkpoints while a disk is nearly full. Deletions free no room before one.
+const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -148,7 +151,9 @@ impl Leadership {
     /// A congested store has checkpoints enough. Time records go on while writes are refused, and
     /// marking more for them could keep it congested for ever.
     fn is_checkpoint_due(&self, service: &Service, now: Time) -> bool {
-        let is_old = now >= self.unchecked_since + self.tuning.checkpoint_interval;
+        let age = now.saturating_sub(self.unchecked_since);
+        let is_old = age >= self.tuning.checkpoint_interval
+            || age >= FULL_CHECKPOINT_INTERVAL && service.is_full();
         self.unchecked_bytes >= service.store.checkpoint_bytes()
             || self.unchecked_bytes > 0 && is_old && !service.store.is_congested()
     }
@@ -182,14 +187,16 @@ impl Leadership {
     }
 
     /// Refuses writes for as long as there is no room for them.
-    pub(crate) fn set_full(&self, is_full: bool) {
-        self.service.iter().for_each(|service| service.set_full(is_full));
+    pub(crate) fn set_room(&self, room: RoomFor) {
+        self.service.iter().for_each(|service| service.set_room(room));
     }
 
     /// Why writes are being refused, if they are.
     pub(crate) fn overload(&self) -> Option<&'static str> {
         if self.service.as_ref().is_some_and(|service| service.is_full()) {
-            Some("the primary's disk is nearly full, or every backup's is: make room")
+            Some(
+                "the primary's disk is nearly full, or every backup's is: delete data, or make room",
+            )
         } else if self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
             Some("the log's disks or the network are not keeping up: check them, or write less")
         } else if self.replay_is_behind {

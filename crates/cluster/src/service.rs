@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use abreast_log::{Position, Sequencer};
@@ -12,6 +12,7 @@ use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
 use crate::clock;
+use crate::room::RoomFor;
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
@@ -60,7 +61,8 @@ pub struct Service {
     ended: AtomicBool,
     read_only: AtomicBool,
     overloaded: AtomicBool,
-    full: AtomicBool,
+    /// A [`RoomFor`].
+    room: AtomicU8,
     progress: watch::Sender<Progress>,
 }
 
@@ -77,11 +79,20 @@ impl Service {
 
     /// Whether to take a write. Call it after the request has arrived.
     pub fn may_write(&self) -> Result<(), Unavailable> {
+        self.may_log(RoomFor::Writes)
+    }
+
+    /// The same for a write that only deletes, which a nearly full disk still has room for.
+    pub fn may_delete(&self) -> Result<(), Unavailable> {
+        self.may_log(RoomFor::Deletions)
+    }
+
+    fn may_log(&self, needed: RoomFor) -> Result<(), Unavailable> {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(_) => Err(Unavailable::NoReplicas),
-            _ if self.is_full() => Err(Unavailable::Full),
+            _ if !self.has(needed) => Err(Unavailable::Full),
             _ if self.overloaded.load(SeqCst) || self.store.is_congested() => {
                 Err(Unavailable::Overloaded)
             }
@@ -115,11 +126,15 @@ impl Service {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.full.load(SeqCst)
+        !self.has(RoomFor::Writes)
     }
 
-    pub(crate) fn set_full(&self, full: bool) {
-        self.full.store(full, SeqCst);
+    fn has(&self, needed: RoomFor) -> bool {
+        self.room.load(SeqCst) >= needed as u8
+    }
+
+    pub(crate) fn set_room(&self, room: RoomFor) {
+        self.room.store(room as u8, SeqCst);
     }
 
     fn advance(&self, readable: Position) {
@@ -160,15 +175,16 @@ impl Services {
         store: &Arc<Store>,
         sequencer: &Arc<Sequencer>,
         until: Time,
+        room: RoomFor,
     ) -> Arc<Service> {
-        self.begin(store, Some(Arc::clone(sequencer)), until)
+        self.begin(store, Some(Arc::clone(sequencer)), until, room)
     }
 
     /// Serves as a backup that was up to date at `fresh`, going on with that service if it has one.
     pub(crate) fn follow(&self, store: &Arc<Store>, fresh: Time) {
         match &*self.current.load() {
             Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
-            _ => drop(self.begin(store, None, fresh + MAX_LAG)),
+            _ => drop(self.begin(store, None, fresh + MAX_LAG, RoomFor::Nothing)),
         }
     }
 
@@ -188,6 +204,7 @@ impl Services {
         store: &Arc<Store>,
         sequencer: Option<Arc<Sequencer>>,
         until: Time,
+        room: RoomFor,
     ) -> Arc<Service> {
         let progress = Progress { readable: store.readable().position, ended: false };
         let service = Arc::new(Service {
@@ -197,7 +214,7 @@ impl Services {
             valid_until: (until.as_nanos() as u64).into(),
             ended: false.into(),
             overloaded: false.into(),
-            full: false.into(),
+            room: (room as u8).into(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

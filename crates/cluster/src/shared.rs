@@ -121,8 +121,14 @@ impl Shared {
         let pretended = options.free_bytes.as_ref().map(|free| Ok(free.load(Ordering::Relaxed)));
         let free = pretended.unwrap_or_else(|| self.folder.free_bytes())?;
         let unsaved = self.tail.log.bytes_after(store.checkpointed().position);
-        let owed = unsaved.min(options.memory) + store.largest_merge_bytes();
-        let room = Room::new(free, owed, options.tuning.segment_bytes);
+        let merge = store.largest_merge_bytes();
+        let owed = unsaved.min(options.memory) + merge;
+        let mut room = Room::new(free, owed, options.tuning.segment_bytes);
+        store.note_headroom(room.headroom(merge));
+        if room.is_short() {
+            // The folder may be gone, while another store takes this one's place.
+            room = room.merging(store.passing_bytes().unwrap_or(0).min(merge));
+        }
         *self.room.lock() = room;
         Ok(room)
     }

@@ -42,6 +42,8 @@ pub struct Command {
     pub name: &'static str,
     /// What it needs.
     pub access: Access,
+    /// Whether it writes only to remove keys or members, and so is worth running on a full disk.
+    pub only_deletes: bool,
     /// Its number of arguments, the name included; or, negated, the least number.
     pub(crate) arity: i8,
     pub(crate) keys: Keys,

@@ -57,7 +57,7 @@ const STRINGS: &[Command] = &[
     write("decr", 2, ONE, strings::decrby, "Subtracts one from an integer."),
     write("decrby", 3, ONE, strings::decrby, "Subtracts from an integer."),
     read("get", 2, ONE, strings::get, "Reads a string."),
-    write("getdel", 2, ONE, strings::getdel, "Reads a string and deletes it."),
+    delete("getdel", 2, ONE, strings::getdel, "Reads a string and deletes it."),
     write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline.").costs(REWRITES_STRING),
     read("getrange", 4, ONE, strings::getrange, "Reads part of a string.").costs(READS_STRING),
     write("getset", 3, ONE, strings::getset, "Sets a string and gives its old value."),
@@ -78,7 +78,7 @@ const STRINGS: &[Command] = &[
 
 #[rustfmt::skip]
 const HASHES: &[Command] = &[
-    write("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields.").at(Member(2)),
+    delete("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields.").at(Member(2)),
     read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").at(Member(2)),
     read("hget", 3, ONE, hashes::hget, "Reads a field.").at(Member(2)),
     read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
@@ -109,9 +109,9 @@ const SETS: &[Command] = &[
     read("smembers", 2, ONE, sets::smembers, "Lists the members."),
     read("smismember", -3, ONE, sets::smismember, "Says which of several are members.").at(Member(2)),
     write("smove", 4, TWO, sets::smove, "Moves a member to another set."),
-    write("spop", -2, ONE, sets::spop, "Removes members at random."),
+    delete("spop", -2, ONE, sets::spop, "Removes members at random."),
     read("srandmember", -2, ONE, maps::random::<SET>, "Draws members at random.").costs(DRAWS),
-    write("srem", -3, ONE, maps::remove::<SET>, "Removes members.").at(Member(2)),
+    delete("srem", -3, ONE, maps::remove::<SET>, "Removes members.").at(Member(2)),
     read("sscan", -3, ONE, scans::sscan, "Reads some members, from a cursor."),
     read("sunion", -2, ALL, algebra::sets::<UNION>, "Lists what is in any of the sets."),
     write("sunionstore", -3, ALL, algebra::sstore::<UNION>, "Stores a union.").costs(STORES),
@@ -129,20 +129,20 @@ const SORTED_SETS: &[Command] = &[
     read("zintercard", -3, COUNTED, algebra::zintercard, "Counts what is in every set."),
     write("zinterstore", -4, ONE_AND_COUNTED, algebra::zstore::<INTER>, "Stores an intersection.").costs(STORES),
     read("zlexcount", 4, ONE, ranges::count::<LEX>, "Counts the members between two strings.").costs(COUNTS),
-    write("zmpop", -4, COUNTED, sorted_sets::zmpop, "Pops from the first set that has members."),
+    delete("zmpop", -4, COUNTED, sorted_sets::zmpop, "Pops from the first set that has members."),
     read("zmscore", -3, ONE, sorted_sets::zmscore, "Reads several scores.").at(Member(2)),
-    write("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members.").at(Highest),
-    write("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members.").at(Lowest),
+    delete("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members.").at(Highest),
+    delete("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members.").at(Lowest),
     read("zrandmember", -2, ONE, maps::random::<ZSET>, "Draws members at random.").costs(DRAWS),
     read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").costs(FROM_NEARER_END).at(Ranked),
     read("zrangebylex", -4, ONE, ranges::up::<LEX>, "Reads the members between two strings."),
     read("zrangebyscore", -4, ONE, ranges::up::<SCORE>, "Reads the members between two scores."),
     write("zrangestore", -5, TWO, ranges::zrangestore, "Stores a range.").costs(STORES),
     read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").costs(FROM_NEARER_END).at(Member(2)),
-    write("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members.").at(Member(2)),
-    write("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings."),
-    write("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks.").costs(FROM_NEARER_END),
-    write("zremrangebyscore", 4, ONE, ranges::remove::<SCORE>, "Removes the members between two scores."),
+    delete("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members.").at(Member(2)),
+    delete("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings."),
+    delete("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks.").costs(FROM_NEARER_END),
+    delete("zremrangebyscore", 4, ONE, ranges::remove::<SCORE>, "Removes the members between two scores."),
     read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").costs(FROM_NEARER_END).at(Highest),
     read("zrevrangebylex", -4, ONE, ranges::down::<LEX>, "Reads between two strings, highest first."),
     read("zrevrangebyscore", -4, ONE, ranges::down::<SCORE>, "Reads between two scores, highest first."),
@@ -159,16 +159,16 @@ const LISTS: &[Command] = &[
     write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(SHIFTS),
     read("llen", 2, ONE, lists::llen, "Counts the elements."),
     write("lmove", 5, TWO, lists::lmove, "Moves an element from an end of one list to an end of another."),
-    write("lmpop", -4, COUNTED, lists::lmpop, "Pops from the first list that has elements."),
-    write("lpop", -2, ONE, lists::lpop, "Removes the first elements.").at(Front),
+    delete("lmpop", -4, COUNTED, lists::lmpop, "Pops from the first list that has elements."),
+    delete("lpop", -2, ONE, lists::lpop, "Removes the first elements.").at(Front),
     read("lpos", -3, ONE, lists::lpos, "Finds where an element is."),
     write("lpush", -3, ONE, lists::lpush, "Adds elements at the front.").at(Front),
     write("lpushx", -3, ONE, lists::lpushx, "Adds elements at the front, if the list exists.").at(Front),
     read("lrange", 4, ONE, lists::lrange, "Reads a range.").costs("The same from any index.").at(Indexed),
-    write("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(SHIFTS),
+    delete("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(SHIFTS),
     write("lset", 4, ONE, lists::lset, "Replaces an element.").costs("The same at any index."),
-    write("ltrim", 4, ONE, lists::ltrim, "Keeps only a range.").costs("The lesser of what goes and what stays."),
-    write("rpop", -2, ONE, lists::rpop, "Removes the last elements.").at(Back),
+    delete("ltrim", 4, ONE, lists::ltrim, "Keeps only a range.").costs("The lesser of what goes and what stays."),
+    delete("rpop", -2, ONE, lists::rpop, "Removes the last elements.").at(Back),
     write("rpoplpush", 3, TWO, lists::lmove, "Moves the last element to the front of another list."),
     write("rpush", -3, ONE, lists::rpush, "Adds elements at the back.").at(Back),
     write("rpushx", -3, ONE, lists::rpushx, "Adds elements at the back, if the list exists.").at(Back),
@@ -178,13 +178,13 @@ const LISTS: &[Command] = &[
 const KEYS: &[Command] = &[
     write("copy", -3, TWO, keys::copy, "Copies a key.").costs(COPIES),
     read("dbsize", 1, WHOLE, keys::dbsize, "Counts the keys, with expired ones that are not yet deleted."),
-    write("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT),
+    delete("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT),
     read("exists", -2, ALL, keys::exists, "Counts the given keys that exist."),
     write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now.").costs(REWRITES_IF_STRING),
     write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970.").costs(REWRITES_IF_STRING),
     read("expiretime", 2, ONE, expiry::expiretime, "Reads a deadline, in seconds since 1970."),
-    write("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record."),
-    write("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record."),
+    delete("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record."),
+    delete("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record."),
     read("keys", 2, WHOLE, scans::keys, "Lists the keys that match a pattern.").costs("Reads every key, from disk if need be."),
     write("persist", 2, ONE, expiry::persist, "Removes a deadline.").costs(REWRITES_IF_STRING),
     write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now.").costs(REWRITES_IF_STRING),
@@ -198,7 +198,7 @@ const KEYS: &[Command] = &[
     read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
     read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
     read("type", 2, ONE, keys::kind, "Gives a key's type."),
-    write("unlink", -2, ALL, keys::del, "The same as DEL.").costs(CONSTANT),
+    delete("unlink", -2, ALL, keys::del, "The same as DEL.").costs(CONSTANT),
 ];
 
 #[rustfmt::skip]
@@ -241,7 +241,17 @@ type Text = &'static str;
 
 const fn server(name: Text, arity: i8, summary: Text) -> Command {
     let (access, keys) = (Access::Server, Keys::None);
-    Command { name, access, arity, keys, hint: None, summary, cost: None, handler: None }
+    Command {
+        name,
+        access,
+        arity,
+        keys,
+        hint: None,
+        summary,
+        cost: None,
+        handler: None,
+        only_deletes: false,
+    }
 }
 
 const fn read(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
@@ -250,6 +260,10 @@ const fn read(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text
 
 const fn write(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
     Command { access: Access::Write, ..read(name, arity, keys, handler, summary) }
+}
+
+const fn delete(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Text) -> Command {
+    Command { only_deletes: true, ..write(name, arity, keys, handler, summary) }
 }
 
 impl Command {

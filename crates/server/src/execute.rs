@@ -23,6 +23,10 @@ const MAX_OVERDUE_MS: u64 = 2000;
 pub(crate) trait Job {
     /// Whether it has a command that may write.
     fn writes(&self) -> bool;
+    /// Whether all of those only delete.
+    fn only_deletes(&self) -> bool {
+        false
+    }
     /// The keys that it may touch.
     fn scope(&self) -> Scope;
     /// Does the work and writes one reply.
@@ -66,8 +70,7 @@ pub(crate) fn execute(
     let start = reply.mark();
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
-        let admitted = if job.writes() { service.may_write() } else { service.may_read() };
-        match admitted {
+        match admit(job, service) {
             Ok(()) => {}
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
@@ -86,6 +89,13 @@ pub(crate) fn execute(
         }
     }
     if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
+}
+
+fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
+    match if job.writes() { service.may_write() } else { service.may_read() } {
+        Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
+        verdict => verdict,
+    }
 }
 
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that

@@ -32,6 +32,10 @@ impl Job for Single<'_> {
         self.command.access == Access::Write
     }
 
+    fn only_deletes(&self) -> bool {
+        self.command.only_deletes
+    }
+
     fn scope(&self) -> Scope {
         let mut scope = Scope::default();
         declare(&mut scope, self.command, self.args);
@@ -165,6 +169,12 @@ pub(crate) struct Block<'a> {
 impl Job for Block<'_> {
     fn writes(&self) -> bool {
         self.queue.writes
+    }
+
+    fn only_deletes(&self) -> bool {
+        self.queue
+            .iter()
+            .all(|(command, _)| command.only_deletes || command.access != Access::Write)
     }
 
     fn scope(&self) -> Scope {

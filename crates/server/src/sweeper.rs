@@ -21,7 +21,7 @@ const HURRIED_PAUSE: Duration = Duration::from_millis(2);
 pub(crate) fn run(node: &Node) {
     let mut cursor = 0;
     loop {
-        let service = node.service().filter(|service| service.may_write().is_ok());
+        let service = node.service().filter(|service| service.may_delete().is_ok());
         // An interrupted step is simply taken again.
         let found = service.and_then(|service| step(&service, &mut cursor).ok()).unwrap_or(0);
         std::thread::sleep(if found > KEYS_A_STEP / 10 { HURRIED_PAUSE } else { PAUSE });
@@ -54,6 +54,10 @@ struct Reap<'a>(&'a [u8]);
 
 impl Job for Reap<'_> {
     fn writes(&self) -> bool {
+        true
+    }
+
+    fn only_deletes(&self) -> bool {
         true
     }
 

@@ -26,11 +26,11 @@ use crate::schedule::Schedule;
 use crate::{Error, Event, Shared};
 
 /// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
-pub(crate) const WORTHWHILE_BYTES: u64 = 16 << 20;
+pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
+/// How long the engine stays thrifty after checkpoints last piled up.
+const THRIFT: Duration = Duration::from_secs(10);
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
-/// With this many checkpoints due, they no longer make way for clients.
-const URGENT_AT: usize = 3;
 const VERIFY_THREADS: u64 = 4;
 
 /// A checkpoint that the log has asked for.
@@ -49,13 +49,15 @@ pub(crate) fn run(
     requests: &Receiver<Request>,
 ) -> Result<(), Error> {
     std::thread::scope(|scope| {
-        let mut last_made = Instant::now();
+        let (mut last_made, mut piled_up) = (Instant::now(), None);
         for first in requests {
             let group = gather(store, first, requests);
             let Request { point, made, .. } = group[group.len() - 1];
             let interval = made - std::mem::replace(&mut last_made, made);
             let set = Set::new(store, &group, interval);
             let (files, digests) = set.write_files(engine)?;
+            piled_up = store.is_piled_up().then(Instant::now).or(piled_up);
+            engine.set_thrifty(piled_up.is_some_and(|when| when.elapsed() < THRIFT))?;
             engine.pace_merges(&files, interval)?;
             take(store, engine, files, group)?;
             for (&mark, digest) in set.ends.iter().zip(digests) {
@@ -137,8 +139,7 @@ impl<'a> Set<'a> {
 
     /// Whether to go flat out, since writers will soon have to wait or a full digest already does.
     fn is_urgent(&self) -> bool {
-        self.store.checkpoints_due.load(Ordering::Relaxed) >= URGENT_AT
-            || self.store.last_to_verify.load(Ordering::Relaxed) > self.saved.0
+        self.store.is_piled_up() || self.store.last_to_verify.load(Ordering::Relaxed) > self.saved.0
     }
 
     fn arrived_since(&self) -> u64 {

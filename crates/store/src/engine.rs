@@ -10,11 +10,13 @@
 mod incoming;
 mod options;
 mod pace;
+mod reclaim;
 mod right_of_way;
 
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use abreast_log::{Mark, varint};
@@ -24,6 +26,7 @@ use rocksdb::{
 };
 
 pub(crate) use incoming::{File, read_back};
+pub use reclaim::Headroom;
 
 use self::pace::MergePace;
 use self::right_of_way::RightOfWay;
@@ -105,7 +108,8 @@ pub(crate) struct Engine {
     db: DB,
     options: rocksdb::Options,
     pace: MergePace,
-    pub(crate) right_of_way: Arc<RightOfWay>,
+    right_of_way: Arc<RightOfWay>,
+    thrifty: AtomicBool,
     /// Kept, since making them anew is a noticeable share of a read.
     point_read: ReadOptions,
     dir: PathBuf,
@@ -138,10 +142,10 @@ impl Engine {
         options: rocksdb::Options,
         open: impl FnOnce(&rocksdb::Options, Vec<ColumnFamilyDescriptor>) -> Result<DB, rocksdb::Error>,
     ) -> Result<Self, Error> {
-        let (right_of_way, point_read) = Default::default();
+        let (right_of_way, thrifty, point_read) = Default::default();
         let pace = MergePace::new(&right_of_way);
         let db = open(&options, options::families(&pace)?)?;
-        Ok(Self { db, options, pace, right_of_way, point_read, dir: dir.to_owned() })
+        Ok(Self { db, options, pace, right_of_way, thrifty, point_read, dir: dir.to_owned() })
     }
 
     fn family(&self, part: usize) -> &ColumnFamily {
@@ -260,6 +264,25 @@ impl Engine {
         let is_behind = self.most_unmerged() > STALL_AFTER * 5 / 8;
         self.pace.set(bytes, if is_behind { Duration::ZERO } else { interval });
         Ok(())
+    }
+
+    /// A thrifty engine spares the disk operations, rather than sparing the log's syncs a wait.
+    /// Merges take long steps and do not stand aside, and a checkpoint's files are taken together.
+    pub(crate) fn set_thrifty(&self, thrifty: bool) -> Result<(), Error> {
+        if self.thrifty.swap(thrifty, Ordering::Relaxed) != thrifty {
+            options::set_long_steps(&self.db, thrifty)?;
+        }
+        Ok(())
+    }
+
+    fn is_thrifty(&self) -> bool {
+        self.thrifty.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn make_way_for_log(&self) {
+        if !self.is_thrifty() {
+            self.right_of_way.claim();
+        }
     }
 
     fn most_unmerged(&self) -> u64 {

@@ -65,6 +65,7 @@ use parking_lot::Mutex;
 
 pub use checkpoint::{end_of, inspect};
 pub use digest::Digest;
+pub use engine::Headroom;
 pub use install::Change;
 pub use options::Options;
 pub use reader::Pace;
@@ -77,10 +78,13 @@ pub use upcoming::{Cold, Upcoming};
 use crate::engine::Engine;
 use crate::reader::Reader;
 
+/// With this many checkpoints due, they no longer make way for clients.
+const PILED_UP_AT: usize = 3;
 /// With this many checkpoints waiting, writers should wait too. That bounds what cannot be evicted.
 const CONGESTED_AT: usize = 4;
-/// Small ones may pile up further, so that a slow disk can take many at once.
-const SMALL_CONGESTED_AT: usize = 16;
+/// Small ones may pile up further, so that a slow disk can take many at once: this many,
+/// and one more for each mebibyte in them.
+const TINY_CONGESTED_AT: usize = 16;
 
 /// A view that also knows when keys were written, as `WATCH` needs.
 pub trait Versioned: View {
@@ -94,6 +98,8 @@ pub struct Store {
     options: Options,
     /// Taken on closing, which ends the checkpoint thread.
     checkpoints: Mutex<Option<Sender<checkpoint::Request>>>,
+    /// The same, for the thread that frees room.
+    headroom: Mutex<Option<Sender<Headroom>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -158,13 +164,20 @@ impl Store {
         // Bounded by those who heed `is_congested`.
         let (checkpoints, requests) = crossbeam_channel::unbounded();
         let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
-        let store = Self { shared, options, checkpoints, threads };
+        // A report that nobody is waiting for is dropped, so none is stale.
+        let (headroom, reports) = crossbeam_channel::bounded(0);
+        let store = Self { shared, options, checkpoints, headroom: Some(headroom).into(), threads };
         if mark.position > Position::ZERO {
             let engine = engine.clone();
             store.spawn("survey", move |shared| evict::survey(shared, &engine))?;
         }
         let indexes = engine.clone();
         store.spawn("evict", move |shared| evict::run(shared, &indexes))?;
+        let tables = engine.clone();
+        store.spawn("reclaim", move |_| {
+            tables.keep_reclaiming(&reports);
+            Ok(())
+        })?;
         store.spawn("checkpoint", move |shared| checkpoint::run(shared, &engine, &requests))?;
         Ok(Arc::new(store))
     }
@@ -203,7 +216,7 @@ impl Store {
 
     /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.
     pub fn make_way_for_log(&self) {
-        self.shared.engine.load().iter().for_each(|engine| engine.right_of_way.claim());
+        self.shared.engine.load().iter().for_each(|engine| engine.make_way_for_log());
     }
 
     /// A view of the readable prefix.
@@ -291,6 +304,11 @@ impl Store {
             && shared.check_open().is_ok()
     }
 
+    /// Whether checkpoints are waiting for one another, and so need all that the disk can spare.
+    pub fn is_piled_up(&self) -> bool {
+        self.shared.is_piled_up()
+    }
+
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
     /// write less in all, but pin more memory and make a start longer.
     pub fn checkpoint_bytes(&self) -> u64 {
@@ -300,6 +318,17 @@ impl Store {
     /// About the most disk that one of the engine's merges needs while it runs.
     pub fn largest_merge_bytes(&self) -> u64 {
         self.shared.engine.load().as_deref().map_or(0, Engine::disk_bytes) / key::PARTS as u64
+    }
+
+    /// The disk that merges take at present, beyond what the data does. It reads the folder.
+    pub fn passing_bytes(&self) -> std::io::Result<u64> {
+        self.shared.engine.load_full().map_or(Ok(0), |engine| engine.passing_bytes())
+    }
+
+    /// Tells the store how its disk stands, as its owner should several times a second. If that is
+    /// short of room, the store frees what has been deleted, in the background.
+    pub fn note_headroom(&self, headroom: Headroom) {
+        self.headroom.lock().iter().for_each(|reports| _ = reports.try_send(headroom));
     }
 
     /// Figures for operators.
@@ -331,6 +360,8 @@ impl Store {
     pub fn close(&self) {
         self.shared.closed.store(true, Ordering::Relaxed);
         self.checkpoints.lock().take();
+        self.headroom.lock().take();
+        self.shared.engine.load().iter().for_each(|engine| engine.stop_reclaiming());
         let current = std::thread::current().id();
         for thread in self.threads.lock().drain(..).filter(|t| t.thread().id() != current) {
             thread.join().expect("one of the store's threads panicked");
@@ -360,12 +391,22 @@ impl Shared {
         if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
     }
 
-    /// There is room for one set of files' worth to arrive while another is written.
+    fn is_piled_up(&self) -> bool {
+        self.checkpoints_due.load(Ordering::Relaxed) >= PILED_UP_AT
+    }
+
+    /// There is room for one set of files' worth to arrive while another is written, unless they
+    /// take more memory than they do log.
     fn is_behind(&self) -> bool {
+        const ROOM: u64 = 2 * checkpoint::WORTHWHILE_BYTES;
         let due = self.checkpoints_due.load(Ordering::Relaxed);
-        let limit = || self.saved_bytes.load(Ordering::Relaxed) + 2 * checkpoint::WORTHWHILE_BYTES;
-        due >= SMALL_CONGESTED_AT
-            || due >= CONGESTED_AT && self.published_bytes.load(Ordering::Relaxed) >= limit()
+        due >= CONGESTED_AT && {
+            let saved = self.saved_bytes.load(Ordering::Relaxed);
+            let waiting = self.published_bytes.load(Ordering::Relaxed).saturating_sub(saved);
+            due >= TINY_CONGESTED_AT + (waiting >> 20) as usize
+                || waiting >= ROOM
+                || self.memory.bytes() >= self.budget + ROOM
+        }
     }
 
     /// Every write reads the flag, so it is left alone unless it changes.

@@ -35,6 +35,28 @@ fn with_every_disk_nearly_full_reads_go_on_and_writes_wait_for_room() {
 }
 
 #[test]
+fn a_new_primary_on_a_nearly_full_disk_refuses_writes_from_the_start() {
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
+    let primary = cluster.primary().0;
+    (0..4).for_each(|index| cluster.set_free_bytes(index, SHORT));
+    (0..4).for_each(|index| wait_for_trouble(&cluster, index, &format!("of {}", name(index))));
+    let next_primary = |cluster: &Cluster| {
+        let services = || (0..4).filter_map(|index| cluster.node(index).service());
+        let verdict = || services().map(|service| service.may_write()).find(is_a_primarys);
+        assert_eq!(eventually(verdict), Err(Unavailable::Full));
+    };
+    fn is_a_primarys(verdict: &Result<(), Unavailable>) -> bool {
+        matches!(verdict, Ok(()) | Err(Unavailable::Full))
+    }
+    next_primary(&cluster);
+    cluster.runtime.block_on(cluster.node(primary).switchover(None)).unwrap();
+    next_primary(&cluster);
+    (0..4).for_each(|index| cluster.kill(index));
+    (0..4).for_each(|index| cluster.launch(index));
+    next_primary(&cluster);
+}
+
+#[test]
 fn a_primary_that_alone_is_full_hands_over_and_takes_no_log_until_it_has_room() {
     let mut cluster = Cluster::start();
     let (full, service) = cluster.primary();

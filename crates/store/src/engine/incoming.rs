@@ -58,7 +58,8 @@ impl Engine {
     /// Takes the files that the flag vouches for, if it is there.
     pub(super) fn finish_ingesting(&self) -> Result<(), Error> {
         if fs::exists(self.dir.join(FLAG))? {
-            self.waiting()?.into_iter().try_for_each(|part| self.take(part))?;
+            let at_once = if self.is_thrifty() { PARTS } else { 1 };
+            self.waiting()?.chunks(at_once).try_for_each(|parts| self.take_together(parts))?;
             fs::remove_file(self.dir.join(FLAG))?;
             // Or it might come back after a crash, and vouch for half of the next checkpoint.
             self.sync_folder()?;
@@ -70,6 +71,15 @@ impl Engine {
     fn waiting(&self) -> io::Result<Vec<usize>> {
         let found = |part| fs::exists(self.incoming(part)).map(|found| found.then_some(part));
         (0..PARTS).filter_map(|part| found(part).transpose()).collect()
+    }
+
+    /// Each takes four syncs, and those that are made at the same time are mostly shared.
+    fn take_together(&self, parts: &[usize]) -> Result<(), Error> {
+        std::thread::scope(|scope| {
+            let spawn = |&part| scope.spawn(move || self.take(part));
+            let takers: Vec<_> = parts.iter().map(spawn).collect();
+            takers.into_iter().try_for_each(|taker| taker.join().expect("RocksDB panicked"))
+        })
     }
 
     fn take(&self, part: usize) -> Result<(), Error> {
@@ -194,6 +204,21 @@ mod tests {
         write(&engine, 2);
         drop(engine);
         assert_holds(&Engine::open(dir.path()).unwrap(), 1);
+    }
+
+    /// Parts that are taken together get there in any order, and the last holds the position.
+    #[test]
+    fn a_crash_with_only_later_parts_taken_leaves_the_new_checkpoint() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Engine::open(dir.path()).unwrap();
+        engine.set_thrifty(true).unwrap();
+        engine.ingest(write(&engine, 1)).unwrap();
+        assert_holds(&engine, 1);
+        write(&engine, 2);
+        engine.raise_flag().unwrap();
+        engine.take_together(&[2, PARTS - 1]).unwrap();
+        drop(engine);
+        assert_holds(&Engine::open(dir.path()).unwrap(), 2);
     }
 
     #[test]

@@ -1,8 +1,11 @@
 //! How RocksDB is set up. `journal/engine.md` has the measurements.
 
+use std::ffi::{CStr, CString};
+use std::{io, ptr};
+
 use librocksdb_sys as ffi;
 use rocksdb::{
-    AsRawPtr, BlockBasedOptions, ColumnFamilyDescriptor, DBCompactionStyle, DBCompressionType,
+    AsRawPtr, BlockBasedOptions, ColumnFamilyDescriptor, DB, DBCompactionStyle, DBCompressionType,
     Options, SliceTransform,
 };
 
@@ -18,6 +21,8 @@ const UNBOUND: &str = "block_based_table_factory={index_block_search_type=kInter
 const MERGE_THREADS: i32 = 2 * PARTS as i32;
 /// How much of one file a merge reads or writes at a time.
 const DISK_STEP: usize = 256 << 10;
+/// The same, for a disk that is short of operations. It would only split longer ones.
+const LONG_STEP: usize = 2 << 20;
 /// Bytes a second. If a quarter as much as the data is waiting, RocksDB deletes it at once.
 const DELETE_RATE: i64 = 128 << 20;
 
@@ -76,6 +81,31 @@ pub(super) fn delete_gradually(options: &mut Options) -> Result<(), Error> {
         ffi::rocksdb_sst_file_manager_destroy(manager);
     }
     Ok(())
+}
+
+/// Sets the steps of the merges that begin from now on.
+#[expect(unsafe_code, reason = "the bindings have no safe way to set this")]
+pub(super) fn set_long_steps(db: &DB, long: bool) -> io::Result<()> {
+    let step = CString::new(if long { LONG_STEP } else { DISK_STEP }.to_string())?;
+    let names = [c"bytes_per_sync".as_ptr(), c"compaction_readahead_size".as_ptr()];
+    let (values, mut error) = ([step.as_ptr(); 2], ptr::null_mut());
+    // SAFETY: `db` is open, and RocksDB allows this call on any thread. It copies the two names and
+    // values, which outlive the call. An error is a C string that is ours to free.
+    unsafe {
+        ffi::rocksdb_set_db_options(
+            db.as_raw_ptr(),
+            2,
+            names.as_ptr(),
+            values.as_ptr(),
+            &mut error,
+        );
+        if error.is_null() {
+            return Ok(());
+        }
+        let message = CStr::from_ptr(error).to_string_lossy().into_owned();
+        ffi::rocksdb_free(error.cast());
+        Err(io::Error::other(message))
+    }
 }
 
 /// Each part lets a dozen or more checkpoints pile up, and then merges those of about one size.

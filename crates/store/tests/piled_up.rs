@@ -1,0 +1,77 @@
+//! What a store asks of a disk that has let its checkpoints pile up. It is counted, and not timed.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
+use abreast_store::{Change, Event, Options, Store};
+use abreast_view::HEADER;
+use parking_lot::Mutex;
+
+const MEMORY: u64 = 48 << 20;
+const MEBIBYTE: usize = 1 << 20;
+
+/// Replays one checkpoint with this many new keys, which fall in every part.
+fn replay(store: &Store, keys: usize, value_bytes: usize) {
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let (mut record, value) = (RecordBuilder::default(), vec![7; value_bytes]);
+    for number in 0..keys {
+        let key = [end.position.0 as u32, number as u32].map(u32::to_be_bytes).concat();
+        record.push(Write::Object { key: &key, field: HEADER, value: Some(&value) });
+    }
+    let batch = Batch::new([record.record()], end, Point::Checkpoint);
+    let changes: Vec<_> = record.record().writes().map(|w| Change::new(end.position, w)).collect();
+    store.install(batch.header(), &changes);
+    store.publish(batch.header());
+}
+
+/// Replays while checkpoints stand still, as far as the store allows, and then lets them finish.
+/// Returns how many there were, and the most memory that they took.
+fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
+    let gate = Arc::new(Mutex::new(()));
+    let (closed, waiter) = (gate.lock(), Arc::clone(&gate));
+    let on_event = move |event| match event {
+        Event::Checkpointed { .. } => drop(waiter.lock()),
+        Event::Failed(error) => panic!("{error}"),
+        _ => {}
+    };
+    let store = Store::open(dir, Options { memory: MEMORY }, on_event).unwrap();
+    let wait_for_checkpoints = || {
+        let started = Instant::now();
+        while store.stats().checkpoints_due > 0 {
+            assert!(started.elapsed() < Duration::from_secs(120), "a checkpoint has failed");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    replay(&store, 0, 0);
+    wait_for_checkpoints();
+    while !store.is_congested() {
+        replay(&store, keys, value_bytes);
+    }
+    let piled = (store.stats().checkpoints_due as u64, store.stats().memory_bytes);
+    drop(closed);
+    wait_for_checkpoints();
+    piled
+}
+
+/// A table costs a sync when it is written, four when it is taken, and one when it is deleted.
+#[test]
+fn a_table_is_written_for_no_less_than_two_mebibytes_of_log() {
+    for mebibytes in [1, 3, 16] {
+        let dir = tempfile::tempdir().unwrap();
+        let (checkpoints, memory) = pile_up(dir.path(), mebibytes * 1024, 1010);
+        let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let tables = files.filter(|path| path.extension().is_some_and(|end| end == "sst")).count();
+        let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
+        // The first checkpoint has one table, which holds only its position.
+        assert!(log_bytes / (tables - 1) >= 2 * MEBIBYTE, "{tables} for {log_bytes} bytes");
+        assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
+    }
+}
+
+#[test]
+fn objects_that_take_more_memory_than_log_pile_up_no_further_in_memory() {
+    let (_, memory) = pile_up(tempfile::tempdir().unwrap().path(), 100_000, 1);
+    assert!(memory < MEMORY + (64 << 20), "they took {memory} bytes");
+}
