@@ -192,6 +192,11 @@ The reviewer found two more things. No test went through a lane, which could hav
 each of 13 planted mistakes failed a test. And on Redis the last node to acknowledge owed whatever was 2 s old, which could blame a demoted node that lagged.
 That demand is gone. Abreast's nodes owe those writes anyway.
 
+**Unexplained.** The generator's own tests then failed once, and which one was not kept. The 37 that need no server passed 200 times in 200. The five against Redis
+passed 25 in 25, but with ten copies on two cores they failed 2 in 90. In one, tests had evidently drawn the same port. In the other, `the_load_follows_a_failover`
+got 121 wrong answers. In the five that it printed, a Redis lacked an early like or picture that it had acknowledged, or had acknowledged a later write than.
+`23f6bb9` demands those too. Another test's `FLUSHALL` on a shared port is a guess, and fits badly, as no write seems to have been wrong. The tests were not changed.
+
 ## Tests that were changed after failing
 
 A test may be replaced only by one as strict. Somebody who wrote none of these changes read each.
