@@ -64,6 +64,26 @@ of 80, two machines).
 A slow read counts against the disk only if the thread did read one. On a full machine, losing the core looked the same, and sent every miss to another thread, which made
 the machine fuller. That was seen in profiles with `patient` threads and no limit on the page cache; that this was the whole cause is inferred, and the last wrong guess below may be part of it.
 
+## Three attempts at a cheaper miss
+
+None was kept. [Fewer misses](misses.md) did better. Five 8-core virtual machines with a slow network, `viral` flat out on 70 to 100 million writes, and `--memory 1280MiB`. The nodes were restarted
+on the same data for each variant, so the data grew from one to the next. One run each.
+
+**What a miss costs.** From the page cache, the primary's client threads spent about 26 µs on each. A fifth of that went on asking the filters of 20 to 30 runs, one cache miss after another; the index, LZ4,
+the allocator and the kernel's copy took 5 to 10% each. With the page cache limited, the primary made 45,000 to 54,000 disk reads a second, which is about all that its disk gives, and spent about 80 µs
+of CPU on each, half of it in the kernel. Its disk, not the backups', then sets the rate.
+
+| attempt | the idea | result |
+| --- | --- | --- |
+| ask only the filters, on the client's thread (`b584c10`) | a new member needs no disk, so it need not change threads when the disk is slow | 15,000 writes a second before and 13,000 to 16,000 after, with the same reads |
+| merge at 5 to 8 runs | fewer filters to ask | the primary's client threads took 26 µs a miss, writes included, for 29; its merges took 0.85 cores for 0.55. The same rate, and that node's disk filled first |
+| huge pages on a small node | the filters' cache misses are also misses of the TLB | two backups took 39 and 36 µs a miss beside a third's 34, and grew to 1.25 and 1.44 times `--memory` |
+
+A format of our own, with one index over all runs and reads that do not block a thread, might halve the CPU (a guess). It would not save a disk read, and RocksDB's years of testing are worth more.
+
+**Seen on the way.** Three parts once merged everything at the same time, and that node's files came to about 45% more than the others' had settled at. On a primary whose disk is full of reads, large merges
+were far slower than the backups', presumably from standing aside, and RocksDB deletes no newer file while a merge is running.
+
 ## Wrong guesses
 
 - *Point lookups and reading ahead would cut the CPU while the files are cached.* At 50,000 writes a second with `--memory 512MiB`, the primary took 43.1 µs a write before and
