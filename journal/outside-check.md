@@ -195,7 +195,8 @@ That demand is gone. Abreast's nodes owe those writes anyway.
 **Unexplained.** The generator's own tests then failed once, and which one was not kept. The 37 that need no server passed 200 times in 200. The five against Redis
 passed 25 in 25, but with ten copies on two cores they failed 2 in 90. In one, tests had evidently drawn the same port. In the other, `the_load_follows_a_failover`
 got 121 wrong answers. In the five that it printed, a Redis lacked an early like or picture that it had acknowledged, or had acknowledged a later write than.
-`23f6bb9` demands those too. Another test's `FLUSHALL` on a shared port is a guess, and fits badly, as no write seems to have been wrong. The tests were not changed.
+`23f6bb9` demands those too. Another test's `FLUSHALL` on a shared port is a guess, and fits badly, as no write seems to have been wrong.
+A test now checks that the server on its port is the process that it started, and nothing else was changed. Under the same crowding 90 of 90 then passed, which is too few to prove the guess.
 
 ## Tests that were changed after failing
 

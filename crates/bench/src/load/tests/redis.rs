@@ -30,7 +30,23 @@ struct Redis {
 }
 
 impl Redis {
+    /// Another test may take the port first, and its server must not be mistaken for this one.
     fn start(primary: Option<&Redis>) -> Self {
+        (0..10).find_map(|_| Self::spawn(primary).once_listening()).expect("redis-server starts")
+    }
+
+    fn once_listening(mut self) -> Option<Self> {
+        let its_own = format!("process_id:{}\r", self.process.id());
+        while self.process.try_wait().unwrap().is_none() {
+            if self.call("INFO server").is_ok_and(|info| info.text().contains(&its_own)) {
+                return Some(self);
+            }
+            thread::sleep(PAUSE);
+        }
+        None
+    }
+
+    fn spawn(primary: Option<&Redis>) -> Self {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let dir = TempDir::new().unwrap();
         let mut options = format!(
