@@ -110,7 +110,7 @@ impl<'a> Version<'a> {
 
     /// No less than its encoded size, and hardly more.
     #[inline]
-    fn size(&self) -> usize {
+    pub(crate) fn size(&self) -> usize {
         LENGTHS + pair::size((self.key, self.value))
     }
 }
@@ -123,13 +123,23 @@ pub(crate) struct Chunk {
     newest: Position,
     /// The size of the versions that have been replaced.
     replaced_bytes: u32,
-    /// Rises from one chunk to the next, and may wrap around.
+    /// Rises from one chunk to the next, and may wrap around. It is odd if the chunk is of
+    /// [`Kind::Kept`], since a field for that would not fit in the shard's first cache line.
     serial: u32,
 }
 
 impl Chunk {
     pub(crate) fn capacity(&self) -> usize {
         self.bytes.capacity()
+    }
+
+    /// Whether it has no more room than any chunk may be left with.
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes.len() * 4 >= self.capacity() * 3
+    }
+
+    pub(crate) fn is_kept(&self) -> bool {
+        self.serial % 2 == 1
     }
 
     /// Its versions, given its `number`.
@@ -142,14 +152,16 @@ impl Chunk {
     }
 }
 
-/// The two kinds of version, which never share a chunk. One write keeps its whole chunk until the
+/// The kinds of version, which never share a chunk. One write keeps its whole chunk until the
 /// next checkpoint, so a trickle of them would otherwise keep everything that is read meanwhile.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// After the checkpoint.
     Written,
     /// The engine has it: it was read from there, or is being moved.
     Saved,
+    /// The engine has it, and the evictor has found it worth its room.
+    Kept,
 }
 
 /// What a write uses comes first.
@@ -163,7 +175,7 @@ pub(crate) struct Chunks {
     /// By number.
     rest: Vec<Chunk>,
     /// For each [`Kind`], the number of the one that is appended to.
-    open: [Option<u32>; 2],
+    open: [Option<u32>; 3],
     bytes: usize,
     last_serial: u32,
     /// The size of those that are shared. With one size, each that is freed can be used again at once.
@@ -230,11 +242,11 @@ impl Chunks {
         assert!(number >> (VALUE_BITS - OFFSET_BITS) == 0, "a shard has run out of addresses");
         self.rest.resize_with(self.rest.len().max(number + 1), Chunk::default);
         self.bytes += bytes.capacity() + size_of::<Chunk>();
-        self.put_back(number, Chunk { bytes, ..Chunk::default() });
+        self.put_back(number, Chunk { bytes, ..Chunk::default() }, kind);
         if is_shared {
             self.open[kind as usize] = Some(number as u32);
         }
-        if is_shared && matches!(kind, Kind::Written) {
+        if is_shared && kind == Kind::Written {
             std::mem::swap(&mut self.front, &mut self.rest[self.front_number]);
             std::mem::swap(&mut self.front, &mut self.rest[number]);
             self.front_number = number;
@@ -278,10 +290,17 @@ impl Chunks {
         self.all().filter(move |(_, chunk)| chunk.newest <= position && !chunk.bytes.is_empty())
     }
 
-    /// The oldest chunk with no version after `position`.
-    pub(crate) fn oldest(&self, position: Position) -> Option<usize> {
+    /// The size of the chunks with no version after `position` that are `kept`, or that are not.
+    pub(crate) fn settled_bytes(&self, position: Position, kept: bool) -> usize {
+        let chunks = self.settled_at(position).filter(|(_, chunk)| chunk.is_kept() == kept);
+        chunks.map(|(_, chunk)| chunk.capacity()).sum()
+    }
+
+    /// The oldest of them.
+    pub(crate) fn oldest(&self, position: Position, kept: bool) -> Option<usize> {
+        let chunks = self.settled_at(position).filter(|(_, chunk)| chunk.is_kept() == kept);
         let age = |chunk: &Chunk| self.last_serial.wrapping_sub(chunk.serial);
-        self.settled_at(position).max_by_key(|(_, chunk)| age(chunk)).map(|(number, _)| number)
+        chunks.max_by_key(|(_, chunk)| age(chunk)).map(|(number, _)| number)
     }
 
     /// The chunks with no version after `position`, of which a third or more has been replaced.
@@ -301,9 +320,10 @@ impl Chunks {
     }
 
     /// Puts a chunk in, as the youngest.
-    pub(crate) fn put_back(&mut self, number: usize, chunk: Chunk) {
-        self.last_serial = self.last_serial.wrapping_add(1);
-        *self.get_mut(number) = Chunk { serial: self.last_serial, ..chunk };
+    pub(crate) fn put_back(&mut self, number: usize, chunk: Chunk, kind: Kind) {
+        self.last_serial = self.last_serial.wrapping_add(2);
+        let serial = self.last_serial.wrapping_sub((kind == Kind::Kept).into());
+        *self.get_mut(number) = Chunk { serial, ..chunk };
     }
 
     pub(crate) fn release(&mut self, number: usize, chunk: &Chunk) {

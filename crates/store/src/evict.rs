@@ -1,9 +1,9 @@
 //! Keeps the memory layer within its budget, and free of dead versions.
 //!
-//! This is the clock algorithm: what has been used since the hand last passed gets another lap,
-//! and what has not is dropped, provided that the engine has it. The hand takes a little from each
-//! shard in turn: its oldest chunks of headers, and some of its collections. Only this thread
-//! frees, so no reader or writer pays for it.
+//! Headers that have just been written or fetched are *on trial*, and one hand passes over those,
+//! oldest first. What the [`Sieve`] finds worth its room is *kept*, and a slower hand passes over
+//! that. A third passes over the collections. Each takes a little from every shard in turn, and
+//! drops only what the engine has. Only this thread frees, so no reader or writer pays for it.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
@@ -11,52 +11,63 @@ use std::time::Duration;
 
 use abreast_log::Position;
 
-use crate::chunks::Version;
+use crate::demand::Demand;
 use crate::engine::Engine;
 use crate::key::{Key, SHARDS, Tag, first_hash};
 use crate::prefetch::prefetch;
 use crate::rows::Rows;
 use crate::shard::Shard;
-use crate::tree::Page;
-use crate::{Error, Shared};
+use crate::sieve::{Market, Sieve};
+use crate::{Error, Options, Shared};
 
 /// However small the budget, it may be overrun by this much before writers have to wait.
 const SLACK: u64 = 64 << 20;
 const POLL: Duration = Duration::from_millis(10);
 const COLLECTING_PAUSE: Duration = Duration::from_micros(400);
-/// In this many visits to a shard, the hand passes each collection once and each header twice.
-/// A page costs more to read again than a header does, and holds more.
-const VISITS_A_LAP: usize = 64;
+/// In this many visits to a shard, as many headers are tried as it holds. Meanwhile the other hands
+/// pass half of the kept ones, and each collection.
+const VISITS_A_LAP: usize = 32;
 const COLLECTIONS_A_TURN: usize = 16;
 
 struct Evictor<'a> {
     store: &'a Shared,
     engine: &'a Engine,
-    budget: u64,
-    /// For each shard, the bytes of headers that the hand has yet to pass, or has passed too many.
-    owed: Vec<isize>,
+    options: Options,
+    market: Market,
+    /// By shard. There are none until memory first fills.
+    accounts: Vec<Account>,
     /// The checkpoint after which dead versions were last collected, and the shards still to do.
     collected_at: Position,
     uncollected: std::ops::Range<usize>,
 }
 
+/// What the evictor knows of one shard.
+struct Account {
+    demand: Demand,
+    /// The bytes on trial, and the kept ones, that the hands have yet to pass, or have passed too many.
+    owed: [isize; 2],
+}
+
 /// Evicts until the store closes.
-pub(crate) fn run(store: &Shared, engine: &Engine) -> Result<(), Error> {
-    let (budget, owed) = (room(store, engine), vec![0; SHARDS]);
+pub(crate) fn run(store: &Shared, engine: &Engine, options: Options) -> Result<(), Error> {
+    let (market, accounts, collected_at, uncollected) = Default::default();
     let mut evictor =
-        Evictor { store, engine, budget, owed, collected_at: Position::ZERO, uncollected: 0..0 };
+        Evictor { store, engine, options, market, accounts, collected_at, uncollected };
+    evictor.measure_room();
     let mut effective = true;
     loop {
         let before = store.evictions.load(Ordering::Relaxed);
         for visit in 0..VISITS_A_LAP {
-            evictor.budget = room(store, engine);
+            evictor.measure_room();
             for shard in 0..SHARDS {
                 evictor.wait_until_full()?;
                 // Writers wait only for what eviction can mend, or they might wait for ever.
-                let limit = evictor.budget + evictor.budget / 8 + SLACK;
+                let limit = evictor.room() + evictor.room() / 8 + SLACK;
                 store.set_overfull(effective && store.memory.bytes() > limit);
-                evictor.evict_headers(shard);
-                evictor.evict_collections(shard, visit);
+                evictor.prepare(shard);
+                let [on_trial, kept] = evictor.evict_headers(shard);
+                let kept_pages = evictor.evict_collections(shard, visit) * VISITS_A_LAP;
+                evictor.market.note_shard(on_trial, kept + kept_pages);
             }
         }
         effective = store.evictions.load(Ordering::Relaxed) - before >= SHARDS as u64;
@@ -69,12 +80,24 @@ pub(crate) fn run(store: &Shared, engine: &Engine) -> Result<(), Error> {
 }
 
 impl Evictor<'_> {
+    fn room(&self) -> u64 {
+        self.store.room.load(Ordering::Relaxed)
+    }
+
+    /// With hardly any cache nothing would get done, so past about twenty times `--memory` in data,
+    /// the bound gives way instead.
+    fn measure_room(&self) {
+        let budget = self.store.budget;
+        let room = budget.saturating_sub(self.engine.memory_bytes()).max(budget / 4);
+        self.store.room.store(room, Ordering::Relaxed);
+    }
+
     /// Collects dead versions meanwhile, and from at least one shard if any has them.
     fn wait_until_full(&mut self) -> Result<(), Error> {
         loop {
             self.store.check_open()?;
             let collected = self.collect_next();
-            if self.store.memory.bytes() > self.budget {
+            if self.store.memory.bytes() > self.room() {
                 return Ok(());
             }
             self.store.set_overfull(false);
@@ -84,7 +107,7 @@ impl Evictor<'_> {
             } else {
                 self.store.pause(POLL)?;
                 if self.store.memory.bytes() > self.store.budget / 4 {
-                    self.budget = room(self.store, self.engine);
+                    self.measure_room();
                 }
             }
         }
@@ -110,52 +133,68 @@ impl Evictor<'_> {
         true
     }
 
-    fn evict_headers(&mut self, index: usize) {
-        let (memory, owed) = (&self.store.memory, &mut self.owed[index]);
-        let (bytes, words) = memory.take_turn(index, true, |shard| {
-            (shard.headers.chunks.bytes(), shard.on_disk.words_wanted())
-        });
-        if let Some(words) = words.filter(|_| bytes > 0) {
+    /// Makes what a shard needs only once it is evicted from. They come here in order.
+    fn prepare(&mut self, index: usize) {
+        if index < self.accounts.len() {
+            return;
+        }
+        let demand = Demand::new(self.options.demand_bytes() as usize / SHARDS);
+        self.accounts.push(Account { demand, owed: [0; 2] });
+        let memory = &self.store.memory;
+        if let Some(words) = memory.take_turn(index, true, |shard| shard.on_disk.words_wanted()) {
             // Written one by one, so that the memory is touched now.
             let words = (0..words).map(|_| std::hint::black_box(0)).collect();
             memory.write(index).on_disk.provide(words);
         }
-        *owed += bytes.div_ceil(VISITS_A_LAP / 2) as isize;
+    }
+
+    /// Returns the bytes that were on trial, and kept.
+    fn evict_headers(&mut self, index: usize) -> [usize; 2] {
+        let [on_trial, kept] = self.store.memory.take_turn(index, true, |shard| {
+            [false, true].map(|kept| shard.headers.chunks.settled_bytes(shard.checkpointed, kept))
+        });
+        self.pass_headers(index, false, (on_trial + kept).div_ceil(VISITS_A_LAP));
+        self.pass_headers(index, true, kept.div_ceil(2 * VISITS_A_LAP));
+        [on_trial, kept]
+    }
+
+    /// Moves the hand for `kept` headers, or for the others, over `bytes` on average.
+    fn pass_headers(&mut self, index: usize, kept: bool, bytes: usize) {
+        let (Account { demand, owed }, price) = (&mut self.accounts[index], self.market.price());
+        let owed = &mut owed[usize::from(kept)];
+        *owed += bytes as isize;
         while *owed > 0 {
-            let mut evicted = Vec::new();
-            memory.take_turn(index, true, |shard| {
+            let (evicted, _garbage) = self.store.memory.take_turn(index, true, |shard| {
                 let Shard { headers, on_disk, evicted_newest, checkpointed, .. } = shard;
-                let Some(oldest) = headers.chunks.oldest(*checkpointed) else {
+                let Some(oldest) = headers.chunks.oldest(*checkpointed, kept) else {
                     *owed = 0;
-                    return None;
+                    return (0, None);
                 };
                 *owed -= headers.chunks.get(oldest).capacity() as isize;
-                let mut evict = |key: Key<'_>, version: Version<'_>| {
-                    on_disk.prefetch(key.tag());
-                    *evicted_newest = version.links.position.max(*evicted_newest);
-                    // Where the newest version is a deletion, the engine has nothing.
-                    evicted.push(version.value.map(|_| key.tag()));
-                };
-                let garbage = headers.clean(oldest, *checkpointed, Some(&mut evict));
-                evicted.iter().flatten().for_each(|tag| on_disk.add(*tag));
-                garbage
+                let mut sieve =
+                    Sieve { demand, price, on_disk, evicted_newest, evicted: 0, kept_bytes: 0 };
+                let garbage = headers.clean(oldest, *checkpointed, Some(&mut sieve));
+                (sieve.evicted, garbage)
             });
-            self.store.evictions.fetch_add(evicted.len() as u64, Ordering::Relaxed);
+            self.store.evictions.fetch_add(evicted, Ordering::Relaxed);
         }
     }
 
-    fn evict_collections(&self, index: usize, visit: usize) {
+    /// Returns the size of the pages that it met and kept for their worth.
+    fn evict_collections(&mut self, index: usize, visit: usize) -> usize {
+        let (demand, price) = (&mut self.accounts[index].demand, self.market.price());
         // Each shard starts elsewhere, since most have few collections if any has.
         let first = ((visit + index) % VISITS_A_LAP) as u32;
-        let mut hand = Hand { number: first, from: Vec::new(), garbage: Vec::new() };
+        let mut hand = Hand { number: first, from: Vec::new(), garbage: Vec::new(), kept_bytes: 0 };
         let mut goes_on = true;
         while goes_on {
-            goes_on = self.store.memory.take_turn(index, true, |shard| hand.advance(shard));
+            goes_on = self.store.memory.take_turn(index, true, |s| hand.advance(s, demand, price));
             if !hand.garbage.is_empty() {
                 self.store.evictions.fetch_add(hand.garbage.len() as u64, Ordering::Relaxed);
                 hand.garbage.clear();
             }
         }
+        hand.kept_bytes
     }
 }
 
@@ -165,20 +204,23 @@ struct Hand {
     from: Vec<u8>,
     /// To be freed once the lock is released.
     garbage: Vec<Rows>,
+    kept_bytes: usize,
 }
 
 impl Hand {
     /// Goes on for one turn, and says whether there is more.
-    fn advance(&mut self, shard: &mut Shard) -> bool {
+    fn advance(&mut self, shard: &mut Shard, demand: &mut Demand, price: f64) -> bool {
         let Shard { collections, on_disk, evicted_newest, checkpointed, .. } = shard;
+        let mut sieve = Sieve { demand, price, on_disk, evicted_newest, evicted: 0, kept_bytes: 0 };
         let end = collections.numbers().end;
         let group = (self.number..end).step_by(VISITS_A_LAP).take(COLLECTIONS_A_TURN);
         group.clone().for_each(|number| prefetch(collections.slot(number)));
         for number in group {
             let from = std::mem::take(&mut self.from);
-            let evict = |page: &mut Page| self.garbage.extend(evict_page(page, *checkpointed));
-            let next =
-                collections.edit(number, |c| c.at_mut(*checkpointed).pages.sweep(&from, evict));
+            let next = collections.edit(number, |collection| {
+                sieve.sift_pages(collection, (&from, *checkpointed), &mut self.garbage)
+            });
+            self.kept_bytes += std::mem::take(&mut sieve.kept_bytes);
             if let Some(next) = next.flatten() {
                 self.from = next;
                 return true;
@@ -188,29 +230,12 @@ impl Hand {
             });
             if is_empty {
                 let gone = collections.remove(number);
-                on_disk.add(Key::new(&gone.key).tag().for_members());
-                *evicted_newest = gone.newest.max(*evicted_newest);
+                sieve.note_gone(Some(Key::new(&gone.key).tag().for_members()), gone.newest);
             }
             self.number += VISITS_A_LAP as u32;
         }
         self.number < end
     }
-}
-
-/// What the engine leaves for the memory layer. With hardly any cache nothing would get done, so
-/// past about fifty times `--memory` in data, the bound gives way instead.
-fn room(store: &Shared, engine: &Engine) -> u64 {
-    store.budget.saturating_sub(engine.memory_bytes()).max(store.budget / 4)
-}
-
-fn evict_page(page: &mut Page, checkpointed: Position) -> Option<Rows> {
-    let holds_something = page.complete || !page.rows.is_empty();
-    if std::mem::take(page.used.get_mut()) || page.newest > checkpointed || !holds_something {
-        return None;
-    }
-    (page.complete, page.untidy) = (false, false);
-    let empty = Rows::new(page.rows.start());
-    Some(std::mem::replace(&mut page.rows, empty))
 }
 
 /// Tells each shard which keys the engine held at the start. Until then it has to ask the engine

@@ -24,8 +24,15 @@ pub(crate) struct Headers {
     pub(crate) chunks: Chunks,
 }
 
-/// Is shown each key that is evicted, with its last version.
-type OnEvict<'a> = &'a mut dyn FnMut(Key<'_>, Version<'_>);
+/// Decides which keys stay in memory.
+pub(crate) trait Judge {
+    /// Is told of a key that it may soon be asked about.
+    fn prefetch(&self, key: Key<'_>);
+    /// Is given a key's last version, and whether the key has been read since it was last judged.
+    fn is_worth_keeping(&mut self, key: Key<'_>, version: Version<'_>, was_read: bool) -> bool;
+    /// Is shown each version that goes while it is still the one that the engine has.
+    fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>);
+}
 
 /// Where among a key's versions a position falls.
 struct Gap {
@@ -163,13 +170,13 @@ impl Headers {
     }
 
     /// Empties a chunk, unless it has a version after `checkpointed`, and returns it to be freed.
-    /// What is still wanted moves to another. With `evict`, a key is wanted only if it has
-    /// been read since the last time, and `evict` is shown the others.
+    /// What is still wanted moves to another. With a `judge`, a key is wanted only if that
+    /// says so, or if it has once said so and the key is still being read.
     pub(crate) fn clean(
         &mut self,
         number: usize,
         checkpointed: Position,
-        mut evict: Option<OnEvict<'_>>,
+        mut judge: Option<&mut dyn Judge>,
     ) -> Option<Chunk> {
         let chunk = self.chunks.take(number, checkpointed)?;
         let (mut wanted, mut count) = (Vec::new(), 0);
@@ -177,26 +184,34 @@ impl Headers {
             if version.links.replaced > checkpointed {
                 let key = Key::new(version.key);
                 self.index.prefetch(key.tag(), Intent::Write);
+                judge.iter().for_each(|judge| judge.prefetch(key));
                 wanted.push((at, key, version));
             }
         }
         wanted.retain(|&(at, key, version)| {
-            let (Some(evict), None) = (&mut evict, version.links.newer) else { return true };
-            let place = self.index.place_of(key.tag(), at.0);
-            let used = self.index.take_used(place);
-            if !used {
+            let Some(judge) = &mut judge else { return true };
+            // Hardly anybody reads as far back as one that has been replaced, and they can refill it.
+            if let Some(newer) = version.links.newer {
+                self.chunks.relink(newer, |links| links.older = None);
+            } else {
+                let place = self.index.place_of(key.tag(), at.0);
+                let was_read = self.index.take_used(place);
+                if judge.is_worth_keeping(key, version, was_read) || was_read && chunk.is_kept() {
+                    return true;
+                }
                 self.index.remove(place);
-                evict(key, version);
             }
-            used
+            judge.note_eviction(key, version);
+            false
         });
-        if wanted.len() == count {
-            self.chunks.put_back(number, chunk);
+        let kind = if judge.is_some() || chunk.is_kept() { Kind::Kept } else { Kind::Saved };
+        if wanted.len() == count && chunk.is_full() {
+            self.chunks.put_back(number, chunk, kind);
             return None;
         }
         for (from, key, version) in wanted {
             let links = Links { older: None, ..version.links };
-            let to = self.chunks.append(Version { links, ..version }, Kind::Saved);
+            let to = self.chunks.append(Version { links, ..version }, kind);
             match links.newer {
                 Some(newer) => self.chunks.relink(newer, |links| links.older = Some(to)),
                 None => self.index.set(self.index.place_of(key.tag(), from.0), to.0),

@@ -18,6 +18,7 @@ mod changes;
 mod checkpoint;
 mod chunks;
 mod collection;
+mod demand;
 mod digest;
 mod disk_speed;
 mod engine;
@@ -43,6 +44,7 @@ mod rows;
 mod schedule;
 mod scope;
 mod shard;
+mod sieve;
 mod snapshot;
 mod trail;
 mod transaction;
@@ -108,6 +110,8 @@ struct Shared {
     memory: memory::Memory,
     /// What `memory` and the engine's indexes may hold together.
     budget: u64,
+    /// What the engine leaves of that, as the evictor last found.
+    room: AtomicU64,
     prefixes: CachePadded<prefix::Prefixes>,
     /// Gone once the store is closed, so that the folder is free even if the store lingers.
     engine: ArcSwapOption<Engine>,
@@ -144,6 +148,7 @@ impl Store {
         let shared = Arc::new(Shared {
             memory: memory::Memory::new(mark.position, options),
             budget: options.budget(),
+            room: options.budget().into(),
             prefixes: prefix::Prefixes::new(mark).into(),
             engine: Some(engine.clone()).into(),
             oldest_readable: mark.position.0.into(),
@@ -172,7 +177,7 @@ impl Store {
             store.spawn("survey", move |shared| evict::survey(shared, &engine))?;
         }
         let indexes = engine.clone();
-        store.spawn("evict", move |shared| evict::run(shared, &indexes))?;
+        store.spawn("evict", move |shared| evict::run(shared, &indexes, options))?;
         let tables = engine.clone();
         store.spawn("reclaim", move |_| {
             tables.keep_reclaiming(&reports);
@@ -310,9 +315,10 @@ impl Store {
     }
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
-    /// write less in all, but pin more memory and make a start longer.
+    /// write less in all, but pin more memory and make a start longer. So they shrink as the
+    /// engine's indexes leave less.
     pub fn checkpoint_bytes(&self) -> u64 {
-        self.options.checkpoint_bytes()
+        self.options.checkpoint_bytes(self.shared.room.load(Ordering::Relaxed))
     }
 
     /// About the most disk that one of the engine's merges needs while it runs.

@@ -8,17 +8,25 @@ pub struct Options {
 }
 
 impl Options {
-    /// What is left after the filters, the log's and the clients' buffers, and the allocator's slack.
+    /// What is left after the filters, the counts of demand, the log's and the clients' buffers,
+    /// and the allocator's slack.
     pub(crate) fn budget(self) -> u64 {
-        self.memory - self.filter_bytes() - (self.memory / 4).min((1 << 30) + self.memory / 10)
+        let buffers = (self.memory / 4).min((1 << 30) + self.memory / 10);
+        self.memory - self.filter_bytes() - self.demand_bytes() - buffers
     }
 
     pub(crate) fn filter_bytes(self) -> u64 {
         self.memory / 16
     }
 
-    pub(crate) fn checkpoint_bytes(self) -> u64 {
-        (self.memory / 16).clamp(1 << 20, 1536 << 20)
+    pub(crate) fn demand_bytes(self) -> u64 {
+        self.memory / 64
+    }
+
+    /// With `room` left of the budget for the memory layer.
+    pub(crate) fn checkpoint_bytes(self, room: u64) -> u64 {
+        let share = room as f64 / self.budget().max(1) as f64;
+        ((self.memory as f64 / 16.0 * share) as u64).clamp(1 << 20, 1536 << 20)
     }
 }
 

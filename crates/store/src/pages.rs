@@ -72,8 +72,8 @@ pub(crate) struct Pages {
 
 impl Pages {
     pub(crate) fn new(complete: bool, newest: Position) -> Self {
-        let page =
-            Page { rows: Rows::new(&[]), newest, complete, untidy: false, used: true.into() };
+        let (untidy, used, scanned) = Default::default();
+        let page = Page { rows: Rows::new(&[]), newest, complete, untidy, used, scanned };
         Self { bytes: page.bytes(), root: Node::Page(page) }
     }
 
@@ -121,10 +121,10 @@ impl Pages {
             let before = page.bytes();
             let upper = change(page).map(|at| Page {
                 rows: page.rows.split_off(&at),
-                used: true.into(),
+                used: (*page.used.get_mut()).into(),
+                scanned: (*page.scanned.get_mut()).into(),
                 ..*page
             });
-            *page.used.get_mut() = true;
             growth = (page.bytes() + upper.as_ref().map_or(0, Page::bytes)).wrapping_sub(before);
             upper
         });

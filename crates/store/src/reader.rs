@@ -38,8 +38,8 @@ const FILL_BYTES: usize = 8 << 10;
 /// How many members a scan reads from the engine at a time: few at first, since most scans are
 /// short, and never so many that taking them in would hold their shard for long.
 const FILL_MEMBERS: RangeInclusive<usize> = 32..=256;
-/// With more rows than this, a page that is not complete is worth completing.
-const POPULAR_ROWS: usize = 12;
+/// With more saved rows than this, a page that is not complete is worth completing.
+const POPULAR_ROWS: usize = 24;
 
 /// Whether the calling thread has others to serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,6 +160,7 @@ impl<'a> Reader<'a> {
                 }
                 page.rows.prefetch();
                 touch(&page.used);
+                touch(&page.scanned);
                 let rows = page.rows.at(self.position).filter(|row| window.contains(row.field));
                 let go_on = visit_rows(rows, direction, visit).is_continue();
                 Ok((page.rows.len() * 2, go_on.then(rest).flatten()))
@@ -252,7 +253,8 @@ impl<'a> Reader<'a> {
         let position = self.position;
         let is_popular = self.with_shard(key.shard(), |shard| {
             let pages = shard.members(key, position).ok().flatten();
-            pages.is_some_and(|pages| pages.page(field).rows.iter().nth(POPULAR_ROWS).is_some())
+            let rows = pages.into_iter().flat_map(|pages| pages.page(field).rows.at(position));
+            rows.filter(|row| row.position <= shard.checkpointed).nth(POPULAR_ROWS).is_some()
         })?;
         if is_popular {
             let wanted = Window { start: Field::from_slice(field), end: None };

@@ -25,11 +25,23 @@ pub(crate) struct Page {
     pub(crate) complete: bool,
     /// It has rows that a checkpoint has yet to save or to drop.
     pub(crate) untidy: bool,
-    /// Read or written since the evictor last passed.
+    /// Read since the evictor last passed.
     pub(crate) used: AtomicBool,
+    /// Read by a scan since it came into memory.
+    pub(crate) scanned: AtomicBool,
 }
 
 impl Page {
+    /// Leaves its range to the engine, and returns its rows to be freed, unless it knew nothing.
+    pub(crate) fn forget(&mut self) -> Option<Rows> {
+        if !self.complete && self.rows.is_empty() {
+            return None;
+        }
+        (self.complete, self.untidy, self.scanned) = (false, false, false.into());
+        let empty = Rows::new(self.rows.start());
+        Some(std::mem::replace(&mut self.rows, empty))
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         // Branches are about two thirds full.
         self.rows.bytes() + (size_of::<Node>() + size_of::<u64>()) * 3 / 2

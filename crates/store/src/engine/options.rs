@@ -25,16 +25,24 @@ const DISK_STEP: usize = 256 << 10;
 const LONG_STEP: usize = 2 << 20;
 /// Bytes a second. If a quarter as much as the data is waiting, RocksDB deletes it at once.
 const DELETE_RATE: i64 = 128 << 20;
+/// For each object. Checkpoints are most of the files and little of the data, so it costs little
+/// to have their filters err once in 600 looks, and not once in 100.
+const CHECKPOINT_FILTER_BITS: f64 = 14.0;
+const MERGED_FILTER_BITS: f64 = 10.0;
 
 /// What the database, its parts and the writers of their files all go by.
 pub(super) fn common() -> Result<Options, Error> {
+    with_filters(CHECKPOINT_FILTER_BITS)
+}
+
+fn with_filters(bits: f64) -> Result<Options, Error> {
     // The memory layer is the cache. Indexes and filters stay in memory whole and count against
     // its budget: finding their pieces in a cache cost more than the read itself.
     let mut table = BlockBasedOptions::default();
     table.disable_cache();
     table.set_block_size(4 << 10);
     // The oldest files have them too, since most members that are looked for do not exist yet.
-    table.set_bloom_filter(10.0, false);
+    table.set_bloom_filter(bits, false);
     // An index halves when its entries can share their beginnings and leave out their offsets.
     table.set_index_block_restart_interval(8);
 
@@ -113,7 +121,7 @@ pub(super) fn set_long_steps(db: &DB, long: bool) -> io::Result<()> {
 /// filter. The parts differ in how long they wait, and in when they merge everything, so that they
 /// do not all want cores and disk space at once.
 pub(super) fn families(pace: &MergePace) -> Result<Vec<ColumnFamilyDescriptor>, Error> {
-    let mut common = common()?;
+    let mut common = with_filters(MERGED_FILTER_BITS)?;
     let family = |(part, name): (usize, &str)| {
         let (runs, growth, most_runs) = (12 + part * 3 / 2, 200 + 20 * part, STALL_AFTER / 2);
         let mut options = common.get_options_from_string(format!(

@@ -16,9 +16,27 @@ struct Model {
     log: BTreeMap<(Vec<u8>, Position), Value>,
     /// The checkpoint, and the end of each batch since.
     ends: Vec<Position>,
-    /// The filter, with no false positives to hide a version that was lost.
-    on_disk: BTreeSet<Vec<u8>>,
+    on_disk: OnDisk,
+}
+
+/// The filter, with no false positives to hide a version that was lost.
+#[derive(Default)]
+struct OnDisk {
+    keys: BTreeSet<Vec<u8>>,
     evictions: usize,
+}
+
+impl Judge for OnDisk {
+    fn prefetch(&self, _: Key<'_>) {}
+
+    fn is_worth_keeping(&mut self, _: Key<'_>, _: Version<'_>, was_read: bool) -> bool {
+        was_read
+    }
+
+    fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>) {
+        self.keys.extend(version.value.map(|_| key.bytes.to_vec()));
+        self.evictions += 1;
+    }
 }
 
 /// Pairs of keys that the index cannot tell apart, some of them long.
@@ -44,8 +62,8 @@ fn any_value(rng: &mut SmallRng) -> Value {
 
 impl Model {
     fn new() -> Self {
-        let (log, on_disk, evictions) = Default::default();
-        Self { headers: Headers::new(1024), log, ends: vec![Position::ZERO], on_disk, evictions }
+        let (log, on_disk) = Default::default();
+        Self { headers: Headers::new(1024), log, ends: vec![Position::ZERO], on_disk }
     }
 
     fn checkpointed(&self) -> Position {
@@ -88,7 +106,7 @@ impl Model {
     fn read(&mut self, bytes: &[u8]) {
         let (key, checkpointed) = (Key::new(bytes), self.checkpointed());
         for &position in self.ends.iter().rev() {
-            if self.headers.get(key, position).is_none() && self.on_disk.contains(bytes) {
+            if self.headers.get(key, position).is_none() && self.on_disk.keys.contains(bytes) {
                 let saved = self.expected(bytes, checkpointed);
                 self.headers.insert_base(key, (checkpointed, saved.as_deref()));
             }
@@ -103,12 +121,8 @@ impl Model {
             for number in chunks.wasteful(checkpointed).collect::<Vec<_>>() {
                 self.headers.clean(number, checkpointed, None);
             }
-        } else if let Some(oldest) = chunks.oldest(checkpointed) {
-            let mut evict = |key: Key<'_>, version: Version<'_>| {
-                self.on_disk.extend(version.value.map(|_| key.bytes.to_vec()));
-                self.evictions += 1;
-            };
-            self.headers.clean(oldest, checkpointed, Some(&mut evict));
+        } else if let Some(oldest) = chunks.oldest(checkpointed, rng.random()) {
+            self.headers.clean(oldest, checkpointed, Some(&mut self.on_disk));
         }
     }
 
@@ -140,8 +154,10 @@ impl Model {
 
     /// Evicts all that can be.
     fn evict_all(&mut self) {
-        while let Some(oldest) = self.headers.chunks.oldest(self.checkpointed()) {
-            self.headers.clean(oldest, self.checkpointed(), Some(&mut |_, _| {}));
+        for kept in [false, true] {
+            while let Some(oldest) = self.headers.chunks.oldest(self.checkpointed(), kept) {
+                self.headers.clean(oldest, self.checkpointed(), Some(&mut self.on_disk));
+            }
         }
     }
 }
@@ -162,7 +178,7 @@ fn they_match_a_plain_map() {
             }
         }
         keys.iter().for_each(|key| model.read(key));
-        assert!(model.evictions > 50, "seed {seed} shows little");
+        assert!(model.on_disk.evictions > 50, "seed {seed} shows little");
 
         // A chunk with versions that were rolled back waits for their positions to be passed.
         model.ends = vec![Position(1 << 40)];
@@ -187,4 +203,18 @@ fn a_trickle_of_writes_does_not_pin_what_is_read() {
     let before = model.headers.bytes();
     model.evict_all();
     assert!(model.headers.bytes() < before / 10, "{} of {before} are left", model.headers.bytes());
+}
+
+/// Each such chunk once held its whole size for one version, until they were most of the memory.
+#[test]
+fn a_chunk_that_is_nearly_empty_is_not_kept_whole() {
+    let mut model = Model::new();
+    for number in 0..100_u8 {
+        model.headers.insert_base(Key::new(&[number]), (Position::ZERO, Some(b"value")));
+        model.headers.get(Key::new(&[number]), Position::ZERO);
+        let on_trial = model.headers.chunks.oldest(Position::ZERO, false).unwrap();
+        model.headers.clean(on_trial, Position::ZERO, Some(&mut model.on_disk));
+    }
+    assert_eq!(model.on_disk.evictions, 0);
+    assert!(model.headers.chunks.bytes() < 100 * 60, "{}", model.headers.chunks.bytes());
 }

@@ -1,0 +1,78 @@
+//! What stays in memory when not everything can.
+
+use std::ops::{Bound::Unbounded, ControlFlow, Range};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_log::{Batch, Mark, Point, Record, Write};
+use abreast_store::{Change, Options, Pace, Store};
+use abreast_view::{Direction, HEADER, View};
+
+const MEMORY: u64 = 32 << 20;
+/// About four times what fits.
+const KEYS: u32 = 150_000;
+const VALUE: &[u8] = &[7; 500];
+
+/// A store in which each key has this one object, and is saved.
+fn filled(dir: &tempfile::TempDir, field: &[u8]) -> Arc<Store> {
+    let store = Store::open(dir.path(), Options { memory: MEMORY }, |_| {}).unwrap();
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let batch = Batch::new([Record::default()], end, Point::Checkpoint);
+    for key in (0..KEYS).map(u32::to_be_bytes) {
+        let write = Write::Object { key: &key, field, value: Some(VALUE) };
+        store.install(batch.header(), &[Change::new(end.position, write)]);
+    }
+    store.publish(batch.header());
+    settle(&store);
+    store
+}
+
+fn settle(store: &Store) {
+    let started = Instant::now();
+    while store.stats().memory_bytes > store.stats().memory_budget {
+        assert!(started.elapsed() < Duration::from_secs(120), "{:?}", store.stats());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Reads no faster than the evictor makes room, and returns how often the engine was asked.
+fn read(store: &Store, keys: Range<u32>, read: impl Fn(&mut dyn View, &[u8])) -> u64 {
+    let before = store.stats().fills;
+    for key in keys {
+        read(&mut store.snapshot(Pace::Patient), &key.to_be_bytes());
+        if key % 1000 == 0 {
+            settle(store);
+        }
+    }
+    store.stats().fills - before
+}
+
+#[test]
+fn a_pass_over_everything_does_not_push_out_what_is_read_often() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = filled(&dir, HEADER);
+    let get = |view: &mut dyn View, key: &[u8]| {
+        assert!(view.get(key, HEADER, &mut Vec::new()).unwrap());
+    };
+    let popular = 0..2000;
+    for start in (0..KEYS).step_by(10_000) {
+        read(&store, popular.clone(), get);
+        read(&store, start..start + 10_000, get);
+    }
+    read(&store, popular.end..KEYS, get);
+    let misses = read(&store, popular.clone(), get);
+    assert!(misses < u64::from(popular.end) / 2, "{misses}");
+}
+
+#[test]
+fn collections_that_are_all_scanned_often_still_keep_to_the_budget() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = filled(&dir, b"member");
+    let scan = |view: &mut dyn View, key: &[u8]| {
+        let go_on = &mut |_: &[u8], _: &[u8]| ControlFlow::Continue(());
+        view.scan(key, (Unbounded, Unbounded), Direction::Forward, go_on).unwrap();
+    };
+    for _ in 0..3 {
+        assert!(read(&store, 0..KEYS / 3, scan) > 0);
+    }
+}
