@@ -255,3 +255,11 @@ That the first failures had this cause is inferred: their output was not kept.
 
 Two things are left. Other stories fail under that crowding too, such as `members_come_and_go` when a stall causes an election. And the bystander overwrites a byte, so it
 may miss a disk that is slow only to sync new files: with up to 0.9 s added to each of those, the test failed 3 times of 4, unexcused.
+
+## A second review
+
+A second independent reviewer found the rule of `074ddc7` sound, and as strict for what one lane can prove, but for one flaw: all the reads that emptied a socket shared one time, so a
+stalled generator could backdate an acknowledgement and blame a correct backup. Each read now has its own time, which is never before its bytes came. Nine planted mistakes had passed the tests; each now fails a new one.
+
+The reviewer also checked `e31c46d`'s move of the switchover stories: they are byte-identical and catch the same mutations, and both layouts miss a handover of 3 s. They caught a primary that
+hands over without waiting for its uncommitted writes in 1 run of 13. The added `with_a_write_that_no_backup_has_yet` holds a write on slow links, and caught that in 10 of 10.

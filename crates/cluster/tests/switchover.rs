@@ -14,9 +14,9 @@ use std::panic::resume_unwind;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::Tuning;
+use abreast_cluster::{Tuning, Unavailable};
 
-use crate::harness::{Cluster, name, put, small, unsuspecting};
+use crate::harness::{Cluster, eventually, name, noise, put, small, unsuspecting};
 
 fn switch_over_under_load(tuning: Tuning) {
     let mut cluster = Cluster::start_with(tuning, None);
@@ -61,4 +61,29 @@ fn within_the_real_timeouts() {
         Err(failure) if longest_stall < small().timing.lease / 2 => resume_unwind(failure),
         _ => println!("the machine stalled for {longest_stall:?} at most"),
     }
+}
+
+/// The links hold the write up for two seconds. A round in which it was saved before the handover
+/// began must succeed too, but shows nothing, so another follows.
+#[test]
+fn with_a_write_that_no_backup_has_yet() {
+    let cluster = Cluster::start_with(unsuspecting(), Some(1 << 20));
+    eventually(|| {
+        cluster.settle();
+        let ((from, service), to) = (cluster.primary(), cluster.backup());
+        let position = put(&service, b"held", &noise(7, 2 << 20))?;
+        let closed = |why: &_| matches!(why, Unavailable::ReadOnly | Unavailable::Ended);
+        let was_held = thread::scope(|scope| {
+            let watcher = scope.spawn(|| {
+                eventually(|| service.may_write().err().filter(closed));
+                service.progress().borrow().readable < position
+            });
+            cluster.runtime.block_on(cluster.node(from).switchover(Some(name(to)))).unwrap();
+            watcher.join().unwrap()
+        });
+        assert!(cluster.is_saved(&service, position), "the write was left uncertain");
+        assert_eq!(cluster.primary().0, to);
+        was_held.then_some(())
+    });
+    cluster.check();
 }

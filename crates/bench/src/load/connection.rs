@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, Read as _, Write as _};
 
 use mio::net::TcpStream;
 
-use super::clock::Nanos;
+use super::clock::{Clock, Nanos};
 use super::ledger::Owed;
 use super::wire::{self, Replies, Scanner, Stop};
 use crate::workload::{Dataset, Read, Receipt, Write};
@@ -191,16 +191,20 @@ impl Connection {
         Ok(())
     }
 
-    /// Empties the socket, and hands over each request whose answer is complete.
+    /// Empties the socket, and hands over each request whose answer is complete, and when it was.
     pub(super) fn receive(
         &mut self,
         scratch: &mut [u8],
-        mut to: impl FnMut(Pending, Answer<'_>),
+        clock: &Clock,
+        mut to: impl FnMut(Pending, Answer<'_>, Nanos),
     ) -> Result<(), Broken> {
         while let Some(length) = unless_blocked(self.socket.read(scratch))? {
             if length == 0 {
                 return Err(Broken::Closed);
             }
+            // After each read: an answer timed before it came would make a backup look stale.
+            let now = clock.now();
+            let mut to = |pending, answer: Answer<'_>| to(pending, answer, now);
             let mut inbox = std::mem::take(&mut self.inbox);
             if inbox.is_empty() {
                 let used = self.deliver(&scratch[..length], &mut to)?;
@@ -281,3 +285,6 @@ fn unless_blocked(result: io::Result<usize>) -> Result<Option<usize>, Broken> {
         Err(_) => Err(Broken::Closed),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -188,15 +188,19 @@ impl<'a> Lane<'a> {
         let with_position = self.has_positions;
         let next_receipt = self.judge.ledger.next();
         let pending = |request| Pending { request, due: now, next_receipt, with_position };
-        while let Some((id, receipt)) = self.judge.to_read_back.pop() {
-            let pool = self.links.routes.primary;
-            let owed = self.owed(receipt, pool, now);
-            self.send(pool, pending(Request::ReadBack { id, owed }), clock, now);
+        while let Some((pool, request)) = self.next_read_back(now) {
+            self.send(pool, pending(request), clock, now);
         }
         while let Some((id, pool)) = self.judge.probes.take_due(now) {
             let at = self.judge.probes.position(id).filter(|_| self.lag_by_at);
             self.send(pool, pending(Request::Probe { id, at }), clock, now);
         }
+    }
+
+    fn next_read_back(&mut self, now: Nanos) -> Option<(PoolId, Request)> {
+        let (id, receipt) = self.judge.to_read_back.pop()?;
+        let pool = self.links.routes.primary;
+        Some((pool, Request::ReadBack { id, owed: self.owed(receipt, pool, now) }))
     }
 
     /// Sends the requests that are due, and says whether that was all of them.

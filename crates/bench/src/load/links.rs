@@ -220,12 +220,9 @@ impl<'a> Links<'a> {
             let (pool, index) =
                 (event.token().0 / self.pool_size, event.token().0 % self.pool_size);
             let Some(connection) = &mut self.pools[pool].connections[index] else { continue };
-            // Read after the bytes are in, so that no answer is timed before it came.
-            let mut now = None;
-            let answered = |pending, answer: Answer<'_>| {
-                listener.answered(pool, pending, answer, *now.get_or_insert_with(|| clock.now()));
-            };
-            match connection.receive(&mut self.scratch, answered) {
+            let answered =
+                |pending, answer: Answer<'_>, now| listener.answered(pool, pending, answer, now);
+            match connection.receive(&mut self.scratch, clock, answered) {
                 Err(why) => broken.push((pool, index, why)),
                 Ok(()) if event.is_read_closed() => broken.push((pool, index, Broken::Closed)),
                 Ok(()) if connection.has_unsent() => self.dirty.push((pool, index)),

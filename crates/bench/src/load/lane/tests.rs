@@ -235,3 +235,33 @@ fn an_edit_without_a_position_does_not_hide_the_uploads() {
         assert!(play.blames(BACKUP, "slave", 0, uploaded));
     });
 }
+
+#[test]
+fn acknowledging_a_write_vouches_for_just_those_acknowledged_before_it_was_sent() {
+    play(|play| {
+        play.write_lasting(UPLOAD);
+        let (edit, position) = (play.send(EDIT), play.next_position());
+        play.follow(NEW);
+        let (pool, between) = play.send(COMMENT);
+        play.acknowledge(edit, position);
+        play.acknowledge((pool, Pending { with_position: false, ..between }), 0);
+        assert!(!play.blames(NEW, "slave", 1, 0));
+        assert!(play.blames(NEW, "slave", 0, 0));
+    });
+}
+
+#[test]
+fn a_comment_that_is_read_back_is_owed_from_its_position_on() {
+    for behind in [0, 1] {
+        play(|play| {
+            // Time for another probe.
+            play.now += SECOND;
+            let position = play.write(COMMENT);
+            play.follow(NEW);
+            let (pool, request) = play.lane.next_read_back(play.now).unwrap();
+            let pending = Pending { request, due: play.now, next_receipt: 0, with_position: true };
+            let blamed = play.answer(pool, pending, "*1|$-1|", position - behind, "slave");
+            assert_eq!(blamed, behind == 0);
+        });
+    }
+}

@@ -210,3 +210,29 @@ fn a_demoted_redis_may_lag_however_long_its_acknowledgement_stays_the_last() {
         });
     }
 }
+
+#[test]
+fn an_old_primary_owes_its_own_write_after_another_has_acknowledged() {
+    story(true, |story| {
+        let own = story.ack(OLD, 0, None);
+        story.ack(NEW, 0, None);
+        assert_eq!(story.lacks(OLD, own, 0, [FOLLOWER; 2]), CaughtBy::LedgerAlone);
+    });
+}
+
+#[test]
+fn answers_that_are_read_out_of_order_let_no_node_off() {
+    story(true, |story| {
+        let write = story.ack(OLD, 0, None);
+        story.ack(NEW, 1, None);
+        story.ack(NEW, 0, None);
+        assert_eq!(story.lacks(NEW, write, 0, [FOLLOWER; 2]), CaughtBy::All);
+    });
+    story(true, |story| {
+        let [first, second] = [10, 20].map(|position| story.ack(NEW, 0, Some(position)));
+        for position in [15, 9] {
+            assert_eq!(story.lacks(BACKUP, second, position, [FOLLOWER; 2]), CaughtBy::Nobody);
+        }
+        assert_eq!(story.lacks(BACKUP, first, 9, [FOLLOWER; 2]), CaughtBy::LedgerAlone);
+    });
+}
