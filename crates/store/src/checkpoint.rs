@@ -23,12 +23,9 @@ use crate::key::{PARTS, SHARDS, hashes_of, shards_of};
 use crate::output::Output;
 use crate::prefix::Prefix;
 use crate::schedule::Schedule;
+use crate::thrift::{Thrift, WORTHWHILE_BYTES};
 use crate::{Error, Event, Shared};
 
-/// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
-pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
-/// How long the engine stays thrifty after checkpoints last piled up.
-const THRIFT: Duration = Duration::from_secs(10);
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 const VERIFY_THREADS: u64 = 4;
@@ -49,17 +46,16 @@ pub(crate) fn run(
     requests: &Receiver<Request>,
 ) -> Result<(), Error> {
     std::thread::scope(|scope| {
-        let (mut last_made, mut piled_up) = (Instant::now(), None);
+        let (mut last_made, mut thrift) = (Instant::now(), Thrift::default());
         for first in requests {
+            engine.set_thrifty(thrift.wait_for_company(store)?)?;
             let group = gather(store, first, requests);
             let Request { point, made, .. } = group[group.len() - 1];
             let interval = made - std::mem::replace(&mut last_made, made);
             let set = Set::new(store, &group, interval);
             let (files, digests) = set.write_files(engine)?;
-            piled_up = store.is_piled_up().then(Instant::now).or(piled_up);
-            engine.set_thrifty(piled_up.is_some_and(|when| when.elapsed() < THRIFT))?;
             engine.pace_merges(&files, interval)?;
-            take(store, engine, files, group)?;
+            thrift.note_ingestion(take(store, engine, files, group)?);
             for (&mark, digest) in set.ends.iter().zip(digests) {
                 (store.on_event)(Event::Checkpointed { mark, digest });
             }
@@ -83,13 +79,13 @@ fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Re
     std::iter::successors(Some(first), next).collect()
 }
 
-/// Has the engine take the files that were written for `group`.
+/// Has the engine take the files that were written for `group`, and says how long that step took.
 fn take(
     store: &Shared,
     engine: &Engine,
     files: Vec<PathBuf>,
     group: Vec<Request>,
-) -> Result<(), Error> {
+) -> Result<Duration, Error> {
     // The earlier prefixes are let go, or they would count as readers to wait for.
     let (count, last) = (group.len(), group.into_iter().next_back().expect("it has a request"));
     let mark = last.prefix.end;
@@ -101,11 +97,12 @@ fn take(
         store.pause(Duration::from_millis(1))?;
     }
     store.oldest_readable.store(mark.position.0, Ordering::SeqCst);
-    {
-        let _exports = store.ingesting.lock();
+    let took = {
+        let (_exports, began) = (store.ingesting.lock(), Instant::now());
         engine.ingest(files)?;
         *store.checkpointed.lock() = mark;
-    }
+        began.elapsed()
+    };
     for index in 0..SHARDS {
         let mut shard = store.memory.write(index);
         shard.checkpointed = mark.position;
@@ -114,7 +111,7 @@ fn take(
     }
     store.saved_bytes.store(last.published_bytes, Ordering::Relaxed);
     store.checkpoints_due.fetch_sub(count, Ordering::Relaxed);
-    Ok(())
+    Ok(took)
 }
 
 /// The checkpoints that share one set of files.
@@ -139,7 +136,7 @@ impl<'a> Set<'a> {
 
     /// Whether to go flat out, since writers will soon have to wait or a full digest already does.
     fn is_urgent(&self) -> bool {
-        self.store.is_piled_up() || self.store.last_to_verify.load(Ordering::Relaxed) > self.saved.0
+        self.store.is_piled_up() || self.store.is_verify_due()
     }
 
     fn arrived_since(&self) -> u64 {

@@ -142,7 +142,9 @@ impl Engine {
         options: rocksdb::Options,
         open: impl FnOnce(&rocksdb::Options, Vec<ColumnFamilyDescriptor>) -> Result<DB, rocksdb::Error>,
     ) -> Result<Self, Error> {
-        let (right_of_way, thrifty, point_read) = Default::default();
+        let (right_of_way, point_read) = Default::default();
+        // As the options say. The merges that a start finds waiting hold up its catching up.
+        let thrifty = AtomicBool::new(true);
         let pace = MergePace::new(&right_of_way);
         let db = open(&options, options::families(&pace)?)?;
         Ok(Self { db, options, pace, right_of_way, thrifty, point_read, dir: dir.to_owned() })

@@ -46,6 +46,7 @@ mod scope;
 mod shard;
 mod sieve;
 mod snapshot;
+mod thrift;
 mod trail;
 mod transaction;
 mod tree;
@@ -401,14 +402,24 @@ impl Shared {
         self.checkpoints_due.load(Ordering::Relaxed) >= PILED_UP_AT
     }
 
+    /// Whether somebody waits for the engine to hold a state that it does not yet.
+    fn is_verify_due(&self) -> bool {
+        self.last_to_verify.load(Ordering::Relaxed) > self.oldest_readable.load(Ordering::Relaxed)
+    }
+
+    /// The size of the batches that are published and not yet in the engine.
+    fn unsaved_bytes(&self) -> u64 {
+        let saved = self.saved_bytes.load(Ordering::Relaxed);
+        self.published_bytes.load(Ordering::Relaxed).saturating_sub(saved)
+    }
+
     /// There is room for one set of files' worth to arrive while another is written, unless they
     /// take more memory than they do log.
     fn is_behind(&self) -> bool {
-        const ROOM: u64 = 2 * checkpoint::WORTHWHILE_BYTES;
+        const ROOM: u64 = 2 * thrift::WORTHWHILE_BYTES;
         let due = self.checkpoints_due.load(Ordering::Relaxed);
         due >= CONGESTED_AT && {
-            let saved = self.saved_bytes.load(Ordering::Relaxed);
-            let waiting = self.published_bytes.load(Ordering::Relaxed).saturating_sub(saved);
+            let waiting = self.unsaved_bytes();
             due >= TINY_CONGESTED_AT + (waiting >> 20) as usize
                 || waiting >= ROOM
                 || self.memory.bytes() >= self.budget + ROOM

@@ -65,10 +65,11 @@ fn with_filters(bits: f64) -> Result<Options, Error> {
     options.set_max_background_jobs(MERGE_THREADS * 4 / 3);
     options.set_target_file_size_base(128 << 20);
     // The log's syncs queue behind whatever the disk has been given. A merge reads all its files
-    // in step, so it asks for more of each at about the same moment.
-    options.set_compaction_readahead_size(DISK_STEP);
+    // in step, so it asks for more of each at about the same moment. So `set_long_steps` shortens
+    // these at the first checkpoint, unless the store is behind.
+    options.set_compaction_readahead_size(LONG_STEP);
     options.set_writable_file_max_buffer_size(DISK_STEP as u64);
-    options.set_bytes_per_sync(DISK_STEP as u64);
+    options.set_bytes_per_sync(LONG_STEP as u64);
     options.set_keep_log_file_num(3);
     options.set_max_log_file_size(16 << 20);
     Ok(options.get_options_from_string(UNBOUND)?)
