@@ -7,7 +7,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use abreast_log::Position;
 
@@ -23,6 +23,8 @@ use crate::{Error, Options, Shared};
 /// However small the budget, it may be overrun by this much before writers have to wait.
 const SLACK: u64 = 64 << 20;
 const POLL: Duration = Duration::from_millis(10);
+/// Asking the engine for its memory visits every one of its files, and a large store has thousands.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COLLECTING_PAUSE: Duration = Duration::from_micros(400);
 /// In this many visits to a shard, as many headers are tried as it holds. Meanwhile the other hands
 /// pass half of the kept ones, and each collection.
@@ -33,6 +35,8 @@ struct Evictor<'a> {
     store: &'a Shared,
     engine: &'a Engine,
     options: Options,
+    /// When the room was last measured.
+    measured: Option<Instant>,
     market: Market,
     /// By shard. There are none until memory first fills.
     accounts: Vec<Account>,
@@ -50,9 +54,9 @@ struct Account {
 
 /// Evicts until the store closes.
 pub(crate) fn run(store: &Shared, engine: &Engine, options: Options) -> Result<(), Error> {
-    let (market, accounts, collected_at, uncollected) = Default::default();
+    let (measured, market, accounts, collected_at, uncollected) = Default::default();
     let mut evictor =
-        Evictor { store, engine, options, market, accounts, collected_at, uncollected };
+        Evictor { store, engine, options, measured, market, accounts, collected_at, uncollected };
     evictor.measure_room();
     let mut effective = true;
     loop {
@@ -86,7 +90,11 @@ impl Evictor<'_> {
 
     /// With hardly any cache nothing would get done, so past about twenty times `--memory` in data,
     /// the bound gives way instead.
-    fn measure_room(&self) {
+    fn measure_room(&mut self) {
+        if self.measured.is_some_and(|at| at.elapsed() < MEASURE_EVERY) {
+            return;
+        }
+        self.measured = Some(Instant::now());
         let budget = self.store.budget;
         let room = budget.saturating_sub(self.engine.memory_bytes()).max(budget / 4);
         self.store.room.store(room, Ordering::Relaxed);
@@ -106,9 +114,7 @@ impl Evictor<'_> {
                 self.store.pause(COLLECTING_PAUSE)?;
             } else {
                 self.store.pause(POLL)?;
-                if self.store.memory.bytes() > self.store.budget / 4 {
-                    self.measure_room();
-                }
+                self.measure_room();
             }
         }
     }
