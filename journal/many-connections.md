@@ -4,7 +4,10 @@
 [request-path.md](request-path.md#thousands-of-connections) has the first attempt, naps.
 
 All figures here are from one 8-core virtual machine, with the data in `/dev/shm`, in runs of 3 to 6 s made in turn. Its host made it up to 40% slower from one
-minute to the next, so compare only within a table. Four nodes and the generator at 50,000 writes a second stand in for the large run, **which was not repeated**.
+minute to the next, so compare only within a table. Four nodes and the generator at 50,000 writes a second stand in for the large run.
+
+**The large run is not shown to be fresh.** It was repeated only while other work shared its machine. The best tries had acks' p99 at 35 ms before these changes and 46 after, with the
+generator itself 11 and 13 ms late; the others were overloaded, at 180 ms to several seconds.
 
 ## Where the time goes
 
