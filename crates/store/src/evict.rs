@@ -20,8 +20,6 @@ use crate::shard::Shard;
 use crate::sieve::{Market, Sieve};
 use crate::{Error, Options, Shared};
 
-/// However small the budget, it may be overrun by this much before writers have to wait.
-const SLACK: u64 = 64 << 20;
 const POLL: Duration = Duration::from_millis(10);
 /// Asking the engine for its memory visits every one of its files, and a large store has thousands.
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
@@ -66,7 +64,7 @@ pub(crate) fn run(store: &Shared, engine: &Engine, options: Options) -> Result<(
             for shard in 0..SHARDS {
                 evictor.wait_until_full()?;
                 // Writers wait only for what eviction can mend, or they might wait for ever.
-                let limit = evictor.room() + evictor.room() / 8 + SLACK;
+                let limit = evictor.room() + evictor.room() / 8 + options.slack();
                 store.set_overfull(effective && store.memory.bytes() > limit);
                 evictor.prepare(shard);
                 let [on_trial, kept] = evictor.evict_headers(shard);

@@ -28,7 +28,7 @@ impl Memory {
     pub(crate) fn new(checkpointed: Position, options: Options) -> Self {
         let share = |bytes: u64| bytes as usize / SHARDS;
         let (filter_bytes, chunk_bytes) =
-            (share(options.filter_bytes()), share(options.memory / 64));
+            (share(options.filter_bytes()), share(options.chunk_bytes()));
         let filter = || Filter::new(filter_bytes, checkpointed == Position::ZERO);
         let shards =
             (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter(), chunk_bytes)));

@@ -12,6 +12,8 @@ impl Options {
     /// and the allocator's slack.
     pub(crate) fn budget(self) -> u64 {
         let buffers = (self.memory / 4).min((1 << 30) + self.memory / 10);
+        // Threads, merges and the program itself take about this much, however small the node.
+        let buffers = buffers.max((self.memory / 2).min(160 << 20));
         self.memory - self.filter_bytes() - self.demand_bytes() - buffers
     }
 
@@ -21,6 +23,17 @@ impl Options {
 
     pub(crate) fn demand_bytes(self) -> u64 {
         self.memory / 64
+    }
+
+    /// The size of one chunk from each shard. Each has three that are partly empty, so they are
+    /// small, but not so small that ordinary values need an allocation of their own.
+    pub(crate) fn chunk_bytes(self) -> u64 {
+        (self.memory / 64 + (4 << 20)).min(self.memory / 32)
+    }
+
+    /// How far eviction may lag before writers have to wait, besides a share of the budget.
+    pub(crate) fn slack(self) -> u64 {
+        (self.memory / 16).clamp(16 << 20, 64 << 20)
     }
 
     /// With `room` left of the budget for the memory layer.

@@ -38,8 +38,8 @@ const FILL_BYTES: usize = 8 << 10;
 /// How many members a scan reads from the engine at a time: few at first, since most scans are
 /// short, and never so many that taking them in would hold their shard for long.
 const FILL_MEMBERS: RangeInclusive<usize> = 32..=256;
-/// With more saved rows than this, a page that is not complete is worth completing.
-const POPULAR_ROWS: usize = 24;
+/// With more rows than this fetched since the last checkpoint, a page is worth completing.
+const POPULAR_ROWS: usize = 12;
 
 /// Whether the calling thread has others to serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -248,13 +248,14 @@ impl<'a> Reader<'a> {
     }
 
     /// One member costs about a tenth of what a range does. So the range is read only once its
-    /// page has shown, by the rows that it has gathered, that it is wanted often.
+    /// page has shown, by the rows that it has fetched, that it is wanted often. Written rows show
+    /// nothing: they gather in a huge set too, of which a range covers next to none.
     fn fill_member(&mut self, key: Key<'_>, field: &[u8]) -> Result<(), Interrupted> {
         let position = self.position;
         let is_popular = self.with_shard(key.shard(), |shard| {
             let pages = shard.members(key, position).ok().flatten();
             let rows = pages.into_iter().flat_map(|pages| pages.page(field).rows.at(position));
-            rows.filter(|row| row.position <= shard.checkpointed).nth(POPULAR_ROWS).is_some()
+            rows.filter(|row| row.position == shard.checkpointed).nth(POPULAR_ROWS).is_some()
         })?;
         if is_popular {
             let wanted = Window { start: Field::from_slice(field), end: None };
