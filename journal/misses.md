@@ -1,7 +1,7 @@
 # Fewer misses, on data ten times the memory
 
 **Problem.** With the page cache limited, the disks bound us at about nine reads a write over four nodes, and 7 to 8% of the in-memory rate.
-A third would take at most two. **No cache of this size gets there on this workload.** We got three tenths fewer blocks.
+A third would take at most two. **No cache of this size gets there on this workload.** We got nearly a third fewer blocks.
 
 **How it was measured.** A throwaway program ran the real commands on two real stores, a primary and a backup, in `/dev/shm`, and counted fills and RocksDB's blocks.
 Everything was an eighth of the run in [large-data.md](../docs/large-data.md), the shards too, and sizes below are scaled back up to `--memory 1GiB`.
