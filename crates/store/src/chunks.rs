@@ -10,7 +10,7 @@ use abreast_log::Position;
 
 use crate::index::VALUE_BITS;
 use crate::pair;
-use crate::prefetch::{Intent, prefetch_for_writing};
+use crate::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk
@@ -140,6 +140,11 @@ impl Chunk {
 
     pub(crate) fn is_kept(&self) -> bool {
         self.serial % 2 == 1
+    }
+
+    /// Asks for all of it. Each version says where the next begins, so they would come one by one.
+    pub(crate) fn prefetch(&self) {
+        self.bytes.chunks(FRONT).take(MAX_CHUNK / FRONT).for_each(|line| prefetch(&line[0]));
     }
 
     /// Its versions, given its `number`.

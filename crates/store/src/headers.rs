@@ -17,6 +17,9 @@ use crate::prefetch::Intent;
 #[cfg(test)]
 mod tests;
 
+/// About how many versions a small chunk holds.
+const USUAL_VERSIONS: usize = 64;
+
 #[derive(Debug)]
 #[repr(C)]
 pub(crate) struct Headers {
@@ -179,7 +182,8 @@ impl Headers {
         mut judge: Option<&mut dyn Judge>,
     ) -> Option<Chunk> {
         let chunk = self.chunks.take(number, checkpointed)?;
-        let (mut wanted, mut count) = (Vec::new(), 0);
+        chunk.prefetch();
+        let (mut wanted, mut count) = (Vec::with_capacity(USUAL_VERSIONS), 0);
         for (at, version) in chunk.versions(number).inspect(|_| count += 1) {
             if version.links.replaced > checkpointed {
                 let key = Key::new(version.key);
