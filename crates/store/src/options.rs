@@ -12,8 +12,9 @@ impl Options {
     /// and the allocator's slack.
     pub(crate) fn budget(self) -> u64 {
         let buffers = (self.memory / 4).min((1 << 30) + self.memory / 10);
-        // Threads, merges and the program itself take about this much, however small the node.
-        let buffers = buffers.max((self.memory / 2).min(160 << 20));
+        // Threads, merges and the program itself take about 160 MiB, however small the node. A very
+        // small one cannot spare that, and goes over its bound instead.
+        let buffers = buffers.max(self.memory.saturating_sub(128 << 20).min(160 << 20));
         self.memory - self.filter_bytes() - self.demand_bytes() - buffers
     }
 
@@ -33,7 +34,7 @@ impl Options {
 
     /// How far eviction may lag before writers have to wait, besides a share of the budget.
     pub(crate) fn slack(self) -> u64 {
-        (self.memory / 16).clamp(16 << 20, 64 << 20)
+        (self.memory / 16).clamp(32 << 20, 64 << 20)
     }
 
     /// With `room` left of the budget for the memory layer.
