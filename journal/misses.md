@@ -84,17 +84,17 @@ the filters cannot tell which hold its newest members. Both were left.
 
 With the data in memory, a write on one store with its checkpoints and merges took 44,700 instructions before and 44,200 after, under Valgrind, with the generator. The store's own share rose by 0.9%.
 
-With data only half as large again as memory, real nodes made 2 to 7% fewer fills in three comparisons of four, and 2% more in the other. **The evictor works harder:** over nine million
-such writes it took 15.2 s of CPU on the primary and 10.2 on the backup, against 10.3 and 7.8.
+With data only half as large again as memory, real nodes made 2 to 7% fewer fills in three comparisons of four, and 2% more in the other. **The evictor works harder:** over 7.5 million
+such writes it took 13.5 s of CPU on the primary and 9.4 on the backup, against 11.2 and 8.9 before. Until it prefetched each chunk, it took 15.9 and 11.4.
 
 Peak resident memory, as a multiple of `--memory`: a real primary and one backup under `--ceiling`, on a busy shared machine, with data in `/dev/shm` of about two to five times the memory.
 
 | primary, backup | 256MiB | 1GiB | 2GiB |
 | --- | --- | --- | --- |
 | before | 1.55, 1.50 | 1.22, 1.17 | not run |
-| after | **1.32**, 1.13 | 1.16, 1.14 | 1.05, 1.01 |
+| after | **1.34**, 1.21 | 1.16, 1.14 | 1.05, 1.01 |
 
-About 130 MiB is the same at every size, so nodes under 640 MiB now set more aside, and have less cache for it. Without that, 256MiB gave 1.6 to 1.8. The allocator's options changed nothing.
+About 130 MiB is the same at every size, so nodes of 170 to 640 MiB now set more aside, and have less cache for it. Without that, 256MiB gave 1.6 to 1.8. The allocator's options changed nothing.
 
 ## What would get further
 
