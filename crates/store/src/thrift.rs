@@ -29,6 +29,7 @@ impl Thrift {
 
     /// Lets more checkpoints join the one that is due, if it is time for thrift. Says whether it is.
     pub(crate) fn wait_for_company(&mut self, store: &Shared) -> Result<bool, Error> {
+        // Those that pile up during the wait do not count, or thrift would be its own cause.
         self.piled_up_at = store.is_piled_up().then(Instant::now).or(self.piled_up_at);
         if self.piled_up_at.is_none_or(|then| then.elapsed() >= LASTS) {
             return Ok(false);
@@ -40,7 +41,6 @@ impl Thrift {
         {
             store.pause(Duration::from_millis(5))?;
         }
-        self.piled_up_at = store.is_piled_up().then(Instant::now).or(self.piled_up_at);
         Ok(true)
     }
 }
