@@ -56,6 +56,7 @@ in a new table, and frees nothing until that is merged with the oldest. RocksDB 
 | **give deletions half a margin, and have a node that is short merge each part that holds some** | chosen: the reserve already allows for merging one part |
 
 A part is merged only if it fits and no other merge is running, and it goes flat out. Once begun, the round visits all eight, or `FLUSHALL` would free an eighth.
+Deletions that reach a part after its turn wait for the next shortage. On four machines with 1.3 GB each and 640 MiB free, a `SET` was refused, `FLUSHALL` was taken, and half of the room was back within 15 s.
 Meanwhile the primary marks a checkpoint every 3 s and not every 60, since a deletion reaches no table before one.
 A merge's output used to count twice, as used and as owed, so making room would have stopped the deletions and the backups' logs. Now what it has written is taken off what is owed.
 A backup that is short while the others take writes merges without a break, for as long as those hold deletions. That was not measured.
