@@ -31,6 +31,14 @@ pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
     Ok(resolved.all(|address| address.ip().to_canonical().is_loopback()))
 }
 
+/// Ends the process with a failure. An ordinary exit would first wait for RocksDB's merges, which
+/// can take minutes, and nothing could start the node again meanwhile.
+#[expect(unsafe_code, reason = "the standard library has no exit without destructors")]
+pub(crate) fn exit_at_once() -> ! {
+    // SAFETY: it has no preconditions. To the data it is a kill, which a node survives at any moment.
+    unsafe { libc::_exit(libc::EXIT_FAILURE) }
+}
+
 /// Takes all the descriptors that are allowed: the usual 1,024 is too few for clients and files.
 pub(crate) fn raise_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

@@ -1,5 +1,6 @@
 //! `abreast node`.
 
+use std::io::Write;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -94,16 +95,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     abort_on_panic();
     let structured = args.logging.is_structured();
     let started = Instant::now();
-    match serve(args).map_err(|error| repair::restart_if_damaged(error, started.elapsed())) {
-        Err(error) if structured => {
-            tracing::error!("{error:#}");
-            Ok(ExitCode::FAILURE)
-        }
-        outcome => outcome,
+    let Err(error) = serve(args) else { return Ok(ExitCode::SUCCESS) };
+    let error = repair::restart_if_damaged(error, started.elapsed());
+    if structured {
+        tracing::error!("{error:#}");
+    } else {
+        // The failure may be that this cannot be written.
+        _ = writeln!(std::io::stderr(), "abreast: {error:#}");
     }
+    machine::exit_at_once()
 }
 
-fn serve(args: Args) -> anyhow::Result<ExitCode> {
+fn serve(args: Args) -> anyhow::Result<()> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
@@ -172,7 +175,7 @@ fn serve(args: Args) -> anyhow::Result<ExitCode> {
     })?;
     tracing::info!("stopping");
     node.stop();
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 impl Args {
