@@ -127,7 +127,7 @@ A node now remembers the last 4,096 that it has heard from each.
 
 ## A write that was not missing
 
-Two of the 50 runs on `eb956a7` failed. **Seed 311 stands as failed:** with 48 MiB and a disk capped at 400 operations a
+Two of the 50 runs on `eb956a7` failed. **Seed 311 failed:** with 48 MiB and a disk capped at 400 operations a
 second, a backup caught up about 5 s late, and it fell behind with no other fault too (312). So the cure above was not enough, and [another followed](slow-disk.md).
 
 In seed 414 the crowd twice said that an acknowledged picture was missing on n1. It took the node whose acknowledgement it had *read* last

@@ -62,3 +62,15 @@ A merge's output used to count twice, as used and as owed, so making room would 
 A backup that is short while the others take writes merges without a break, for as long as those hold deletions. That was not measured.
 
 **Writes just after a restart or a handover** got in because a new primary began with room, until the next measurement up to 0.1 s later. It now begins with the last one.
+
+## Four nodes on one disk
+
+A ten-minute run on one machine filled its disk, and in its last half minute every request got `LOADING`. The logs were gone with the machine. Digests that differ would look the same,
+so it had to be explained. *A failover while all are out of room* was the first guess, and wrong: that gives `MASTERDOWN`, and mends itself once there is room.
+
+Four nodes on a disk of 9 GB, with `--memory 2GiB` and flat out, ended the same way, and showed two faults:
+
+- **Each node counts the same free space as its own reserve,** and they merge at the same moments. All four got `ENOSPC` within 22 ms. This is left: four reserves would keep a fifth of a
+  shared disk idle, and a cluster on one disk is for trying things out. It is a documented limit.
+- **They then did not exit for about 15 s,** and answered `LOADING`. At exit RocksDB joins its threads, which finish their merges first, and merges are paced. On a large store that is minutes in which
+  nothing can start the node again. A failed node now [ends at once](../crates/abreast/src/machine.rs). No test covers this, since it is a matter of time.
