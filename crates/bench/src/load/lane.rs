@@ -106,8 +106,9 @@ impl<'a> Lane<'a> {
     /// Opens every connection, and says how many there are.
     pub(super) fn connect(&mut self, topology: &Topology) -> anyhow::Result<usize> {
         let clock = Clock::start();
-        self.upkeep(topology, 0);
         loop {
+            // Again each time, since a node may restart meanwhile.
+            self.upkeep(topology, 0);
             self.links.receive(&clock, &mut self.judge)?;
             self.links.flush(0, &mut self.judge);
             let (open, wanted) = self.links.connections();
