@@ -263,3 +263,9 @@ stalled generator could backdate an acknowledgement and blame a correct backup. 
 
 The reviewer also checked `e31c46d`'s move of the switchover stories: they are byte-identical and catch the same mutations, and both layouts miss a handover of 3 s. They caught a primary that
 hands over without waiting for its uncommitted writes in 1 run of 13. The added `with_a_write_that_no_backup_has_yet` holds a write on slow links, and caught that in 10 of 10.
+
+## A crowd that never began
+
+Seed 761 failed with "only 0 of a thread's 160 connections opened". The first fault had killed a node while the generator was connecting. It opened each connection once and waited ten seconds for all,
+and a kill of every node closed the rest meanwhile (inferred, and then reproduced with single kills). Making the checker wait longer would have changed the test's timing. So the generator
+now opens again what breaks (`48d65fa`). Somebody else checked that, and ran the seed once more: [it passed](../docs/guarantees.md#what-the-check-has-seen).

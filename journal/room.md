@@ -73,4 +73,4 @@ Four nodes on a disk of 9 GB, with `--memory 2GiB` and flat out, ended the same 
 - **Each node counts the same free space as its own reserve,** and they merge at the same moments. All four got `ENOSPC` within 22 ms. This is left: four reserves would keep a fifth of a
   shared disk idle, and a cluster on one disk is for trying things out. It is a documented limit.
 - **They then did not exit for about 15 s,** and answered `LOADING`. At exit RocksDB joins its threads, which finish their merges first, and merges are paced. On a large store that is minutes in which
-  nothing can start the node again. A failed node now [ends at once](../crates/abreast/src/machine.rs). No test covers this, since it is a matter of time.
+  nothing can start the node again. A failed node now [ends at once](../crates/abreast/src/machine.rs). From outside that took 1.0 to 1.3 s, for 9 to 10 before. No test covers it, since it is a matter of time.
