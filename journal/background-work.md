@@ -21,7 +21,7 @@ At 400,000 writes a second, checkpoints alone are 250 MB/s of new blocks. But at
 
 | it was | it is |
 | --- | --- |
-| a checkpoint took 2 µs a record, however long until the next: at 150,000, 3 s at full speed in every 10 | it goes [1.15 times as fast as records arrive](../crates/store/src/schedule.rs), and syncs each mebibyte |
+| a checkpoint took 2 µs a record, however long until the next: at 150,000, 3 s at full speed in every 10 | it goes [1.15 times as fast as records arrive](../crates/store/src/checkpoint/schedule.rs), and syncs each mebibyte |
 | one every 10 s or 512 MiB, so the first merges came after a minute or two | every 60 s or sixteenth of `--memory`, up to 1.5 GiB |
 | merges ran flat out, at the lowest priority, one at a time until they were behind | up to sixteen run at once, [each as fast as checkpoints arrive](../crates/store/src/engine/pace.rs) |
 | a merge read 2 MiB ahead in each of twenty files, all at about the same moment | 256 KiB |

@@ -31,9 +31,9 @@ pub use reclaim::Headroom;
 use self::pace::MergePace;
 use self::right_of_way::RightOfWay;
 use crate::Error;
-use crate::digest::Digest;
+use crate::checkpoint::digest::Digest;
 use crate::key::{Key, PARTS, hashes_of, part_of};
-use crate::pages::{Field, Window, after};
+use crate::mvcc::pages::{Field, Window, after};
 
 const HASH_BYTES: usize = 8;
 /// The name of the checkpoint's [`Mark`]. It sorts after every object, and ends in the version of

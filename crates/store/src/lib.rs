@@ -14,44 +14,14 @@
 //! sockets, roles or what a value means, and it has no log of its own: after a start, its owner
 //! replays the log from [`Store::checkpointed`].
 
-mod changes;
+mod cache;
 mod checkpoint;
-mod chunks;
-mod collection;
-mod demand;
-mod digest;
-mod disk_speed;
 mod engine;
-mod evict;
-mod filter;
-mod headers;
-mod heat;
-mod hot_keys;
-mod index;
-mod install;
 mod key;
-mod lock;
-mod memory;
+mod mvcc;
 mod options;
-mod output;
-mod pages;
-mod pair;
-mod prefetch;
-mod prefix;
-mod reader;
 mod report;
-mod rows;
-mod schedule;
-mod scope;
-mod shard;
-mod sieve;
-mod snapshot;
-mod thrift;
-mod trail;
-mod transaction;
-mod tree;
-mod upcoming;
-mod writes;
+mod txn;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -66,20 +36,20 @@ use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
+pub use cache::reader::Pace;
+pub use checkpoint::digest::Digest;
 pub use checkpoint::{end_of, inspect};
-pub use digest::Digest;
 pub use engine::Headroom;
-pub use install::Change;
+pub use mvcc::install::Change;
+pub use mvcc::upcoming::{Cold, Upcoming};
 pub use options::Options;
-pub use reader::Pace;
 pub use report::{Error, Event, Stats};
-pub use scope::Scope;
-pub use snapshot::Snapshot;
-pub use transaction::Transaction;
-pub use upcoming::{Cold, Upcoming};
+pub use txn::scope::Scope;
+pub use txn::snapshot::Snapshot;
+pub use txn::transaction::Transaction;
 
+use crate::cache::reader::Reader;
 use crate::engine::Engine;
-use crate::reader::Reader;
 
 /// With this many checkpoints due, they no longer make way for clients.
 const PILED_UP_AT: usize = 3;
@@ -108,12 +78,12 @@ pub struct Store {
 
 /// What the store's users and its background threads share.
 struct Shared {
-    memory: memory::Memory,
+    memory: mvcc::memory::Memory,
     /// What `memory` and the engine's indexes may hold together.
     budget: u64,
     /// What the engine leaves of that, as the evictor last found.
     room: AtomicU64,
-    prefixes: CachePadded<prefix::Prefixes>,
+    prefixes: CachePadded<mvcc::prefix::Prefixes>,
     /// Gone once the store is closed, so that the folder is free even if the store lingers.
     engine: ArcSwapOption<Engine>,
     /// The engine may be as new as this, so no older prefix can be read. Never goes down.
@@ -129,10 +99,10 @@ struct Shared {
     saved_bytes: AtomicU64,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
-    disk_speed: CachePadded<disk_speed::DiskSpeed>,
+    disk_speed: CachePadded<cache::disk_speed::DiskSpeed>,
     fills: CachePadded<AtomicU64>,
     evictions: CachePadded<AtomicU64>,
-    hot_keys: CachePadded<hot_keys::HotKeys>,
+    hot_keys: CachePadded<txn::hot_keys::HotKeys>,
     closed: AtomicBool,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
 }
@@ -147,10 +117,10 @@ impl Store {
         let engine = Arc::new(Engine::open(dir)?);
         let mark = engine.mark()?;
         let shared = Arc::new(Shared {
-            memory: memory::Memory::new(mark.position, options),
+            memory: mvcc::memory::Memory::new(mark.position, options),
             budget: options.budget(),
             room: options.budget().into(),
-            prefixes: prefix::Prefixes::new(mark).into(),
+            prefixes: mvcc::prefix::Prefixes::new(mark).into(),
             engine: Some(engine.clone()).into(),
             oldest_readable: mark.position.0.into(),
             checkpointed: mark.into(),
@@ -175,10 +145,10 @@ impl Store {
         let store = Self { shared, options, checkpoints, headroom: Some(headroom).into(), threads };
         if mark.position > Position::ZERO {
             let engine = engine.clone();
-            store.spawn("survey", move |shared| evict::survey(shared, &engine))?;
+            store.spawn("survey", move |shared| cache::evict::survey(shared, &engine))?;
         }
         let indexes = engine.clone();
-        store.spawn("evict", move |shared| evict::run(shared, &indexes, options))?;
+        store.spawn("evict", move |shared| cache::evict::run(shared, &indexes, options))?;
         let tables = engine.clone();
         store.spawn("reclaim", move |_| {
             tables.keep_reclaiming(&reports);
@@ -257,7 +227,7 @@ impl Store {
     /// Installs some of the writes of a batch that is not yet published. Batches and writes may
     /// come in any order, on any threads. Neighbours that share a shard share its locking.
     pub fn install(&self, batch: &BatchHeader, changes: &[Change<'_>]) {
-        install::install(&self.shared, batch, changes);
+        mvcc::install::install(&self.shared, batch, changes);
     }
 
     /// Counts a sample of a replayed batch towards [`Stats::hot_keys`].
@@ -416,7 +386,7 @@ impl Shared {
     /// There is room for one set of files' worth to arrive while another is written, unless they
     /// take more memory than they do log.
     fn is_behind(&self) -> bool {
-        const ROOM: u64 = 2 * thrift::WORTHWHILE_BYTES;
+        const ROOM: u64 = 2 * checkpoint::thrift::WORTHWHILE_BYTES;
         let due = self.checkpoints_due.load(Ordering::Relaxed);
         due >= CONGESTED_AT && {
             let waiting = self.unsaved_bytes();

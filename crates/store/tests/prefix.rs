@@ -9,7 +9,7 @@
 extern crate self as arc_swap;
 extern crate self as parking_lot;
 
-#[path = "../src/prefix.rs"]
+#[path = "../src/mvcc/prefix.rs"]
 mod prefix;
 
 use std::sync::Arc;

@@ -4,7 +4,7 @@
 //! engine would take a trip to a thread that may block; this takes one cache miss.
 
 use crate::key::Tag;
-use crate::prefetch::prefetch;
+use crate::mvcc::prefetch::prefetch;
 
 /// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
 /// which costs time and nothing else.

@@ -4,9 +4,9 @@ use abreast_log::{Mark, Position, Totals};
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 
 use crate::Versioned;
+use crate::cache::reader::Reader;
 use crate::key::Key;
-use crate::pages::Window;
-use crate::reader::Reader;
+use crate::mvcc::pages::Window;
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
 pub struct Snapshot<'a> {

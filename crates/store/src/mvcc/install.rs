@@ -10,12 +10,12 @@ use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::key::{Key, SHARDS, Tag};
-use crate::memory::{Memory, ShardGuard};
-use crate::prefetch::Intent;
-use crate::rows::{Context, Row};
-use crate::shard::Shard;
-use crate::trail::{self, Goal};
-use crate::tree;
+use crate::mvcc::memory::{Memory, ShardGuard};
+use crate::mvcc::prefetch::Intent;
+use crate::mvcc::rows::{Context, Row};
+use crate::mvcc::shard::Shard;
+use crate::mvcc::trail::{self, Goal};
+use crate::mvcc::tree;
 
 /// How many writes are installed in one shard before its readers get a turn. Their pages fit in the
 /// core's nearest cache.

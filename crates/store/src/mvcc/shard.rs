@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use abreast_log::Position;
 use abreast_view::HEADER;
 
-use crate::collection::{Collection, Collections};
-use crate::filter::Filter;
-use crate::headers::Headers;
 use crate::key::Key;
-use crate::pages::{Pages, Window};
-use crate::prefix::Prefix;
-use crate::rows::{Context, Row};
+use crate::mvcc::collection::{Collection, Collections};
+use crate::mvcc::filter::Filter;
+use crate::mvcc::headers::Headers;
+use crate::mvcc::pages::{Pages, Window};
+use crate::mvcc::prefix::Prefix;
+use crate::mvcc::rows::{Context, Row};
 
 /// Memory cannot answer: the engine has to be asked.
 #[derive(Debug)]

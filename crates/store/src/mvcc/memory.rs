@@ -7,12 +7,12 @@ use std::time::Duration;
 use abreast_log::Position;
 use crossbeam_utils::CachePadded;
 
-use crate::filter::Filter;
-use crate::heat::Thermometer;
 use crate::key::SHARDS;
-use crate::lock::{Lock, ReadGuard, WriteGuard};
-use crate::prefetch::Intent;
-use crate::shard::Shard;
+use crate::mvcc::filter::Filter;
+use crate::mvcc::heat::Thermometer;
+use crate::mvcc::lock::{Lock, ReadGuard, WriteGuard};
+use crate::mvcc::prefetch::Intent;
+use crate::mvcc::shard::Shard;
 use crate::{Options, Pace};
 
 pub(crate) struct Memory {

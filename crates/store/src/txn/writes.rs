@@ -8,11 +8,11 @@ use abreast_view::HEADER;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
-use crate::install::apply;
 use crate::key::Key;
-use crate::pages::Field;
-use crate::rows::Context;
-use crate::scope::Locks;
+use crate::mvcc::install::apply;
+use crate::mvcc::pages::Field;
+use crate::mvcc::rows::Context;
+use crate::txn::scope::Locks;
 
 /// Buffers are kept for the next transaction unless this one had more keys, or a larger record.
 const KEEP_KEYS: usize = 16;

@@ -12,7 +12,7 @@ use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
 use crate::Pace;
-use crate::prefetch::{Intent, prefetch, prefetch_for_writing};
+use crate::mvcc::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 /// Several usual holds. After this a waiter offers its core, in case the holder needs it.
 const SPIN: Duration = Duration::from_micros(30);

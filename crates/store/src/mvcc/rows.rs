@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use abreast_log::Position;
 
-use crate::pair;
-use crate::prefetch::Intent;
-use crate::prefix::Prefix;
-use crate::tree::head;
+use crate::mvcc::pair;
+use crate::mvcc::prefetch::Intent;
+use crate::mvcc::prefix::Prefix;
+use crate::mvcc::tree::head;
 
 /// One version of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::key::Tag;
-use crate::prefetch::Intent;
+use crate::mvcc::prefetch::Intent;
 
 /// A slot is 24 bits of the tag, which are never all zero, one bit for "used", and the value.
 pub(crate) const VALUE_BITS: u32 = 39;

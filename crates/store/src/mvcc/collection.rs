@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use abreast_log::Position;
 use smallvec::{SmallVec, smallvec};
 
-use crate::index::Index;
 use crate::key::Key;
-use crate::pages::{Field, Pages};
-use crate::prefix::Prefix;
-use crate::rows::{Context, Row};
+use crate::mvcc::index::Index;
+use crate::mvcc::pages::{Field, Pages};
+use crate::mvcc::prefix::Prefix;
+use crate::mvcc::rows::{Context, Row};
 
 /// The members written between one clear and the next.
 #[derive(Debug)]

@@ -5,15 +5,15 @@ use std::ops::Range;
 use abreast_log::{Position, varint};
 use abreast_view::HEADER;
 
-use crate::collection::{Collection, Collections, Generation};
-use crate::digest::Digest;
+use crate::checkpoint::digest::Digest;
+use crate::checkpoint::output::Output;
 use crate::engine;
 use crate::key::Key;
-use crate::output::Output;
-use crate::pair;
-use crate::prefetch::prefetch;
-use crate::prefix::Prefix;
-use crate::tree::Page;
+use crate::mvcc::collection::{Collection, Collections, Generation};
+use crate::mvcc::pair;
+use crate::mvcc::prefetch::prefetch;
+use crate::mvcc::prefix::Prefix;
+use crate::mvcc::tree::Page;
 use crate::{Error, Shared};
 
 /// How many collections are begun under one taking of the lock.
@@ -231,8 +231,8 @@ mod tests {
     use abreast_log::Mark;
 
     use super::*;
-    use crate::prefix::Prefixes;
-    use crate::rows::{Context, Row};
+    use crate::mvcc::prefix::Prefixes;
+    use crate::mvcc::rows::{Context, Row};
 
     /// Too narrow a race for a stress test. A member copied twice would fail the checkpoint.
     #[test]

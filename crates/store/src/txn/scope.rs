@@ -4,10 +4,10 @@ use abreast_view::Interrupted;
 use smallvec::SmallVec;
 
 use crate::Pace;
-use crate::heat::Heat;
 use crate::key::{Key, SHARDS};
-use crate::memory::{Memory, ShardGuard};
-use crate::shard::Shard;
+use crate::mvcc::heat::Heat;
+use crate::mvcc::memory::{Memory, ShardGuard};
+use crate::mvcc::shard::Shard;
 
 /// After this many attempts a transaction waits for each of its shards in turn, which cannot starve.
 const POLITE_ATTEMPTS: usize = 4;

@@ -6,13 +6,13 @@
 
 use abreast_log::Position;
 
-use crate::chunks::Version;
-use crate::collection::Collection;
-use crate::demand::Demand;
-use crate::filter::Filter;
-use crate::headers::Judge;
+use crate::cache::demand::Demand;
 use crate::key::{Key, SHARDS, Tag};
-use crate::rows::Rows;
+use crate::mvcc::chunks::Version;
+use crate::mvcc::collection::Collection;
+use crate::mvcc::filter::Filter;
+use crate::mvcc::headers::Judge;
+use crate::mvcc::rows::Rows;
 
 /// A key's first read says little, since everything that is fetched has had one.
 const FIRST_READ: f64 = 0.8;

@@ -9,10 +9,10 @@
 
 use abreast_log::Position;
 
-use crate::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
-use crate::index::{Index, Place};
 use crate::key::Key;
-use crate::prefetch::Intent;
+use crate::mvcc::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
+use crate::mvcc::index::{Index, Place};
+use crate::mvcc::prefetch::Intent;
 
 #[cfg(test)]
 mod tests;

@@ -8,6 +8,12 @@
 //! A set of files costs some forty syncs, however small. So small checkpoints that have piled up
 //! share one set. Each is still copied and digested by itself, as it is on every other node.
 
+mod changes;
+pub(crate) mod digest;
+mod output;
+mod schedule;
+pub(crate) mod thrift;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,14 +22,14 @@ use std::time::{Duration, Instant};
 use abreast_log::{Mark, Point, Position};
 use crossbeam_channel::Receiver;
 
-use crate::changes::{Changes, Span};
-use crate::digest::Digest;
+use crate::checkpoint::changes::{Changes, Span};
+use crate::checkpoint::digest::Digest;
+use crate::checkpoint::output::Output;
+use crate::checkpoint::schedule::Schedule;
+use crate::checkpoint::thrift::{Thrift, WORTHWHILE_BYTES};
 use crate::engine::{self, Engine, File};
 use crate::key::{PARTS, SHARDS, hashes_of, shards_of};
-use crate::output::Output;
-use crate::prefix::Prefix;
-use crate::schedule::Schedule;
-use crate::thrift::{Thrift, WORTHWHILE_BYTES};
+use crate::mvcc::prefix::Prefix;
 use crate::{Error, Event, Shared};
 
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.

@@ -19,12 +19,12 @@ use std::ops::ControlFlow;
 use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
 use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
 
+use crate::cache::reader::{Pace, Reader};
 use crate::key::Key;
-use crate::pages::{Field, Window};
-use crate::reader::{Pace, Reader};
-use crate::rows::Context;
-use crate::scope::{Locks, Scope};
-use crate::writes::{KeyWrites, Value, Writes};
+use crate::mvcc::pages::{Field, Window};
+use crate::mvcc::rows::Context;
+use crate::txn::scope::{Locks, Scope};
+use crate::txn::writes::{KeyWrites, Value, Writes};
 use crate::{Shared, Versioned};
 
 /// Reads and writes that become one record. Dropping it writes nothing.

@@ -8,9 +8,9 @@
 
 use abreast_log::Position;
 
-use crate::index::VALUE_BITS;
-use crate::pair;
-use crate::prefetch::{Intent, prefetch, prefetch_for_writing};
+use crate::mvcc::index::VALUE_BITS;
+use crate::mvcc::pair;
+use crate::mvcc::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk

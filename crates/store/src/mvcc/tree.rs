@@ -7,8 +7,8 @@ use std::sync::atomic::AtomicBool;
 
 use abreast_log::Position;
 
-use crate::prefetch::prefetch;
-use crate::rows::Rows;
+use crate::mvcc::prefetch::prefetch;
+use crate::mvcc::rows::Rows;
 
 /// The most children in a branch. Their heads then take eight cache lines.
 const FAN_OUT: usize = 64;

@@ -21,11 +21,11 @@ use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::key::{Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
-use crate::pages::{Field, Window};
-use crate::prefix::Prefix;
-use crate::rows::Row;
-use crate::scope::Locks;
-use crate::shard::{Miss, Shard, touch};
+use crate::mvcc::pages::{Field, Window};
+use crate::mvcc::prefix::Prefix;
+use crate::mvcc::rows::Row;
+use crate::mvcc::shard::{Miss, Shard, touch};
+use crate::txn::scope::Locks;
 use crate::{Error, Shared};
 
 /// How many bytes a quick view may read: a few hundred microseconds' worth.

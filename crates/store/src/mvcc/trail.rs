@@ -7,12 +7,12 @@
 
 use smallvec::SmallVec;
 
-use crate::chunks::Address;
-use crate::collection::Collection;
 use crate::key::Tag;
-use crate::prefetch::{Intent, prefetch};
-use crate::shard::Shard;
-use crate::tree::{Branch, Node};
+use crate::mvcc::chunks::Address;
+use crate::mvcc::collection::Collection;
+use crate::mvcc::prefetch::{Intent, prefetch};
+use crate::mvcc::shard::Shard;
+use crate::mvcc::tree::{Branch, Node};
 
 /// What a trail leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub(crate) enum Goal {
     Update,
     /// A header, to be replaced by a version with this many bytes of key and value.
     Replace(usize),
-    /// The page of a field with this [`head`](crate::tree::head).
+    /// The page of a field with this [`head`](crate::mvcc::tree::head).
     Member(u64),
     /// The same, to be written.
     Insert(u64),

@@ -9,8 +9,8 @@ use abreast_log::Position;
 use abreast_view::{Direction, FieldRange};
 use smallvec::SmallVec;
 
-use crate::rows::{Context, Row, Rows, compare};
-use crate::tree::{Node, Page, Sweep, Target};
+use crate::mvcc::rows::{Context, Row, Rows, compare};
+use crate::mvcc::tree::{Node, Page, Sweep, Target};
 
 /// A page is searched from its start and shifted on every insert, so it is kept small.
 const PAGE_BYTES: usize = 896;
@@ -214,7 +214,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::prefix::Prefixes;
+    use crate::mvcc::prefix::Prefixes;
 
     fn scan(pages: &Pages, window: Window, direction: Direction) -> Vec<Vec<u8>> {
         let (mut fields, mut remaining) = (Vec::new(), Some(window).filter(|w| !w.is_empty()));

@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 
 use abreast_log::Position;
 
-use crate::demand::Demand;
+use crate::cache::demand::Demand;
+use crate::cache::sieve::{Market, Sieve};
 use crate::engine::Engine;
 use crate::key::{Key, SHARDS, Tag, first_hash};
-use crate::prefetch::prefetch;
-use crate::rows::Rows;
-use crate::shard::Shard;
-use crate::sieve::{Market, Sieve};
+use crate::mvcc::prefetch::prefetch;
+use crate::mvcc::rows::Rows;
+use crate::mvcc::shard::Shard;
 use crate::{Error, Options, Shared};
 
 const POLL: Duration = Duration::from_millis(10);

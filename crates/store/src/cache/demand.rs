@@ -5,7 +5,7 @@
 //! This is TinyLFU's sketch: keys share small counters, and a key's count is the least of its own.
 
 use crate::key::Tag;
-use crate::prefetch::prefetch;
+use crate::mvcc::prefetch::prefetch;
 
 /// After this many, all counts are halved, so that old demand fades. That is about seven reads for
 /// each object that memory holds.

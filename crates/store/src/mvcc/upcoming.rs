@@ -6,9 +6,9 @@ use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 
 use crate::key::{Key, Tag, shard_of};
-use crate::memory::Memory;
-use crate::trail::{self, Goal};
-use crate::tree;
+use crate::mvcc::memory::Memory;
+use crate::mvcc::trail::{self, Goal};
+use crate::mvcc::tree;
 
 /// Enough to keep memory busy. All their shards are locked at once, so not many more.
 const MOST_GOALS: usize = 48;
