@@ -37,7 +37,7 @@ impl Outlets {
             };
             Store::open(
                 &folder.store(),
-                abreast_store::Options { memory: options.memory },
+                abreast_store::Options::with_public_secret(options.memory),
                 on_event,
             )
         };

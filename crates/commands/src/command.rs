@@ -1,7 +1,7 @@
 //! A row of the table, and how it is run.
 
 use abreast_resp::{Reply, parse_integer};
-use abreast_view::{Interrupted, View};
+use abreast_view::{HashSecret, Interrupted, View};
 
 use crate::args::Args;
 use crate::failure::{Failure, Outcome, TOO_LARGE, arity_text};
@@ -89,9 +89,14 @@ impl Command {
     /// Passes on a key and a field for the first members that it will probably touch, if its
     /// collection is a large one, or for where it will start to scan. It must accept `args`.
     #[inline]
-    pub fn likely_members(&self, args: &[&[u8]], mut each: impl FnMut(&[u8], &[u8])) {
+    pub fn likely_members(
+        &self,
+        secret: &HashSecret,
+        args: &[&[u8]],
+        mut each: impl FnMut(&[u8], &[u8]),
+    ) {
         if let Some(hint) = self.hint {
-            hint.fields(args, |field| each(args[1], field));
+            hint.fields(secret, args, |field| each(args[1], field));
         }
     }
 

@@ -123,7 +123,9 @@ fn a_scan_sees_once_each_member_that_stays() {
     let mut local = collections(1000);
     // These two share a hash, so a page must not end between them.
     let mut hashes = HashMap::new();
-    let hash = |n: &u32| xxhash_rust::xxh3::xxh3_64(format!("t{n}").as_bytes()) % (1 << 31);
+    let hash = |n: &u32| {
+        abreast_view::HashSecret::PUBLIC.hash_member(format!("t{n}").as_bytes()) % (1 << 31)
+    };
     let (a, b) = (0..).find_map(|n| Some((hashes.insert(hash(&n), n)?, n))).unwrap();
     local.line(&format!("sadd s t{a} t{b}"));
 

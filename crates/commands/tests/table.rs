@@ -29,7 +29,8 @@ fn each_command_is_found_by_its_name_alone() {
 fn a_hint_needs_no_more_arguments_than_the_arity_promises() {
     for command in Command::all() {
         for argc in (1..8).filter(|&argc| command.accepts(argc)) {
-            command.likely_members(&vec![&b"1"[..]; argc], |_, field| assert!(!field.is_empty()));
+            let (secret, args) = (abreast_view::HashSecret::PUBLIC, vec![&b"1"[..]; argc]);
+            command.likely_members(&secret, &args, |_, field| assert!(!field.is_empty()));
         }
     }
 }

@@ -17,7 +17,6 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 
 use abreast_log::Position;
-use abreast_store::Change;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use parking_lot::Mutex;
@@ -101,7 +100,7 @@ impl Analyser {
             predecessors.push(self.last_wipe);
             for write in record.writes() {
                 if write.key().is_some() {
-                    let key = Change::new(position, write).key_hash();
+                    let key = batch.ticket.change(position, write).key_hash();
                     predecessors.extend(self.replace_last_writer(key, position));
                 } else {
                     predecessors.extend(self.last_writers.drain().map(|(_, writer)| writer));

@@ -117,7 +117,7 @@ impl Piece {
         let batch = &self.whole.ticket.batch;
         let mut changes = Vec::with_capacity(batch.header().records as usize * 5);
         for (position, record) in batch.records() {
-            let all = record.writes().map(|write| Change::new(position, write));
+            let all = record.writes().map(|write| self.whole.ticket.change(position, write));
             changes.extend(all.filter(|c| self.of == 1 || c.key_hash() % self.of == self.index));
         }
         changes
@@ -151,7 +151,8 @@ impl Run {
         let mut next = Some(self);
         while let Some(Self { whole, key_hash, writes, positions }) = next {
             let writes = positions.into_iter().zip(writes.record().writes());
-            let changes: Vec<_> = writes.map(|(at, write)| Change::new(at, write)).collect();
+            let changes: Vec<_> =
+                writes.map(|(at, write)| whole.ticket.change(at, write)).collect();
             whole.ticket.install(&changes);
             whole.finish_part();
             next = whole.sharded.claims.next(key_hash);

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_log::{Batch, BatchHeader, Position, Record};
+use abreast_log::{Batch, BatchHeader, Position, Record, Write};
 use abreast_store::{Change, Store};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
@@ -59,13 +59,18 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
+    #[inline(always)]
+    pub(crate) fn change<'a>(&self, position: Position, write: Write<'a>) -> Change<'a> {
+        self.window.store.change(position, write)
+    }
+
     pub(crate) fn install(&self, changes: &[Change<'_>]) {
         self.window.store.install(self.batch.header(), changes);
     }
 
     /// Installs one whole record, write by write.
     pub(crate) fn install_record(&self, at: Position, record: Record<'_>, hook: Option<&Hook>) {
-        let changes: SmallVec<[_; 16]> = record.writes().map(|w| Change::new(at, w)).collect();
+        let changes: SmallVec<[_; 16]> = record.writes().map(|w| self.change(at, w)).collect();
         hook.inspect(|hook| changes.iter().for_each(|_| hook(at)));
         self.install(&changes);
     }

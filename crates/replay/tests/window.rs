@@ -66,17 +66,15 @@ impl Condvar {
 
 pub struct Change<'a>(PhantomData<Write<'a>>);
 
-impl<'a> Change<'a> {
-    pub fn new(_: Position, _: Write<'a>) -> Self {
-        Self(PhantomData)
-    }
-}
-
 /// Shuttle runs one thread at a time, and is not told of this lock, so it adds no interleavings.
 #[derive(Default)]
 pub struct Store(std::sync::Mutex<(Mark, Vec<Position>)>);
 
 impl Store {
+    pub fn change<'a>(&self, _: Position, _: Write<'a>) -> Change<'a> {
+        Change(PhantomData)
+    }
+
     pub fn install(&self, batch: &BatchHeader, _: &[Change<'_>]) {
         let (readable, installed) = &mut *self.0.lock().unwrap();
         assert!(batch.end.position <= readable.position + RUN_AHEAD, "it ran too far ahead");

@@ -28,7 +28,7 @@ pub(crate) trait Job {
         false
     }
     /// The keys that it may touch.
-    fn scope(&self) -> Scope;
+    fn scope(&self, store: &Store) -> Scope;
     /// Does the work and writes one reply.
     fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted>;
     /// The same, in a transaction that may have yet to lock its hot keys.
@@ -114,7 +114,7 @@ fn read(
     job.run(&mut snapshot, reply)?;
     if let Some(sequencer) = sequencer
         && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= wall_ms())
-        && !job.scope().is_everything()
+        && !job.scope(store).is_everything()
     {
         drop(snapshot);
         reply.rewind(start);
@@ -146,7 +146,7 @@ fn transact<J: Job>(
     };
     let attempt = |job: &mut J, reply: &mut Reply<'_>, in_stages: bool| {
         reply.rewind(start);
-        let scope = if in_stages { job.scope().in_stages() } else { job.scope() };
+        let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
         let mut transaction = store.begin(sequencer, scope, wall_ms(), pace)?;
         job.run_in_stages(&mut transaction, reply).map(|()| transaction.commit())
     };
@@ -188,11 +188,12 @@ mod tests {
     #[test]
     fn no_node_shows_a_key_that_expired_while_nothing_committed() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), Options { memory: 64 << 20 }, |_| {}).unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
         // The fault tests allow a key to be seen for 3 s after its deadline.
         let (mut set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), wall_ms() - 3001);
-        let mut transaction = store.begin(&sequencer, set.scope(), then, Pace::Patient).unwrap();
+        let mut transaction =
+            store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
         set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
         transaction.commit().unwrap();
         sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use abreast_commands::{Access, Command};
 use abreast_log::Position;
 use abreast_resp::Reply;
-use abreast_store::{Scope, Transaction, Versioned};
+use abreast_store::{Scope, Store, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
 use crate::client::Client;
@@ -36,8 +36,8 @@ impl Job for Single<'_> {
         self.command.only_deletes
     }
 
-    fn scope(&self) -> Scope {
-        let mut scope = Scope::default();
+    fn scope(&self, store: &Store) -> Scope {
+        let mut scope = store.scope();
         declare(&mut scope, self.command, self.args);
         scope
     }
@@ -96,8 +96,8 @@ impl Job for Watch<'_> {
         false
     }
 
-    fn scope(&self) -> Scope {
-        let mut scope = Scope::default();
+    fn scope(&self, store: &Store) -> Scope {
+        let mut scope = store.scope();
         self.keys.iter().for_each(|key| scope.add(key));
         scope
     }
@@ -177,8 +177,8 @@ impl Job for Block<'_> {
             .all(|(command, _)| command.only_deletes || command.access != Access::Write)
     }
 
-    fn scope(&self) -> Scope {
-        let mut scope = Scope::default();
+    fn scope(&self, store: &Store) -> Scope {
+        let mut scope = store.scope();
         self.watched.keys().for_each(|key| scope.add(key));
         for (command, request) in self.queue.iter() {
             request.with_args(|args| declare(&mut scope, command, args));

@@ -44,16 +44,17 @@ pub(crate) fn read_ahead<'a>(
 ) -> Option<DiskReads> {
     let requests = requests.filter(|request| request.bytes.len() <= MOST_BYTES);
     let (mut rehearsals, mut scratch) = (Vec::new(), Vec::new());
+    let is_cold = |key: &[u8]| cold.includes(service.store.hash_secret(), key);
     let is_slow = service.store.is_disk_slow();
     for request in requests.filter_map(data_command) {
         let command = request.command.expect("it is a data command");
         if is_slow {
-            request.with_args(|args| plan(command, args, cold, &mut rehearsals));
+            request.with_args(|args| plan(command, args, is_cold, &mut rehearsals));
         } else if command.access == Access::Write {
             request.with_args(|args| {
-                let mut is_cold = false;
-                command.keys(args, |key| is_cold |= cold.includes(key));
-                if is_cold {
+                let mut has_cold = false;
+                command.keys(args, |key| has_cold |= is_cold(key));
+                if has_cold {
                     rehearse(service, command, args, Pace::Quick, &mut scratch);
                 }
             });
@@ -69,11 +70,16 @@ fn data_command(request: Request<'_>) -> Option<Request<'_>> {
     (command.access != Access::Server && command.accepts(request.places.len())).then_some(request)
 }
 
-fn plan(command: &'static Command, args: &[&[u8]], cold: &Cold, rehearsals: &mut Vec<Rehearsal>) {
+fn plan(
+    command: &'static Command,
+    args: &[&[u8]],
+    is_cold: impl Fn(&[u8]) -> bool,
+    rehearsals: &mut Vec<Rehearsal>,
+) {
     let mut keys = 0;
     command.keys(args, |_| keys += 1);
     command.keys(args, |key| match keys {
-        _ if !cold.includes(key) => {}
+        _ if !is_cold(key) => {}
         1 => rehearsals.push((command, args.iter().map(|arg| arg.to_vec()).collect())),
         // Rehearsed whole, it would read its keys one after another.
         _ => {

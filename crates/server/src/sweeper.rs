@@ -9,7 +9,7 @@ use std::time::Duration;
 use abreast_cluster::{Node, Service};
 use abreast_commands::{deadline, reap};
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{Pace, Scope, Versioned};
+use abreast_store::{Pace, Scope, Store, Versioned};
 use abreast_view::{Interrupted, View};
 
 use crate::execute::{Job, execute};
@@ -61,8 +61,8 @@ impl Job for Reap<'_> {
         true
     }
 
-    fn scope(&self) -> Scope {
-        let mut scope = Scope::default();
+    fn scope(&self, store: &Store) -> Scope {
+        let mut scope = store.scope();
         scope.add(self.0);
         scope
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use abreast_cluster::Service;
 use abreast_commands::Access;
 use abreast_store::Upcoming;
+use abreast_view::HashSecret;
 
 use crate::input::{Input, Request};
 use crate::jobs::Queue;
@@ -25,11 +26,11 @@ pub(crate) fn parse_group(
     service: &Arc<Service>,
     mut open_block: Option<&Queue>,
 ) -> Option<DiskReads> {
-    let mut upcoming = service.store.upcoming();
+    let (mut upcoming, secret) = (service.store.upcoming(), service.store.hash_secret());
     let (mut in_block, mut ended_block) = (open_block.is_some(), None);
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
-        match add(&mut upcoming, request) {
+        match add(&mut upcoming, secret, request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
@@ -37,7 +38,7 @@ pub(crate) fn parse_group(
                     block
                         .requests()
                         .take(MAX_GROUP)
-                        .for_each(|request| _ = add(&mut upcoming, request));
+                        .for_each(|request| _ = add(&mut upcoming, secret, request));
                     ended_block = Some(block);
                 }
             }
@@ -72,7 +73,7 @@ enum Edge {
 }
 
 #[inline]
-fn add(upcoming: &mut Upcoming<'_>, request: Request<'_>) -> Option<Edge> {
+fn add(upcoming: &mut Upcoming<'_>, secret: &HashSecret, request: Request<'_>) -> Option<Edge> {
     let request = request.inside_at().unwrap_or(request);
     let count = request.places.len();
     let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
@@ -85,7 +86,7 @@ fn add(upcoming: &mut Upcoming<'_>, request: Request<'_>) -> Option<Edge> {
     }
     request.with_args(|args| {
         command.keys(args, |key| upcoming.add(key, command.access == Access::Write));
-        command.likely_members(args, |key, field| upcoming.add_member(key, field));
+        command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
     });
     None
 }

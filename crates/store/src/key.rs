@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
+use abreast_view::HashSecret;
 
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
@@ -24,8 +24,14 @@ pub(crate) struct Key<'a> {
 
 impl<'a> Key<'a> {
     #[inline]
-    pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, hash: xxh3_64(bytes).min(RESERVED_HASH - 1) }
+    pub(crate) fn new(secret: &HashSecret, bytes: &'a [u8]) -> Self {
+        Self { bytes, hash: secret.hash_key(bytes).min(RESERVED_HASH - 1) }
+    }
+
+    /// Under [`HashSecret::PUBLIC`].
+    #[cfg(test)]
+    pub(crate) fn public(bytes: &'a [u8]) -> Self {
+        Self::new(&HashSecret::PUBLIC, bytes)
     }
 
     #[inline]

@@ -29,8 +29,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer};
-use abreast_view::{Interrupted, View};
+use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer, Write};
+use abreast_view::{HashSecret, Interrupted, View};
 use arc_swap::ArcSwapOption;
 use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
@@ -179,6 +179,24 @@ impl Store {
         *self.shared.checkpointed.lock()
     }
 
+    /// The secret that its keys and members are hashed with.
+    #[inline]
+    pub fn hash_secret(&self) -> &HashSecret {
+        &self.shared.memory.secret
+    }
+
+    /// An empty set of keys, for [`Self::begin`].
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        Scope::new(*self.hash_secret())
+    }
+
+    /// Hashes the key of a write of the record at `position`, for [`Self::install`].
+    #[inline(always)]
+    pub fn change<'a>(&self, position: Position, write: Write<'a>) -> Change<'a> {
+        Change::new(self.hash_secret(), position, write)
+    }
+
     /// An empty list of objects to bring into the processor's cache.
     #[inline]
     pub fn upcoming(&self) -> Upcoming<'_> {
@@ -268,8 +286,8 @@ impl Store {
 
     /// Drops every version past the readable position. The sequencer must be closed.
     pub fn roll_back(&self) {
-        let position = self.readable().position;
-        (0..key::SHARDS).for_each(|index| self.shared.memory.write(index).roll_back(position));
+        let (memory, position) = (&self.shared.memory, self.readable().position);
+        (0..key::SHARDS).for_each(|index| memory.write(index).roll_back(&memory.secret, position));
     }
 
     /// Whether checkpoints or eviction are so far behind that writing more would overrun the memory

@@ -1,13 +1,22 @@
 //! How a store is set up, and how it shares out its memory.
 
+use abreast_view::HashSecret;
+
 /// How a store is set up.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The bytes that the whole node may use. The store leaves a share for buffers.
     pub memory: u64,
+    /// The secret that keys and members are hashed with. A store keeps one for life.
+    pub hash_secret: HashSecret,
 }
 
 impl Options {
+    /// For tests and benchmarks: anybody can predict such a store's hashes.
+    pub fn with_public_secret(memory: u64) -> Self {
+        Self { memory, hash_secret: HashSecret::PUBLIC }
+    }
+
     /// What is left after the filters, the counts of demand, the log's and the clients' buffers,
     /// and the allocator's slack.
     pub(crate) fn budget(self) -> u64 {
@@ -41,11 +50,5 @@ impl Options {
     pub(crate) fn checkpoint_bytes(self, room: u64) -> u64 {
         let share = room as f64 / self.budget().max(1) as f64;
         ((self.memory as f64 / 16.0 * share) as u64).clamp(1 << 20, 1536 << 20)
-    }
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { memory: 1 << 30 }
     }
 }

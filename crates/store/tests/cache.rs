@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Change, Options, Pace, Store};
+use abreast_store::{Options, Pace, Store};
 use abreast_view::{Direction, HEADER, View};
 
 const MEMORY: u64 = 32 << 20;
@@ -15,12 +15,12 @@ const VALUE: &[u8] = &[7; 500];
 
 /// A store in which each key has this one object, and is saved.
 fn filled(dir: &tempfile::TempDir, field: &[u8]) -> Arc<Store> {
-    let store = Store::open(dir.path(), Options { memory: MEMORY }, |_| {}).unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(MEMORY), |_| {}).unwrap();
     let end = Mark { position: store.readable().position.next(), ..Mark::default() };
     let batch = Batch::new([Record::default()], end, Point::Checkpoint);
     for key in (0..KEYS).map(u32::to_be_bytes) {
         let write = Write::Object { key: &key, field, value: Some(VALUE) };
-        store.install(batch.header(), &[Change::new(end.position, write)]);
+        store.install(batch.header(), &[store.change(end.position, write)]);
     }
     store.publish(batch.header());
     settle(&store);

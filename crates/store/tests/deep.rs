@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Change, Event, Options, Pace, Store};
+use abreast_store::{Event, Options, Pace, Store};
 use abreast_view::{Direction, View};
 use rand::prelude::*;
 
@@ -22,7 +22,7 @@ type Writes = Vec<([u8; 4], Option<Vec<u8>>)>;
 
 fn open(dir: &Path, memory: u64) -> Arc<Store> {
     let on_event = |event| assert!(!matches!(event, Event::Failed(_)), "{event:?}");
-    Store::open(dir, Options { memory }, on_event).unwrap()
+    Store::open(dir, Options::with_public_secret(memory), on_event).unwrap()
 }
 
 /// Puts or deletes a run of neighbours, which is mostly short and now and then many pages long.
@@ -38,7 +38,7 @@ fn install(store: &Store, writes: &Writes, point: Point) -> Batch {
     let batch = Batch::new([Record::default()], end, point);
     for (field, value) in writes {
         let write = Write::Object { key: KEY, field, value: value.as_deref() };
-        store.install(batch.header(), &[Change::new(end.position, write)]);
+        store.install(batch.header(), &[store.change(end.position, write)]);
     }
     batch
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Change, Options, Store};
+use abreast_store::{Options, Store};
 use abreast_view::HEADER;
 
 const ROUNDS: u64 = 20;
@@ -14,13 +14,14 @@ const VALUE: &[u8] = &[7; 200];
 /// Writes 40 MB of values. `write` installs the write of each number in turn.
 fn stays_small(write: impl Fn(u64, &dyn Fn(Write<'_>))) {
     let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(dir.path(), Options::default(), |_| {}).unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
     for number in 0..ROUNDS * BATCHES_A_ROUND {
         let end = Mark { position: store.readable().position.next(), ..Mark::default() };
         let ends_round = (number + 1) % BATCHES_A_ROUND == 0;
         let point = if ends_round { Point::Checkpoint } else { Point::Plain };
         let batch = Batch::new([Record::default()], end, point);
-        let install = |w: Write<'_>| store.install(batch.header(), &[Change::new(end.position, w)]);
+        let install =
+            |w: Write<'_>| store.install(batch.header(), &[store.change(end.position, w)]);
         (0..WRITES_A_BATCH).for_each(|at| write(number * WRITES_A_BATCH + at, &install));
         store.publish(batch.header());
     }

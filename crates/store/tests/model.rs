@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
-use abreast_store::{Change, Digest, Event, Options, Pace, Scope, Store};
+use abreast_store::{Digest, Event, Options, Pace, Store};
 use abreast_view::{Direction, HEADER, MapView, View};
 use rand::prelude::*;
 
@@ -32,7 +32,10 @@ impl Node {
             Event::Failed(error) => panic!("{error}"),
             Event::Readable(_) => {}
         };
-        Self { store: Store::open(dir, Options { memory }, on_event).unwrap(), digests }
+        Self {
+            store: Store::open(dir, Options::with_public_secret(memory), on_event).unwrap(),
+            digests,
+        }
     }
 }
 
@@ -113,7 +116,7 @@ fn compare(view: &mut dyn View, model: &mut MapView, reads: usize, rng: &mut Std
 }
 
 fn transact(store: &Store, sequencer: &Sequencer, model: &mut MapView, rng: &mut StdRng) {
-    let mut scope = Scope::default();
+    let mut scope = store.scope();
     scope.add_everything();
     let mut transaction = store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
     for _ in 0..rng.random_range(1..4) {
@@ -130,7 +133,7 @@ fn replay_shuffled(store: &Store, batches: &[Batch], rng: &mut StdRng) {
     let mut changes = Vec::new();
     for batch in batches {
         for (position, record) in batch.records() {
-            changes.extend(record.writes().map(|w| (batch.header(), Change::new(position, w))));
+            changes.extend(record.writes().map(|w| (batch.header(), store.change(position, w))));
         }
     }
     changes.shuffle(rng);

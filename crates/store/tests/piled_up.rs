@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
-use abreast_store::{Change, Event, Options, Store};
+use abreast_store::{Event, Options, Store};
 use abreast_view::HEADER;
 use parking_lot::Mutex;
 
@@ -21,7 +21,7 @@ fn replay(store: &Store, keys: usize, value_bytes: usize) {
         record.push(Write::Object { key: &key, field: HEADER, value: Some(&value) });
     }
     let batch = Batch::new([record.record()], end, Point::Checkpoint);
-    let changes: Vec<_> = record.record().writes().map(|w| Change::new(end.position, w)).collect();
+    let changes: Vec<_> = record.record().writes().map(|w| store.change(end.position, w)).collect();
     store.install(batch.header(), &changes);
     store.publish(batch.header());
 }
@@ -36,7 +36,7 @@ fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
         Event::Failed(error) => panic!("{error}"),
         _ => {}
     };
-    let store = Store::open(dir, Options { memory: MEMORY }, on_event).unwrap();
+    let store = Store::open(dir, Options::with_public_secret(MEMORY), on_event).unwrap();
     let wait_for_checkpoints = || {
         let started = Instant::now();
         while store.stats().checkpoints_due > 0 {

@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Draft, Epoch, Point, Position, Sequencer};
-use abreast_store::{Change, Digest, Event, Options, Pace, Scope, Store};
+use abreast_store::{Digest, Event, Options, Pace, Store};
 use abreast_view::{Direction, HEADER, Interrupted, View};
 use rand::prelude::*;
 
@@ -35,7 +35,7 @@ impl Node {
             Event::Failed(error) => panic!("{error}"),
             Event::Readable(_) | Event::Verified { .. } => {}
         };
-        let store = Store::open(dir, Options { memory: 0 }, on_event).unwrap();
+        let store = Store::open(dir, Options::with_public_secret(0), on_event).unwrap();
         (Self { store, audits: 0.into() }, digests)
     }
 
@@ -122,7 +122,7 @@ fn transfer(
 fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<(), Interrupted> {
     let from = any_account(rng);
     let accounts = [from, (from + rng.random_range(1..5)) % ACCOUNTS];
-    let mut scope = Scope::default();
+    let mut scope = store.scope();
     accounts.iter().for_each(|account| scope.add(&account.to_be_bytes()));
     let run = |pace, rng: &mut StdRng| {
         let mut transaction = store.begin(sequencer, scope.clone(), 0, pace)?;
@@ -137,7 +137,7 @@ fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<()
 }
 
 fn open_accounts(store: &Store, sequencer: &Sequencer) {
-    let mut scope = Scope::default();
+    let mut scope = store.scope();
     scope.add_everything();
     let mut transaction = store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
     for account in 0..ACCOUNTS {
@@ -155,7 +155,7 @@ fn install(store: &Store, batches: &[Batch]) {
         for batch in batches.iter().rev() {
             scope.spawn(|| {
                 let writes = batch.records().flat_map(|(at, r)| r.writes().map(move |w| (at, w)));
-                let changes: Vec<_> = writes.map(|(at, write)| Change::new(at, write)).collect();
+                let changes: Vec<_> = writes.map(|(at, write)| store.change(at, write)).collect();
                 store.install(batch.header(), &changes);
             });
         }

@@ -4,11 +4,13 @@
 //! [`HEADER`], is special: a key exists exactly when it has one. The other fields are the key's
 //! *members*. What the bytes mean is up to the commands.
 
+mod hash;
 mod map;
 
 use std::ops::{Bound, ControlFlow};
 
 pub use abreast_log::Totals;
+pub use hash::HashSecret;
 pub use map::MapView;
 
 /// The field that says what a key is. It is empty.
@@ -41,6 +43,9 @@ pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 /// others. [`keys`](Self::keys), [`totals`](Self::totals) and [`clear_all`](Self::clear_all)
 /// need the whole keyspace to have been declared.
 pub trait View {
+    /// What members are hashed with. It is the same on every node, and never changes.
+    fn hash_secret(&self) -> &HashSecret;
+
     /// The time, in milliseconds since 1970. It stands still for the life of the view.
     fn now_ms(&self) -> u64;
 

@@ -1,12 +1,11 @@
 //! A view too simple to be wrong, for tests to compare with.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeBounds;
 
 use abreast_log::{Record, Write};
 
-use crate::{Direction, FieldRange, HEADER, Interrupted, Totals, View, Visitor};
+use crate::{Direction, FieldRange, HEADER, HashSecret, Interrupted, Totals, View, Visitor};
 
 /// All the data, in one ordered map.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,6 +47,10 @@ impl MapView {
 }
 
 impl View for MapView {
+    fn hash_secret(&self) -> &HashSecret {
+        &HashSecret::PUBLIC
+    }
+
     fn now_ms(&self) -> u64 {
         self.now_ms
     }
@@ -84,10 +87,9 @@ impl View for MapView {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let ahead: BTreeMap<u64, &Vec<u8>> = (self.objects.iter())
             .filter(|(_, fields)| fields.contains_key(HEADER))
-            .map(|(key, _)| (hasher.hash_one(key), key))
+            .map(|(key, _)| (self.hash_secret().hash_key(key), key))
             .filter(|(hash, _)| *hash >= cursor)
             .collect();
         keys.extend(ahead.values().take(count).map(|key| key.to_vec()));

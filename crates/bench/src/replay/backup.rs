@@ -56,7 +56,9 @@ impl Backup {
         };
         let memory =
             if args.no_checkpoints { UNLIMITED_MEMORY } else { u64::from(args.memory_mib) << 20 };
-        let store = Store::open(dir.path(), abreast_store::Options { memory }, on_event)?;
+        let options =
+            abreast_store::Options { memory, hash_secret: abreast_view::HashSecret::PUBLIC };
+        let store = Store::open(dir.path(), options, on_event)?;
         let (strategy, threads) = (args.replay, args.replay_threads.into());
         let options = abreast_replay::Options { strategy, threads, before_write };
         Ok(Self { replay: Replay::start(store.clone(), options), store, news, _dir: dir })

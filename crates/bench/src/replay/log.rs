@@ -2,7 +2,7 @@
 
 use abreast_log::{Batch, Epoch, Mark, Packer, Point, Record, RecordBuilder, Write};
 use abreast_store::Digest;
-use abreast_view::HEADER;
+use abreast_view::{HEADER, HashSecret};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -118,7 +118,7 @@ fn puts(objects: impl Iterator<Item = Object>) -> (Batch, Digest) {
     let (mut record, mut digest) = (RecordBuilder::default(), Digest::default());
     for (key, field, value) in &objects {
         record.push(Write::Object { key, field, value: Some(value) });
-        digest += Digest::of(key, field, value);
+        digest += Digest::of(&HashSecret::PUBLIC, key, field, value);
     }
     (unplaced([record.record()].into_iter()), digest)
 }

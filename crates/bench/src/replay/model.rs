@@ -7,7 +7,7 @@ use abreast_commands::Command;
 use abreast_log::{RecordBuilder, Totals, Write};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::Digest;
-use abreast_view::{Direction, FieldRange, HEADER, Interrupted, View, Visitor};
+use abreast_view::{Direction, FieldRange, HEADER, HashSecret, Interrupted, View, Visitor};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 type Bytes = Box<[u8]>;
@@ -49,9 +49,12 @@ impl Model {
 
     /// What a store with the same objects would give as its full digest.
     pub(super) fn digest(&self) -> Digest {
-        let headers = self.headers.iter().map(|(key, value)| Digest::of(key, HEADER, value));
+        let headers = self
+            .headers
+            .iter()
+            .map(|(key, value)| Digest::of(self.hash_secret(), key, HEADER, value));
         let members = self.members.iter().flat_map(|(key, members)| {
-            members.iter().map(|(field, value)| Digest::of(key, field, value))
+            members.iter().map(|(field, value)| Digest::of(self.hash_secret(), key, field, value))
         });
         headers.chain(members).sum()
     }
@@ -66,6 +69,10 @@ impl Model {
 const ONE_KEY: &str = "the workload's commands each name one key";
 
 impl View for Model {
+    fn hash_secret(&self) -> &HashSecret {
+        &HashSecret::PUBLIC
+    }
+
     fn now_ms(&self) -> u64 {
         0
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url};
 use abreast_log::Position;
 use abreast_replay::Hook;
-use abreast_store::{Pace, Scope};
+use abreast_store::Pace;
 use abreast_view::{HEADER, View};
 use parking_lot::RwLock;
 use rand::rngs::StdRng;
@@ -75,7 +75,7 @@ pub(crate) fn name(index: usize) -> String {
 
 /// Appends a write, without waiting for it.
 pub(crate) fn put(service: &Service, key: &[u8], value: &[u8]) -> Option<Position> {
-    let mut scope = Scope::default();
+    let mut scope = service.store.scope();
     scope.add(key);
     let sequencer = service.sequencer.as_ref()?;
     let mut transaction = service.store.begin(sequencer, scope, 0, Pace::Patient).ok()?;

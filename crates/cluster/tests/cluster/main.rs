@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Tuning, Unavailable, Url};
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
-use abreast_store::Change;
 use harness::{Cluster, eventually, get, name, noise, put, small};
 
 #[test]
@@ -249,7 +248,7 @@ fn plant(cluster: &Cluster, index: usize) {
     record.push(Write::Object { key: b"planted", field: b"", value: Some(b"") });
     let end = Mark { position: store.readable().position + 50, ..store.readable() };
     let batch = Batch::new([record.record()], end, Point::Plain);
-    let changes: Vec<_> = record.record().writes().map(|w| Change::new(end.position, w)).collect();
+    let changes: Vec<_> = record.record().writes().map(|w| store.change(end.position, w)).collect();
     store.install(batch.header(), &changes);
 }
 

@@ -2,6 +2,7 @@
 //! has spilled. A store uses them to fetch early. A wrong guess only wastes a little time.
 
 use abreast_resp::parse_integer;
+use abreast_view::HashSecret;
 
 use super::Score;
 use super::map::{member_field, score_field};
@@ -34,13 +35,13 @@ pub(crate) enum Hint {
 
 impl Hint {
     /// Passes on the fields, or the places where scans will start. `args` must suit the command.
-    pub(crate) fn fields(self, args: Args, mut each: impl FnMut(&[u8])) {
+    pub(crate) fn fields(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
         let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);
         match self {
-            Self::Member(at) => each(&member_field(args[at])),
+            Self::Member(at) => each(&member_field(secret, args[at])),
             Self::Scored => {
                 let [score, member] = args.last_chunk().expect("the arity allows no fewer");
-                each(&member_field(member));
+                each(&member_field(secret, member));
                 if let Ok(score) = float(score) {
                     each(&score_field(Score::new(score), member));
                 }

@@ -5,9 +5,8 @@ use std::borrow::Cow;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{Break, Continue};
 
-use abreast_view::{Direction, Interrupted, View, Visitor};
+use abreast_view::{Direction, HashSecret, Interrupted, View, Visitor};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::collection::Collection;
 use super::packed::{self, Packed};
@@ -24,8 +23,8 @@ const USUAL_FIELD: usize = 64;
 type Field = SmallVec<[u8; USUAL_FIELD]>;
 
 #[inline(always)]
-pub(super) fn member_field(member: &[u8]) -> Field {
-    field_of((xxh3_64(member) as u32 % HASH_END).to_be_bytes(), member)
+pub(super) fn member_field(secret: &HashSecret, member: &[u8]) -> Field {
+    field_of((secret.hash_member(member) as u32 % HASH_END).to_be_bytes(), member)
 }
 
 #[inline(always)]
@@ -88,7 +87,9 @@ impl<'k> Map<'k> {
             return Ok(rows.find(|row| row.member == member).map(|row| row.value.into()));
         }
         let mut value = Vec::new();
-        Ok(view.get(self.0.entry.key, &member_field(member), &mut value)?.then_some(value.into()))
+        Ok(view
+            .get(self.0.entry.key, &member_field(view.hash_secret(), member), &mut value)?
+            .then_some(value.into()))
     }
 
     /// Sets a member's value, and says whether the member is new.
@@ -205,7 +206,7 @@ impl<'k> Map<'k> {
             self.remove_packed(member).expect("the member is present");
             return;
         }
-        view.delete(self.0.entry.key, &member_field(member));
+        view.delete(self.0.entry.key, &member_field(view.hash_secret(), member));
         self.delete_from_order(view, member, value);
         self.0.len -= 1;
         self.0.changed = true;
@@ -238,7 +239,7 @@ impl<'k> Map<'k> {
 
     fn put_member(&self, view: &mut dyn View, member: &[u8], value: &[u8]) {
         let Entry { key, kind, .. } = self.0.entry;
-        view.put(key, &member_field(member), value);
+        view.put(key, &member_field(view.hash_secret(), member), value);
         if kind == Kind::SortedSet {
             view.put(key, &score_field(Score::decode(value), member), &[]);
         }

@@ -1,7 +1,9 @@
 //! A view that allows a command only what the store would, and counts what it does.
 
 use abreast_commands::Command;
-use abreast_view::{Direction, FieldRange, Interrupted, MapView, Totals, View, Visitor};
+use abreast_view::{
+    Direction, FieldRange, HashSecret, Interrupted, MapView, Totals, View, Visitor,
+};
 
 /// What a command asked of its view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +60,10 @@ impl<'a> StrictView<'a> {
 }
 
 impl View for StrictView<'_> {
+    fn hash_secret(&self) -> &HashSecret {
+        &HashSecret::PUBLIC
+    }
+
     fn now_ms(&self) -> u64 {
         self.map.now_ms
     }

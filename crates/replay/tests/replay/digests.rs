@@ -94,7 +94,13 @@ fn digest_after(changes: &[(Object, Option<&[u8]>)]) -> Digest {
 #[test]
 fn the_full_digest_catches_a_fault_in_the_engine() {
     let right = digest_after(&[(OBJECTS[0], Some(b"new"))]);
-    assert_eq!(right, OBJECTS.iter().map(|(key, field)| Digest::of(key, field, b"new")).sum());
+    assert_eq!(
+        right,
+        OBJECTS
+            .iter()
+            .map(|(key, field)| Digest::of(&abreast_view::HashSecret::PUBLIC, key, field, b"new"))
+            .sum()
+    );
     for (index, fault) in (0..2).flat_map(|index| Fault::ALL.map(|fault| (index, fault))) {
         let value = fault.values().into_iter().flatten().last();
         let found = digest_after(&[(OBJECTS[index], value)]);

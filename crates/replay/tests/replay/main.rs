@@ -40,7 +40,8 @@ impl Backup {
             }
             Event::Failed(error) => panic!("{error}"),
         };
-        let store = Store::open(dir, abreast_store::Options { memory }, on_event).unwrap();
+        let store =
+            Store::open(dir, abreast_store::Options::with_public_secret(memory), on_event).unwrap();
         Self { store, rolling, full }
     }
 
@@ -85,8 +86,12 @@ fn objects(view: &mut dyn View, key: &[u8]) -> Result<BTreeMap<Vec<u8>, Vec<u8>>
 
 fn digest_of(model: &MapView) -> Digest {
     let keys = model.objects.iter();
-    keys.flat_map(|(key, fields)| fields.iter().map(|(field, value)| Digest::of(key, field, value)))
-        .sum()
+    keys.flat_map(|(key, fields)| {
+        fields
+            .iter()
+            .map(|(field, value)| Digest::of(&abreast_view::HashSecret::PUBLIC, key, field, value))
+    })
+    .sum()
 }
 
 #[track_caller]

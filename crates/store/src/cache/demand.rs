@@ -67,7 +67,7 @@ mod tests {
 
     #[test]
     fn it_tells_a_busy_key_from_a_crowd_and_forgets_it_in_time() {
-        let tag = |number: u32| Key::new(&number.to_le_bytes()).tag();
+        let tag = |number: u32| Key::public(&number.to_le_bytes()).tag();
         let mut demand = Demand::new(4096);
         (0..100).for_each(|_| demand.note(tag(0)));
         (1..2000).for_each(|number| demand.note(tag(number)));

@@ -14,7 +14,7 @@ use abreast_log::Position;
 use crate::cache::demand::Demand;
 use crate::cache::sieve::{Market, Sieve};
 use crate::engine::Engine;
-use crate::key::{Key, SHARDS, Tag, first_hash};
+use crate::key::{SHARDS, Tag, first_hash};
 use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::rows::Rows;
 use crate::mvcc::shard::Shard;
@@ -132,7 +132,9 @@ impl Evictor<'_> {
             shard.headers.chunks.wasteful(shard.checkpointed).collect()
         });
         for number in wasteful {
-            memory.take_turn(index, true, |s| s.headers.clean(number, s.checkpointed, None));
+            memory.take_turn(index, true, |s| {
+                s.headers.clean(&memory.secret, number, s.checkpointed, None)
+            });
         }
         true
     }
@@ -177,7 +179,8 @@ impl Evictor<'_> {
                 *owed -= headers.chunks.get(oldest).capacity() as isize;
                 let mut sieve =
                     Sieve { demand, price, on_disk, evicted_newest, evicted: 0, kept_bytes: 0 };
-                let garbage = headers.clean(oldest, *checkpointed, Some(&mut sieve));
+                let secret = &self.store.memory.secret;
+                let garbage = headers.clean(secret, oldest, *checkpointed, Some(&mut sieve));
                 (sieve.evicted, garbage)
             });
             self.store.evictions.fetch_add(evicted, Ordering::Relaxed);
@@ -234,7 +237,7 @@ impl Hand {
             });
             if is_empty {
                 let gone = collections.remove(number);
-                sieve.note_gone(Some(Key::new(&gone.key).tag().for_members()), gone.newest);
+                sieve.note_gone(Some(gone.tag.for_members()), gone.newest);
             }
             self.number += VISITS_A_LAP as u32;
         }

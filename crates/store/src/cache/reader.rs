@@ -74,6 +74,12 @@ impl<'a> Reader<'a> {
         Self { store, prefix, position, locks, valid_before_ms: u64::MAX, pace, bytes_read: 0 }
     }
 
+    /// Hashes a key.
+    #[inline]
+    pub(crate) fn key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
+        self.store.memory.key(bytes)
+    }
+
     pub(crate) fn has_passed(&mut self, deadline_ms: u64, now_ms: u64) -> bool {
         if deadline_ms > now_ms {
             self.valid_before_ms = self.valid_before_ms.min(deadline_ms);
@@ -196,7 +202,8 @@ impl<'a> Reader<'a> {
         let mut next_shard = shard_of(cursor);
         while next_shard < SHARDS && candidates.len() < count {
             self.with_shard(next_shard, |shard| {
-                let keys = shard.unsaved_keys().map(Key::new).filter(|key| key.hash >= cursor);
+                let keys = shard.unsaved_keys().map(|key| self.key(key));
+                let keys = keys.filter(|key| key.hash >= cursor);
                 candidates.extend(keys.map(|key| (key.hash, key.bytes.to_vec())));
             })?;
             next_shard += 1;
@@ -339,13 +346,13 @@ mod tests {
     use abreast_log::{Batch, Mark, Point, Record, Write};
 
     use super::*;
-    use crate::{Change, Options, Store};
+    use crate::{Options, Store};
 
     fn write_and_checkpoint(store: &Store, value: &[u8]) {
         let end = Mark { position: store.readable().position.next(), ..Mark::default() };
         let batch = Batch::new([Record::default()], end, Point::Checkpoint);
         let write = Write::Object { key: b"key", field: HEADER, value: Some(value) };
-        store.install(batch.header(), &[Change::new(end.position, write)]);
+        store.install(batch.header(), &[store.change(end.position, write)]);
         store.publish(batch.header());
     }
 
@@ -359,7 +366,7 @@ mod tests {
     #[test]
     fn a_slow_fill_does_not_bring_back_an_overwritten_value() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), Options { memory: 0 }, |_| {}).unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(0), |_| {}).unwrap();
         // Enough to count as over the budget, whatever shard it is in.
         let (old, new) = ([1; 4096], [2; 4096]);
         write_and_checkpoint(&store, &old);
@@ -367,7 +374,8 @@ mod tests {
 
         let holds_up_the_checkpoint = store.snapshot(Pace::Patient);
         write_and_checkpoint(&store, &new);
-        let (mut reader, key) = (Reader::new(&store.shared, None, Pace::Patient), Key::new(b"key"));
+        let (mut reader, key) =
+            (Reader::new(&store.shared, None, Pace::Patient), Key::public(b"key"));
         let slow_read = |engine: &Engine| {
             let stale = engine.header(key);
             drop(holds_up_the_checkpoint);

@@ -74,7 +74,7 @@ impl Sieve<'_> {
         (from, checkpointed): (&[u8], Position),
         garbage: &mut Vec<Rows>,
     ) -> Option<Vec<u8>> {
-        let tag = Key::new(&collection.key).tag().for_members();
+        let tag = collection.tag.for_members();
         let bytes = size_of::<Collection>() + collection.bytes();
         let mut is_noted = !from.is_empty();
         collection.at_mut(checkpointed).pages.sweep(from, |page| {

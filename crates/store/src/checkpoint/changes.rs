@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use abreast_log::{Position, varint};
-use abreast_view::HEADER;
+use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::digest::Digest;
 use crate::checkpoint::output::Output;
@@ -45,8 +45,8 @@ impl Span {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Changes {
+    secret: HashSecret,
     bytes: Vec<u8>,
     /// Each run's key's hash, and where in `bytes` the run lies. A run is a key, and then either
     /// its header or some of its members in order, each as a [`pair`] of field and value.
@@ -57,6 +57,10 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
+    pub(crate) fn new(secret: HashSecret) -> Self {
+        Self { secret, bytes: Vec::new(), runs: Vec::new(), clears: Vec::new(), bytes_read: 0 }
+    }
+
     pub(crate) fn clear(&mut self, names: Range<Vec<u8>>) {
         self.clears.push(names);
     }
@@ -138,7 +142,7 @@ impl Changes {
         if visit.resume.is_none() {
             let untidy = pages.root.is_untidy();
             if collection.at(span.to).since > span.from.max(span.wiped) {
-                self.clear(engine::member_names(Key::new(&collection.key)));
+                self.clear(engine::member_names(Key::new(&self.secret, &collection.key)));
             }
             visit.unread.extend(collection.take_unread(prefix));
             collection.listed =
@@ -181,7 +185,7 @@ impl Changes {
     fn begin_run(&mut self, key: &[u8]) {
         let start = self.bytes.len();
         varint::put_bytes(&mut self.bytes, key);
-        self.runs.push((Key::new(key).hash, start..self.bytes.len()));
+        self.runs.push((Key::new(&self.secret, key).hash, start..self.bytes.len()));
     }
 
     fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
@@ -240,7 +244,7 @@ mod tests {
         let prefix = Prefixes::new(Mark::default()).current();
         let (from, to, wiped) = (Position::ZERO, Position(1), Position::ZERO);
         let span = Span { saved: from, from, to, wiped, urgent: false };
-        let mut collection = Collection::new(b"key", true);
+        let mut collection = Collection::new(Key::public(b"key"), true);
         // Each has a page. Half will be rolled back, and the rest are deletions, which stay untidy.
         for number in 0..200_u8 {
             let (position, value) = match number % 2 {
@@ -250,7 +254,7 @@ mod tests {
             let row = Row { field: &[number; 1000], position, value };
             collection.insert(row, Context { batch: (position, position), prefix: &prefix });
         }
-        let mut changes = Changes::default();
+        let mut changes = Changes::new(HashSecret::PUBLIC);
         let mut visit = Visit { listed: &[], resume: None, unread: Vec::new() };
         changes.copy_collection(&mut collection, &mut visit, span, &prefix);
         collection.roll_back(to);

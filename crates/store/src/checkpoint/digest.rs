@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
@@ -17,9 +18,9 @@ pub struct Digest(pub u128);
 impl Digest {
     /// What one live object adds to the digest of a whole state, for checking a store against a
     /// model.
-    pub fn of(key: &[u8], field: &[u8], value: &[u8]) -> Self {
+    pub fn of(secret: &HashSecret, key: &[u8], field: &[u8], value: &[u8]) -> Self {
         let mut digest = Self::default();
-        digest.add_object(&engine::name(Key::new(key), field), Some(value));
+        digest.add_object(&engine::name(Key::new(secret, key), field), Some(value));
         digest
     }
 

@@ -184,7 +184,7 @@ impl<'a> Set<'a> {
         let Self { store, saved, end, .. } = *self;
         let shards = shards_of(part);
         let mut digests = vec![Digest::default(); self.ends.len()];
-        let mut changes = Changes::default();
+        let mut changes = Changes::new(store.memory.secret);
         for index in shards.clone() {
             store.check_open()?;
             let urgent = self.is_urgent();

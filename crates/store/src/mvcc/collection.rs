@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use abreast_log::Position;
 use smallvec::{SmallVec, smallvec};
 
-use crate::key::Key;
+use crate::key::{Key, Tag};
 use crate::mvcc::index::Index;
 use crate::mvcc::pages::{Field, Pages};
 use crate::mvcc::prefix::Prefix;
@@ -24,6 +24,7 @@ pub(crate) struct Generation {
 #[derive(Debug)]
 pub(crate) struct Collection {
     pub(crate) key: Field,
+    pub(crate) tag: Tag,
     /// Oldest first; never empty. The first also serves any position before its `since`.
     pub(crate) generations: SmallVec<[Generation; 1]>,
     /// No member has been written or cleared after this.
@@ -34,10 +35,16 @@ pub(crate) struct Collection {
 
 impl Collection {
     /// `complete` says that the engine has none of the key's members.
-    pub(crate) fn new(key: &[u8], complete: bool) -> Self {
+    pub(crate) fn new(key: Key<'_>, complete: bool) -> Self {
         let (since, newest) = (Position::ZERO, Position::ZERO);
         let generations = smallvec![Generation { since, pages: Pages::new(complete, newest) }];
-        Self { key: Field::from_slice(key), generations, newest, listed: false }
+        Self {
+            key: Field::from_slice(key.bytes),
+            tag: key.tag(),
+            generations,
+            newest,
+            listed: false,
+        }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -148,7 +155,7 @@ impl Collections {
         })
     }
 
-    pub(crate) fn insert(&mut self, key: Key<'_>, collection: Collection) -> u32 {
+    pub(crate) fn insert(&mut self, collection: Collection) -> u32 {
         let number = self.free.pop_first().unwrap_or_else(|| {
             if self.all.len() == self.all.capacity() {
                 self.all.reserve_exact(self.all.len() / 4 + 1);
@@ -157,14 +164,14 @@ impl Collections {
             self.all.len() as u32 - 1
         });
         self.bytes += collection.bytes();
-        self.index.insert(key.tag(), number.into());
+        self.index.insert(collection.tag, number.into());
         self.all[number as usize] = Some(collection);
         number
     }
 
     pub(crate) fn remove(&mut self, number: u32) -> Collection {
         let collection = self.all[number as usize].take().expect("it is here");
-        self.index.remove(self.index.place_of(Key::new(&collection.key).tag(), number.into()));
+        self.index.remove(self.index.place_of(collection.tag, number.into()));
         self.bytes -= collection.bytes();
         self.free.insert(number);
         while self.all.pop_if(|last| last.is_none()).is_some() {
@@ -214,13 +221,13 @@ mod tests {
         let mut collections = Collections::default();
         let mut add = |name: u32| {
             let key = name.to_le_bytes();
-            collections.insert(Key::new(&key), Collection::new(&key, true))
+            collections.insert(Collection::new(Key::public(&key), true))
         };
         let numbers: Vec<_> = (0..1000).map(&mut add).collect();
         let full = collections.bytes();
         numbers[10..].iter().for_each(|number| drop(collections.remove(*number)));
         assert!(collections.bytes() < full / 20);
         assert!(collections.slot(999).is_none() && collections.edit(999, |_| ()).is_none());
-        assert_eq!(collections.insert(Key::new(b"new"), Collection::new(b"new", true)), 10);
+        assert_eq!(collections.insert(Collection::new(Key::public(b"new"), true)), 10);
     }
 }

@@ -8,6 +8,7 @@
 //! - A version after the checkpoint is never moved, so `newer` holds for as long as it is needed.
 
 use abreast_log::Position;
+use abreast_view::HashSecret;
 
 use crate::key::Key;
 use crate::mvcc::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
@@ -153,9 +154,9 @@ impl Headers {
     }
 
     /// Undoes everything after `position`.
-    pub(crate) fn roll_back(&mut self, position: Position) {
+    pub(crate) fn roll_back(&mut self, secret: &HashSecret, position: Position) {
         let keys: Vec<_> = self.written_after(position).map(|v| v.key.to_vec()).collect();
-        for key in keys.iter().map(|key| Key::new(key)) {
+        for key in keys.iter().map(|key| Key::new(secret, key)) {
             let Gap { place, older, newer } = self.gap(key, position);
             let mut undone = newer.map(|(at, _)| at);
             while let Some(at) = undone {
@@ -177,6 +178,7 @@ impl Headers {
     /// says so, or if it has once said so and the key is still being read.
     pub(crate) fn clean(
         &mut self,
+        secret: &HashSecret,
         number: usize,
         checkpointed: Position,
         mut judge: Option<&mut dyn Judge>,
@@ -186,7 +188,7 @@ impl Headers {
         let (mut wanted, mut count) = (Vec::with_capacity(USUAL_VERSIONS), 0);
         for (at, version) in chunk.versions(number).inspect(|_| count += 1) {
             if version.links.replaced > checkpointed {
-                let key = Key::new(version.key);
+                let key = Key::new(secret, version.key);
                 self.index.prefetch(key.tag(), Intent::Write);
                 judge.iter().for_each(|judge| judge.prefetch(key));
                 wanted.push((at, key, version));

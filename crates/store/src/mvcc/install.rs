@@ -6,6 +6,7 @@
 //! everything up to it is installed.
 
 use abreast_log::{BatchHeader, Position, Write};
+use abreast_view::HashSecret;
 use smallvec::SmallVec;
 
 use crate::Shared;
@@ -34,10 +35,9 @@ pub struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    /// Hashes the key of a write of the record at `position`.
     #[inline(always)]
-    pub fn new(position: Position, write: Write<'a>) -> Self {
-        Self { hash: Key::new(write.key().unwrap_or_default()).hash, position, write }
+    pub(crate) fn new(secret: &HashSecret, position: Position, write: Write<'a>) -> Self {
+        Self { hash: Key::new(secret, write.key().unwrap_or_default()).hash, position, write }
     }
 
     /// The hash of its key. Changes that are sorted by this are grouped by shard.

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
 
 use abreast_log::Position;
+use abreast_view::HashSecret;
 use crossbeam_utils::CachePadded;
 
-use crate::key::SHARDS;
+use crate::key::{Key, SHARDS};
 use crate::mvcc::filter::Filter;
 use crate::mvcc::heat::Thermometer;
 use crate::mvcc::lock::{Lock, ReadGuard, WriteGuard};
@@ -17,6 +18,7 @@ use crate::{Options, Pace};
 
 pub(crate) struct Memory {
     shards: Box<[Lock<Shard>]>,
+    pub(crate) secret: HashSecret,
     pub(crate) thermometer: Thermometer,
     bytes: CachePadded<AtomicIsize>,
     /// A shard tells the total of its growth in steps of this size, so that writers seldom meet
@@ -35,10 +37,17 @@ impl Memory {
         let step = (filter_bytes / 4).max(256) as isize;
         Self {
             shards: shards.collect(),
+            secret: options.hash_secret,
             thermometer: Thermometer::default(),
             bytes: CachePadded::default(),
             step,
         }
+    }
+
+    /// Hashes a key.
+    #[inline]
+    pub(crate) fn key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
+        Key::new(&self.secret, bytes)
     }
 
     pub(crate) fn bytes(&self) -> u64 {

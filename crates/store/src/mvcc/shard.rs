@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_log::Position;
-use abreast_view::HEADER;
+use abreast_view::{HEADER, HashSecret};
 
 use crate::key::Key;
 use crate::mvcc::collection::{Collection, Collections};
@@ -185,7 +185,7 @@ impl Shard {
             return number;
         }
         let complete = !self.on_disk.may_hold(key.tag().for_members());
-        let number = self.collections.insert(key, Collection::new(key.bytes, complete));
+        let number = self.collections.insert(Collection::new(key, complete));
         // The engine still has what these wipes deleted.
         for &wipe in self.wipes.iter().filter(|wipe| **wipe > self.checkpointed) {
             self.collections.write(number, |collection| collection.clear(wipe, prefix));
@@ -194,9 +194,9 @@ impl Shard {
     }
 
     /// Undoes everything after `position`.
-    pub(crate) fn roll_back(&mut self, position: Position) {
+    pub(crate) fn roll_back(&mut self, secret: &HashSecret, position: Position) {
         self.wipes.retain(|wipe| *wipe <= position);
-        self.headers.roll_back(position);
+        self.headers.roll_back(secret, position);
         for number in self.collections.numbers() {
             self.collections.edit(number, |collection| {
                 if collection.newest > position {
@@ -214,7 +214,7 @@ mod tests {
     #[test]
     fn an_eviction_counts_as_a_change_only_to_keys_that_it_may_have_taken() {
         let mut shard = Shard::new(Position(3), Filter::new(1024, true), 1024);
-        let [kept, spilled, absent] = [b"a", b"b", b"c"].map(|key| Key::new(key));
+        let [kept, spilled, absent] = [b"a", b"b", b"c"].map(|key| Key::public(key));
         shard.fill_header(kept, Some(b"value"));
         shard.fill_header(spilled, Some(b"count"));
         shard.on_disk.add(spilled.tag().for_members());

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use abreast_view::HashSecret;
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 
@@ -38,7 +39,7 @@ impl<'a> Upcoming<'a> {
 
     /// Adds a key that will be read and, if `written`, then written.
     pub fn add(&mut self, key: &[u8], written: bool) {
-        let hash = Key::new(key).hash;
+        let hash = self.memory.key(key).hash;
         if !is_recent(hash) {
             let goal = if written { Goal::Update } else { Goal::Read };
             // This much needs no lock, so it arrives while the caller goes on parsing.
@@ -50,7 +51,7 @@ impl<'a> Upcoming<'a> {
 
     /// Adds a member of a key, or the place where a scan will start. The key is added first.
     pub fn add_member(&mut self, key: &[u8], field: &[u8]) {
-        let (hash, head) = (Key::new(key).hash, tree::head(field));
+        let (hash, head) = (self.memory.key(key).hash, tree::head(field));
         if self.last_collection.0 != hash {
             self.last_collection = (hash, is_recent(!hash));
         }
@@ -107,9 +108,9 @@ impl Cold {
         self.0.is_empty()
     }
 
-    /// Whether `key` is one. Very rarely it says so of another.
-    pub fn includes(&self, key: &[u8]) -> bool {
-        self.0.contains(&Key::new(key).tag())
+    /// Whether `key` is one, in the store that has `secret`. Very rarely it says so of another.
+    pub fn includes(&self, secret: &HashSecret, key: &[u8]) -> bool {
+        self.0.contains(&Key::new(secret, key).tag())
     }
 }
 

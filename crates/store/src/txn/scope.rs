@@ -1,6 +1,6 @@
 //! The keys that a transaction declares, and the locks that it takes for them.
 
-use abreast_view::Interrupted;
+use abreast_view::{HashSecret, Interrupted};
 use smallvec::SmallVec;
 
 use crate::Pace;
@@ -14,18 +14,24 @@ const POLITE_ATTEMPTS: usize = 4;
 const UNDECLARED: &str = "a transaction touches only the keys that it has locked";
 
 /// The keys that a transaction may touch.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Scope {
+    secret: HashSecret,
     shards: SmallVec<[u16; 12]>,
     everything: bool,
     in_stages: bool,
 }
 
 impl Scope {
+    #[inline]
+    pub(crate) fn new(secret: HashSecret) -> Self {
+        Self { secret, shards: SmallVec::new(), everything: false, in_stages: false }
+    }
+
     /// Adds one key.
     #[inline]
     pub fn add(&mut self, key: &[u8]) {
-        self.shards.push(Key::new(key).shard() as u16);
+        self.shards.push(Key::new(&self.secret, key).shard() as u16);
     }
 
     /// Adds every key, and the totals. Such a transaction runs alone.

@@ -1,11 +1,10 @@
 //! A view of one committed prefix.
 
 use abreast_log::{Mark, Position, Totals};
-use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
+use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
 use crate::Versioned;
 use crate::cache::reader::Reader;
-use crate::key::Key;
 use crate::mvcc::pages::Window;
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
@@ -31,13 +30,17 @@ impl<'a> Snapshot<'a> {
 
 impl Versioned for Snapshot<'_> {
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
-        self.reader.changed_since(Key::new(key), position)
+        self.reader.changed_since(self.reader.key(key), position)
     }
 }
 
 const READ_ONLY: &str = "a snapshot cannot be written to";
 
 impl View for Snapshot<'_> {
+    fn hash_secret(&self) -> &HashSecret {
+        &self.reader.store.memory.secret
+    }
+
     fn now_ms(&self) -> u64 {
         self.end().time_ms
     }
@@ -47,7 +50,7 @@ impl View for Snapshot<'_> {
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        self.reader.get(Key::new(key), field, value)
+        self.reader.get(self.reader.key(key), field, value)
     }
 
     fn scan(
@@ -57,7 +60,7 @@ impl View for Snapshot<'_> {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        self.reader.scan(Key::new(key), Window::of_members(range), direction, visit)
+        self.reader.scan(self.reader.key(key), Window::of_members(range), direction, visit)
     }
 
     fn keys(

@@ -17,10 +17,9 @@
 use std::ops::ControlFlow;
 
 use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
-use abreast_view::{Direction, FieldRange, Interrupted, View, Visitor};
+use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
 use crate::cache::reader::{Pace, Reader};
-use crate::key::Key;
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::txn::scope::{Locks, Scope};
@@ -70,7 +69,7 @@ impl<'a> Transaction<'a> {
 
     /// Whether one of its keys may be used yet.
     pub fn has_locked(&self, key: &[u8]) -> bool {
-        self.reader.locks.as_ref().is_none_or(|locks| locks.holds(Key::new(key).shard()))
+        self.reader.locks.as_ref().is_none_or(|locks| locks.holds(self.reader.key(key).shard()))
     }
 
     /// Begins the next stage. If that is interrupted, the transaction must be dropped.
@@ -137,11 +136,15 @@ impl<'a> Transaction<'a> {
 
 impl Versioned for Transaction<'_> {
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
-        self.reader.changed_since(Key::new(key), position)
+        self.reader.changed_since(self.reader.key(key), position)
     }
 }
 
 impl View for Transaction<'_> {
+    fn hash_secret(&self) -> &HashSecret {
+        &self.reader.store.memory.secret
+    }
+
     fn now_ms(&self) -> u64 {
         self.now_ms
     }
@@ -151,7 +154,7 @@ impl View for Transaction<'_> {
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        let key = Key::new(key);
+        let key = self.reader.key(key);
         match self.writes.of(key).and_then(|writes| writes.get(field)) {
             Some(Some(value)) => {
                 out.clear();
@@ -170,7 +173,7 @@ impl View for Transaction<'_> {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        let (key, window) = (Key::new(key), Window::of_members(range));
+        let (key, window) = (self.reader.key(key), Window::of_members(range));
         if window.is_empty() {
             return Ok(());
         }
@@ -200,8 +203,9 @@ impl View for Transaction<'_> {
         let mut stored = Vec::new();
         let next =
             if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
-        let untouched =
-            |key: &Vec<u8>| self.writes.of(Key::new(key)).is_none_or(|w| w.has_header.is_none());
+        let untouched = |key: &Vec<u8>| {
+            self.writes.of(self.reader.key(key)).is_none_or(|w| w.has_header.is_none())
+        };
         keys.extend(stored.into_iter().filter(untouched));
         let own = self.writes.keys().iter().filter(|writes| writes.has_header == Some(true));
         let own =
@@ -219,15 +223,15 @@ impl View for Transaction<'_> {
     }
 
     fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
-        self.writes.of_mut(Key::new(key)).set(field, Some(value));
+        self.writes.of_mut(self.reader.key(key)).set(field, Some(value));
     }
 
     fn delete(&mut self, key: &[u8], field: &[u8]) {
-        self.writes.of_mut(Key::new(key)).set(field, None);
+        self.writes.of_mut(self.reader.key(key)).set(field, None);
     }
 
     fn clear_members(&mut self, key: &[u8]) {
-        let writes = self.writes.of_mut(Key::new(key));
+        let writes = self.writes.of_mut(self.reader.key(key));
         writes.cleared = true;
         writes.members.clear();
     }
@@ -286,15 +290,16 @@ mod tests {
     use abreast_log::Epoch;
 
     use super::*;
+    use crate::key::Key;
     use crate::{Options, Store};
 
     #[test]
     fn a_stage_that_cannot_have_its_shard_lets_go_of_the_others() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), Options::default(), |_| {}).unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
         let scope = |keys: &[&str]| {
-            let mut scope = Scope::default();
+            let mut scope = store.scope();
             keys.iter().for_each(|key| scope.add(key.as_bytes()));
             scope
         };
@@ -305,6 +310,6 @@ mod tests {
         let mut waiter = in_stages(&["cold", "hot"]).unwrap();
         assert!(waiter.has_locked(b"cold") && !waiter.has_locked(b"hot"));
         assert_eq!(waiter.lock_more(), Err(Interrupted));
-        assert!(store.shared.memory.try_read(Key::new(b"cold").shard()).is_some());
+        assert!(store.shared.memory.try_read(Key::public(b"cold").shard()).is_some());
     }
 }

@@ -44,7 +44,7 @@ fn keys() -> Vec<Vec<u8>> {
     let mut seen = BTreeMap::new();
     let pairs = (0_u32..).filter_map(|number| {
         let key = number.to_le_bytes().repeat(if number % 8 == 0 { 50 } else { 1 });
-        let twin = seen.insert(Key::new(&key).tag().bits() >> 8, key.clone())?;
+        let twin = seen.insert(Key::public(&key).tag().bits() >> 8, key.clone())?;
         Some([twin, key])
     });
     pairs.flatten().take(KEYS as usize).collect()
@@ -91,7 +91,7 @@ impl Model {
         }
         writes.shuffle(rng);
         for (key, position, value, batch) in writes {
-            self.headers.insert(Key::new(key), (position, value.as_deref()), batch);
+            self.headers.insert(Key::public(key), (position, value.as_deref()), batch);
             self.log.insert((key.clone(), position), value);
             match rng.random_range(0..10) {
                 0 => self.clean(rng),
@@ -104,7 +104,7 @@ impl Model {
 
     /// Reads as a reader does, with a fill where memory cannot answer.
     fn read(&mut self, bytes: &[u8]) {
-        let (key, checkpointed) = (Key::new(bytes), self.checkpointed());
+        let (key, checkpointed) = (Key::public(bytes), self.checkpointed());
         for &position in self.ends.iter().rev() {
             if self.headers.get(key, position).is_none() && self.on_disk.keys.contains(bytes) {
                 let saved = self.expected(bytes, checkpointed);
@@ -119,10 +119,10 @@ impl Model {
         let (checkpointed, chunks) = (self.checkpointed(), &self.headers.chunks);
         if rng.random() {
             for number in chunks.wasteful(checkpointed).collect::<Vec<_>>() {
-                self.headers.clean(number, checkpointed, None);
+                self.headers.clean(&HashSecret::PUBLIC, number, checkpointed, None);
             }
         } else if let Some(oldest) = chunks.oldest(checkpointed, rng.random()) {
-            self.headers.clean(oldest, checkpointed, Some(&mut self.on_disk));
+            self.headers.clean(&HashSecret::PUBLIC, oldest, checkpointed, Some(&mut self.on_disk));
         }
     }
 
@@ -148,7 +148,7 @@ impl Model {
 
     fn roll_back(&mut self, index: usize) {
         self.ends.truncate(index + 1);
-        self.headers.roll_back(self.ends[index]);
+        self.headers.roll_back(&HashSecret::PUBLIC, self.ends[index]);
         self.log.retain(|(_, position), _| *position <= self.ends[index]);
     }
 
@@ -156,7 +156,12 @@ impl Model {
     fn evict_all(&mut self) {
         for kept in [false, true] {
             while let Some(oldest) = self.headers.chunks.oldest(self.checkpointed(), kept) {
-                self.headers.clean(oldest, self.checkpointed(), Some(&mut self.on_disk));
+                self.headers.clean(
+                    &HashSecret::PUBLIC,
+                    oldest,
+                    self.checkpointed(),
+                    Some(&mut self.on_disk),
+                );
             }
         }
     }
@@ -184,7 +189,9 @@ fn they_match_a_plain_map() {
         model.ends = vec![Position(1 << 40)];
         model.evict_all();
         assert_eq!(model.headers.chunks.bytes(), 0, "seed {seed}");
-        assert!(keys.iter().all(|key| model.headers.get(Key::new(key), Position::MAX).is_none()));
+        assert!(
+            keys.iter().all(|key| model.headers.get(Key::public(key), Position::MAX).is_none())
+        );
     }
 }
 
@@ -195,9 +202,9 @@ fn a_trickle_of_writes_does_not_pin_what_is_read() {
     for number in 1..=20_000_u64 {
         let (key, position) = (number.to_le_bytes(), Position(number));
         if number % 100 == 0 {
-            model.headers.insert(Key::new(&key), (position, None), (position, position));
+            model.headers.insert(Key::public(&key), (position, None), (position, position));
         } else {
-            model.headers.insert_base(Key::new(&key), (Position::ZERO, Some(&[0; 100])));
+            model.headers.insert_base(Key::public(&key), (Position::ZERO, Some(&[0; 100])));
         }
     }
     let before = model.headers.bytes();
@@ -210,10 +217,15 @@ fn a_trickle_of_writes_does_not_pin_what_is_read() {
 fn a_chunk_that_is_nearly_empty_is_not_kept_whole() {
     let mut model = Model::new();
     for number in 0..100_u8 {
-        model.headers.insert_base(Key::new(&[number]), (Position::ZERO, Some(b"value")));
-        model.headers.get(Key::new(&[number]), Position::ZERO);
+        model.headers.insert_base(Key::public(&[number]), (Position::ZERO, Some(b"value")));
+        model.headers.get(Key::public(&[number]), Position::ZERO);
         let on_trial = model.headers.chunks.oldest(Position::ZERO, false).unwrap();
-        model.headers.clean(on_trial, Position::ZERO, Some(&mut model.on_disk));
+        model.headers.clean(
+            &HashSecret::PUBLIC,
+            on_trial,
+            Position::ZERO,
+            Some(&mut model.on_disk),
+        );
     }
     assert_eq!(model.on_disk.evictions, 0);
     assert!(model.headers.chunks.bytes() < 100 * 60, "{}", model.headers.chunks.bytes());

@@ -1,0 +1,106 @@
+//! The keyed hash of everything that clients name.
+//!
+//! A client that could predict hashes could choose keys that all collide, and make every lookup
+//! walk all of them (*hash flooding*). So hashes come from SipHash-1-3, a pseudorandom function:
+//! without its key, seeing the hashes of any inputs tells nothing of the key, or of other hashes.
+//!
+//! Hashes order the data on disk and are part of members' fields in the log, so all the nodes of a
+//! cluster share one secret, for as long as the data lives.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+/// The keys of a cluster's hash functions. Each use has its own, so that a hash that one use
+/// reveals says nothing about another. Serializing exposes the secret; `Debug` does not.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct HashSecret {
+    keys: u128,
+    members: u128,
+    digests: u128,
+}
+
+impl HashSecret {
+    /// No secret at all: for tests and benchmarks, whose results must be repeatable.
+    pub const PUBLIC: Self = Self { keys: 1, members: 2, digests: 3 };
+
+    /// Draws a secret for a new cluster.
+    pub fn random() -> Self {
+        Self { keys: rand::random(), members: rand::random(), digests: rand::random() }
+    }
+
+    /// The hash of a key.
+    #[inline]
+    pub fn hash_key(&self, key: &[u8]) -> u64 {
+        hasher(self.keys).hash(key)
+    }
+
+    /// The hash of a member of a hash, a set or a sorted set.
+    #[inline]
+    pub fn hash_member(&self, member: &[u8]) -> u64 {
+        hasher(self.members).hash(member)
+    }
+
+    /// Tells this secret from any other, without revealing it.
+    pub fn fingerprint(&self) -> u64 {
+        hasher(self.digests).hash(String::from(*self).as_bytes())
+    }
+}
+
+#[inline]
+fn hasher(key: u128) -> SipHasher13 {
+    SipHasher13::new_with_key(&key.to_le_bytes())
+}
+
+impl fmt::Debug for HashSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("HashSecret(..)")
+    }
+}
+
+impl From<HashSecret> for String {
+    fn from(HashSecret { keys, members, digests }: HashSecret) -> Self {
+        format!("{keys:032x}-{members:032x}-{digests:032x}")
+    }
+}
+
+impl TryFrom<String> for HashSecret {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parts: Vec<_> = text.split('-').map(|hex| u128::from_str_radix(hex, 16)).collect();
+        match parts[..] {
+            [Ok(keys), Ok(members), Ok(digests)] => Ok(Self { keys, members, digests }),
+            _ => Err("a hash secret is three hexadecimal numbers, joined by dashes"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stored data depends on these. They are also what CPython's own SipHash-1-3 gives.
+    #[test]
+    fn the_function_does_not_change() {
+        let zero = HashSecret { keys: 0, members: 0, digests: 0 };
+        assert_eq!(zero.hash_key(b"album:42:likes"), 0x8875_2414_6246_379f);
+        assert_eq!(zero.hash_member(b"album:42:likes"), 0x8875_2414_6246_379f);
+    }
+
+    #[test]
+    fn each_secret_and_each_use_hashes_differently() {
+        let hashes = |it: HashSecret| [it.hash_key(b"a"), it.hash_member(b"a"), it.fingerprint()];
+        let all = [HashSecret::random(), HashSecret::random()].into_iter().flat_map(hashes);
+        assert_eq!(all.collect::<std::collections::HashSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn only_serializing_exposes_the_secret() {
+        let secret = HashSecret::random();
+        assert_eq!(String::from(secret).try_into(), Ok(secret));
+        assert_eq!(format!("{secret:?}"), "HashSecret(..)");
+    }
+}
