@@ -12,7 +12,7 @@ wanted=$(cat "$pins/requirements.txt" "$pins/package.json")
 python3 -c 'import ensurepip' 2>/dev/null || scripts/install-packages.sh python3-venv
 command -v npm >/dev/null || scripts/install-packages.sh nodejs npm
 
-echo "Installing redis-py and ioredis"
+echo "Installing redis-py, ioredis and node-redis"
 mkdir -p $into
 cd $into
 python3 -m venv --clear venv

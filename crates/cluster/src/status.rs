@@ -19,6 +19,8 @@ pub struct Status {
     pub epoch: Epoch,
     /// The primary, if one is known to be working.
     pub primary: Option<String>,
+    /// The last node that the coordinator is known to have let lead, working or not.
+    pub leader: Option<String>,
     /// Every member, this one too. Empty until the node has reached the coordinator.
     pub members: Vec<MemberStatus>,
     /// The last few changes of primary that this process has seen, oldest first.
@@ -101,6 +103,7 @@ impl Status {
             name: shared.name.to_string(),
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
             primary: seen.primary.map(|name| name.to_string()),
+            leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
             members: members.map(|member| describe(shared, &driver, &seen, member, &own)).collect(),
             failovers: driver.failovers.recent.iter().cloned().collect(),
             troubles: troubles(&driver, &seen, &own),

@@ -5,8 +5,8 @@ use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
 use crate::client::Client;
-use crate::errors;
 use crate::sentinel::Port;
+use crate::{client_command, errors};
 
 /// After this many wrong passwords a connection can no longer sign in.
 const MAX_FAILURES: u8 = 10;
@@ -26,14 +26,14 @@ impl Client {
     pub(crate) fn permit(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
         let misplaced = self.port == Port::Sentinel && command.access != Access::Server;
         if misplaced || self.role < role_for(command, args) {
-            return Err(self.refusal(command, misplaced));
+            return Err(self.refusal(command, args, misplaced));
         }
         Ok(())
     }
 
     #[cold]
-    fn refusal(&self, command: &Command, misplaced: bool) -> String {
-        match (self.role, command.name) {
+    fn refusal(&self, command: &Command, args: &[&[u8]], misplaced: bool) -> String {
+        match (self.role, client_command::name_of(command, args)) {
             (None, _) => NO_AUTH.to_owned(),
             _ if misplaced => "ERR this port is for Sentinel's commands only".to_owned(),
             (_, name) => format!("NOPERM this user has no permissions to run the '{name}' command"),
@@ -61,10 +61,11 @@ impl Client {
         let earned = open.or_else(|| users.check(name, password));
         if earned.is_some() && !self.is_locked_out() {
             self.role = earned;
+            self.entry.details.lock().user = String::from_utf8_lossy(name).into_owned();
             return Ok(());
         }
         // Not even the name is logged: it may be a password in the wrong place.
-        tracing::debug!(client = %self.address, "a wrong password");
+        tracing::debug!(client = %self.entry.address, "a wrong password");
         self.failures = self.failures.saturating_add(1);
         Err(WRONG_PASSWORD)
     }
@@ -82,6 +83,12 @@ fn role_for(command: &Command, args: &[&[u8]]) -> Option<Role> {
         (Access::Write, _) => Some(Role::ReadWrite),
         (Access::Server, "auth" | "hello" | "quit" | "reset") => None,
         (Access::Server, "abreast") if !args[1].eq_ignore_ascii_case(b"status") => {
+            Some(Role::Admin)
+        }
+        // These reach other users' connections.
+        (Access::Server, "client")
+            if matches!(client_command::name_of(command, args), "client|list" | "client|kill") =>
+        {
             Some(Role::Admin)
         }
         (Access::Read | Access::Server, _) => Some(Role::ReadOnly),

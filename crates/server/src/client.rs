@@ -1,17 +1,19 @@
 //! What the node remembers of a connection's client.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_resp::Protocol;
-use abreast_security::Role;
+use abreast_security::{DEFAULT_USER, Role};
 
 use crate::Server;
+use crate::registry::Entry;
 use crate::sentinel::Port;
+use crate::subscriptions::Subscriptions;
+
+/// The longest name that a connection can make the node remember.
+pub(crate) const MAX_NAME_BYTES: usize = 1024;
 
 /// Who is on a connection, and what they have chosen.
 pub(crate) struct Client {
@@ -26,23 +28,22 @@ pub(crate) struct Client {
     pub(crate) failures: u8,
     /// How long the node may be behind with its requests before it refuses them. None is for ever.
     pub(crate) max_delay: Option<Duration>,
-    pub(crate) address: SocketAddr,
-    pub(crate) id: u64,
-    pub(crate) name: Vec<u8>,
-    pub(crate) channels: BTreeSet<Vec<u8>>,
+    /// Its id, address and names, as `CLIENT LIST` shows them.
+    pub(crate) entry: Arc<Entry>,
+    pub(crate) subscriptions: Subscriptions,
+    /// It has matched its own `CLIENT KILL`, whose reply is its last.
+    pub(crate) killed_itself: bool,
 }
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.server.clients.fetch_sub(1, Ordering::Relaxed);
+        self.server.clients.remove(self.entry.id);
     }
 }
 
 impl Client {
-    pub(crate) fn new(server: Arc<Server>, address: SocketAddr, port: Port) -> Self {
-        server.clients.fetch_add(1, Ordering::Relaxed);
-        let id = server.clients_ever.fetch_add(1, Ordering::Relaxed) + 1;
-        let (protocol, failures, name, channels) = Default::default();
+    pub(crate) fn new(server: Arc<Server>, entry: Arc<Entry>, port: Port) -> Self {
+        let (protocol, failures, subscriptions, killed_itself) = Default::default();
         let (position, role) = (Some(Position::ZERO), server.users.anonymous());
         Self {
             max_delay: server.max_delay,
@@ -52,15 +53,20 @@ impl Client {
             position,
             role,
             failures,
-            address,
-            id,
-            name,
-            channels,
+            entry,
+            subscriptions,
+            killed_itself,
         }
     }
 
     pub(crate) fn reset(&mut self) {
-        (self.protocol, self.name, self.channels) = Default::default();
+        (self.protocol, self.subscriptions) = Default::default();
         (self.role, self.max_delay) = (self.server.users.anonymous(), self.server.max_delay);
+        let mut details = self.entry.details.lock();
+        (details.name, details.user) = (String::new(), DEFAULT_USER.to_owned());
+    }
+
+    pub(crate) fn is_subscribed(&self) -> bool {
+        self.subscriptions.count() > 0
     }
 }

@@ -48,7 +48,7 @@ pub(crate) async fn serve(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut share = Share::new(client.server.buffers.clone());
-    let mut announcements = client.server.announcements.subscribe();
+    let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
     let mut listener = None;
     // No more requests will be read, or none answered.
@@ -68,6 +68,7 @@ pub(crate) async fn serve(
             }
         }
         let State { input, session } = &mut *state;
+        session.publish_activity(input.backlog(), matches!(pause, Pause::Position(..)));
         session.output.set_aside();
         let has_room = share.set(input.backlog() + session.backlog());
         let (mut wanted, mut deadline) = (None, None);
@@ -89,6 +90,11 @@ pub(crate) async fn serve(
             Pause::Errand(errand) => {
                 send_at_once(&mut writer, session).await?;
                 admin::reply(errand.await, &mut session.reply());
+                continue;
+            }
+            Pause::Election => {
+                send_at_once(&mut writer, session).await?;
+                session.client.server.primary_watch.settled().await;
                 continue;
             }
             Pause::Input if !has_room && input.backlog() > Share::LARGE => {
@@ -126,7 +132,8 @@ pub(crate) async fn serve(
             }
             () = sleep_until(deadline) => {}
             Ok(message) = announcements.recv(), if session.client.is_subscribed() => {
-                session.client.announce(&message, &mut session.output.reply(session.client.protocol));
+                let reply = &mut session.output.reply(session.client.protocol);
+                session.client.subscriptions.deliver(&message, reply);
             }
         }
     }

@@ -1,7 +1,5 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
-use std::sync::atomic::Ordering;
-
 use abreast_cluster::Status;
 use abreast_commands::{glob_matches, unknown_subcommand};
 use abreast_resp::Reply;
@@ -32,10 +30,8 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
         tcp_port = server.port,
         uptime_in_seconds = server.started.elapsed().as_secs(),
     );
-    let clients = lines!(
-        connected_clients = server.clients.load(Ordering::Relaxed),
-        maxclients = server.max_clients,
-    );
+    let clients =
+        lines!(connected_clients = server.clients.count(), maxclients = server.max_clients,);
     let memory = lines!(used_memory = stats.memory_bytes, maxmemory = server.memory);
     let persistence = lines!(
         loading = u8::from(service.is_none()),
@@ -46,7 +42,7 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
         checkpoints_due = stats.checkpoints_due,
     );
     let counts = lines!(
-        total_connections_received = server.clients_ever.load(Ordering::Relaxed),
+        total_connections_received = server.clients.total(),
         cache_fills = stats.fills,
         cache_evictions = stats.evictions,
     );

@@ -133,6 +133,10 @@ impl Queue {
         self.bytes.len() + size_of_val(&self.places[..]) + size_of_val(&self.commands[..])
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.commands.len()
+    }
+
     pub(crate) fn writes(&self) -> bool {
         self.writes
     }

@@ -9,6 +9,7 @@ mod admin;
 mod auth;
 mod buffers;
 mod client;
+mod client_command;
 mod connection;
 mod errors;
 mod execute;
@@ -20,10 +21,12 @@ mod local;
 mod naps;
 mod output;
 mod read_ahead;
+mod registry;
 mod relay;
 mod runner;
 mod sentinel;
 mod session;
+mod subscriptions;
 mod sweeper;
 mod warming;
 mod worker;
@@ -31,20 +34,20 @@ mod worker;
 use std::io::{self, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::Node;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
 use abreast_security::{TlsAcceptor, Users};
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::mpsc;
 
 pub use admin::Report;
 
 use crate::buffers::Buffers;
 use crate::client::Client;
-use crate::sentinel::Port;
+use crate::registry::Registry;
+use crate::sentinel::{Port, PrimaryWatch};
 use crate::worker::{Arrival, Worker};
 
 /// There is room for well over the largest record, so that a request that is only somewhat too
@@ -76,8 +79,7 @@ pub struct Options {
 struct Server {
     node: Arc<Node>,
     buffers: Arc<Buffers>,
-    /// News of failovers, for Sentinel's subscribers.
-    announcements: broadcast::Sender<String>,
+    primary_watch: PrimaryWatch,
     started: Instant,
     port: u16,
     memory: u64,
@@ -85,14 +87,13 @@ struct Server {
     max_delay: Option<Duration>,
     users: Users,
     tls: Option<TlsAcceptor>,
-    clients: AtomicUsize,
-    clients_ever: AtomicU64,
+    clients: Registry,
 }
 
 impl Server {
     /// Whether nine tenths of the connections are taken.
     fn is_crowded(&self) -> bool {
-        self.clients.load(Ordering::Relaxed) >= self.max_clients - self.max_clients / 10
+        self.clients.count() >= self.max_clients - self.max_clients / 10
     }
 }
 
@@ -102,7 +103,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
     let server = Arc::new(Server {
         node,
         buffers: Arc::new(Buffers::new(buffer_bytes)),
-        announcements: broadcast::Sender::new(16),
+        primary_watch: PrimaryWatch::new(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
         memory: options.memory,
@@ -110,8 +111,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
         max_delay: options.max_delay,
         users: options.users,
         tls: options.tls,
-        clients: 0.into(),
-        clients_ever: 0.into(),
+        clients: Registry::default(),
     });
     let threads = options.threads.max(1);
     let workers = (0..threads).map(|_| Worker::spawn(server.clone(), threads));
@@ -123,7 +123,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
             spawn("accept", &server, move |server| accept(server, &listener, port, &workers))?;
         }
     }
-    spawn("announce", &server, |server| sentinel::announce_failovers(server))?;
+    spawn("announce", &server, |server| server.primary_watch.run(&server.node))?;
     spawn("expire", &server, |server| sweeper::run(&server.node))
 }
 
@@ -141,10 +141,10 @@ fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::
     for worker in to.iter().cycle() {
         let admitted = listener.accept().and_then(|(mut socket, address)| {
             socket.set_nonblocking(true)?;
-            if server.clients.load(Ordering::Relaxed) >= server.max_clients {
+            if server.clients.count() >= server.max_clients {
                 return socket.write_all(b"-ERR max number of clients reached\r\n");
             }
-            let client = Client::new(server.clone(), address, port);
+            let client = Client::new(server.clone(), server.clients.add(&socket, address)?, port);
             worker.blocking_send((socket, client)).map_err(|_| io::Error::other("no worker"))
         });
         if let Err(error) = admitted {

@@ -33,6 +33,8 @@ pub(crate) enum Pause {
     Turn,
     /// The next request waits for a position to be readable, for a time at most.
     Position(Position, Option<Instant>),
+    /// The next request asks who is primary, which is being decided.
+    Election,
     /// The last request's reply is the result of this.
     Errand(Errand),
     /// There will be no more requests.

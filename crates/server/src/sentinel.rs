@@ -1,20 +1,28 @@
 //! Answers as Redis Sentinel does, so that Redis's clients find the primary and follow a failover.
 //!
-//! Clients believe the first answer that they get. So a node names a primary only while it knows
-//! that one is working, and otherwise says that it does not know, which sends them to the next.
+//! Between two primaries the last one is still the master, and is flagged `s_down`. Some clients
+//! sleep for a second on hearing that, which is longer than a failover takes. So a question about
+//! the master that comes just after its loss waits for the election.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use abreast_cluster::{MemberStatus, Status};
+use abreast_cluster::{MemberStatus, Node, Status};
 use abreast_commands::unknown_subcommand;
 use abreast_resp::Reply;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, broadcast};
 
 use crate::Server;
+use crate::subscriptions::Message;
 
 /// The one service that every cluster monitors.
 const SERVICE: &str = "abreast";
-pub(crate) const SWITCH_CHANNEL: &str = "+switch-master";
-const ANNOUNCE_POLL: Duration = Duration::from_millis(50);
+/// Stands for the primary's address until a node has heard of one.
+const NOWHERE: &str = "?:0";
+/// For how long after a primary's loss questions wait. Clients often give a Sentinel one second.
+const ELECTION_WAIT: Duration = Duration::from_millis(900);
+const POLL: Duration = Duration::from_millis(50);
+const ELECTION_POLL: Duration = Duration::from_millis(10);
 
 /// Which listener a client came in by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,34 +53,49 @@ pub(crate) fn is_primary(status: &Status) -> bool {
     status.primary.as_ref() == Some(&status.name)
 }
 
-/// `SENTINEL subcommand [arg…]`.
-pub(crate) fn answer(status: &Status, port: Port, args: &[&[u8]], reply: &mut Reply<'_>) {
+/// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
+pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
     let subcommand = args[1].to_ascii_lowercase();
+    matches!(&subcommand[..], b"get-master-addr-by-name" | b"master" | b"masters")
+        && server.primary_watch.saw_primary_lately()
+        && primary(&server.node.status()).is_none()
+}
+
+/// `SENTINEL subcommand [arg…]`.
+pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Reply<'_>) {
+    let (status, subcommand) = (&server.node.status(), args[1].to_ascii_lowercase());
     let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
-    match (&subcommand[..], &args[2..], primary(status)) {
-        (b"get-master-addr-by-name", [name], Some((_, address))) if is_ours(name) => {
-            let (host, port) = split(address);
+    let working = primary(status).map(|(_, address)| address.to_owned());
+    let leader = || status.member(status.leader.as_ref()?)?.client_address.clone();
+    let known = working.clone().or_else(|| server.primary_watch.last_address()).or_else(leader);
+    let master = known.as_deref().unwrap_or(NOWHERE);
+    // A bare address has no flags, and clients believe the first one that they get. So a node that
+    // is cut off, and would give the old one for ever, sends them to the next Sentinel.
+    let is_cut_off = !status.members.iter().any(|m| m.reachable && m.name != status.name);
+    let gives_address = working.is_some() || known.is_some() && !is_cut_off;
+    match (&subcommand[..], &args[2..]) {
+        (b"get-master-addr-by-name", [name]) if is_ours(name) && gives_address => {
+            let (host, port) = split(master);
             reply.array(2);
             reply.bulk(host);
             reply.bulk(port);
         }
-        (b"get-master-addr-by-name", [_], _) => reply.null_array(),
-        (b"masters", [], primary) => {
-            reply.array(primary.iter().len());
-            primary.inspect(|(_, address)| describe_primary(status, address, reply));
+        (b"get-master-addr-by-name", [_]) => reply.null_array(),
+        (b"masters", []) => {
+            reply.array(1);
+            describe_primary(status, master, reply);
         }
-        (b"master", [name], Some((_, address))) if is_ours(name) => {
-            describe_primary(status, address, reply);
+        (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
+        (b"replicas" | b"slaves", [name]) if is_ours(name) => {
+            let replicas = || backups(status).filter(|(_, address)| *address != master);
+            reply.array(replicas().count());
+            replicas().for_each(|(member, at)| describe_backup(master, member, at, reply));
         }
-        (b"replicas" | b"slaves", [name], _) if is_ours(name) => {
-            reply.array(backups(status).count());
-            backups(status).for_each(|(member, at)| describe_backup(status, member, at, reply));
-        }
-        (b"sentinels", [name], _) if is_ours(name) => describe_sentinels(status, port, reply),
-        (b"master" | b"replicas" | b"slaves" | b"sentinels", [_], _) => {
+        (b"sentinels", [name]) if is_ours(name) => describe_sentinels(status, port, reply),
+        (b"master" | b"replicas" | b"slaves" | b"sentinels", [_]) => {
             reply.error("ERR No such master with that name");
         }
-        (b"myid", [], _) => reply.bulk(&status.name),
+        (b"myid", []) => reply.bulk(&status.name),
         _ => unknown_subcommand(args, reply),
     }
 }
@@ -88,7 +111,7 @@ fn describe(name: &str, address: &str, flags: &str, more: &[(&str, &str)], reply
 }
 
 fn describe_primary(status: &Status, address: &str, reply: &mut Reply<'_>) {
-    let others = (status.members.len() - 1).to_string();
+    let others = status.members.len().saturating_sub(1).to_string();
     let more = [
         ("role-reported", "master"),
         ("config-epoch", &status.epoch.to_string()),
@@ -96,12 +119,13 @@ fn describe_primary(status: &Status, address: &str, reply: &mut Reply<'_>) {
         ("num-other-sentinels", &others),
         ("quorum", &others),
     ];
-    describe(SERVICE, address, "master", &more, reply);
+    let flags = if primary(status).is_some() { "master" } else { "s_down,master,disconnected" };
+    describe(SERVICE, address, flags, &more, reply);
 }
 
-fn describe_backup(status: &Status, member: &MemberStatus, address: &str, reply: &mut Reply<'_>) {
+fn describe_backup(master: &str, member: &MemberStatus, address: &str, reply: &mut Reply<'_>) {
     let serves = member.reachable && member.lag_ms.is_some_and(|lag| lag < 2000);
-    let (host, port) = primary(status).map_or(("?", "0"), |(_, address)| split(address));
+    let (host, port) = split(master);
     let more = [
         ("role-reported", "slave"),
         ("master-link-status", if serves { "ok" } else { "err" }),
@@ -161,18 +185,63 @@ pub(crate) fn role(status: &Status, port: Port, reply: &mut Reply<'_>) {
     }
 }
 
-/// Tells subscribers each time the primary's address changes.
-pub(crate) fn announce_failovers(server: &Server) {
-    let mut last: Option<String> = None;
-    loop {
-        if let Some((_, address)) = primary(&server.node.status())
-            && let Some(old) = last.replace(address.to_owned()).filter(|old| old != address)
-        {
-            let ((old_host, old_port), (host, port)) = (split(&old), split(address));
-            // It is no error if nobody is listening.
-            let _ =
-                server.announcements.send(format!("{SERVICE} {old_host} {old_port} {host} {port}"));
+/// Follows who is primary, to remember the last one and to publish changes.
+pub(crate) struct PrimaryWatch {
+    /// The last primary's address, and when it was last seen working.
+    last_seen: Mutex<Option<(String, Instant)>>,
+    /// Fires at each look, unless questions should go on waiting.
+    settled: Notify,
+    events: broadcast::Sender<Message>,
+}
+
+impl PrimaryWatch {
+    pub(crate) fn new() -> Self {
+        let (last_seen, settled) = Default::default();
+        Self { last_seen, settled, events: broadcast::Sender::new(64) }
+    }
+
+    pub(crate) fn subscribe(&self) -> broadcast::Receiver<Message> {
+        self.events.subscribe()
+    }
+
+    /// Waits until there is a primary, or it is no use waiting for one.
+    pub(crate) async fn settled(&self) {
+        self.settled.notified().await;
+    }
+
+    fn last_address(&self) -> Option<String> {
+        self.last_seen.lock().as_ref().map(|(address, _)| address.clone())
+    }
+
+    fn saw_primary_lately(&self) -> bool {
+        self.last_seen.lock().as_ref().is_some_and(|(_, when)| when.elapsed() < ELECTION_WAIT)
+    }
+
+    pub(crate) fn run(&self, node: &Node) {
+        loop {
+            let status = node.status();
+            if let Some((_, address)) = primary(&status) {
+                let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
+                if let Some((old, _)) = before.filter(|(old, _)| old != address) {
+                    self.publish_switch(&status, &old, address);
+                }
+            } else if self.saw_primary_lately() {
+                std::thread::sleep(ELECTION_POLL);
+                continue;
+            }
+            self.settled.notify_waiters();
+            std::thread::sleep(POLL);
         }
-        std::thread::sleep(ANNOUNCE_POLL);
+    }
+
+    /// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
+    fn publish_switch(&self, status: &Status, old: &str, new: &str) {
+        // It is no error if nobody is listening.
+        let publish = |channel, text| drop(self.events.send(Message { channel, text }));
+        let words = |address| <[&str; 2]>::from(split(address)).join(" ");
+        publish("+switch-master", format!("{SERVICE} {} {}", words(old), words(new)));
+        for (_, at) in backups(status) {
+            publish("+slave", format!("slave {at} {} @ {SERVICE} {}", words(at), words(new)));
+        }
     }
 }

@@ -17,8 +17,9 @@ use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::output::Output;
 use crate::read_ahead::DiskReads;
+use crate::registry::Activity;
 use crate::runner::{Manner, Pause, Runner};
-use crate::{REQUEST_LIMITS, auth, errors, warming};
+use crate::{REQUEST_LIMITS, auth, client_command, errors, sentinel, warming};
 
 /// A request with more arguments, or a block with more bytes, is too much work for a thread that
 /// has other clients.
@@ -32,6 +33,18 @@ const PATIENT_TURN: Duration = Duration::from_millis(1);
 const MAX_WATCHED: usize = 1 << 20;
 /// `AT` waits no longer than this, whatever it is told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A block may be run more than once, has one user, and gives one reply for each command.
+const NOT_IN_BLOCKS: [&str; 8] = [
+    "abreast",
+    "auth",
+    "client|kill",
+    "hello",
+    "psubscribe",
+    "punsubscribe",
+    "subscribe",
+    "unsubscribe",
+];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Multi {
@@ -60,6 +73,8 @@ pub(crate) struct Session {
     max_wait: Duration,
     /// When a write was first held back, if none has run since.
     overloaded_since: Option<Instant>,
+    last_active: Option<Instant>,
+    last_command: Option<&'static str>,
 }
 
 type Handled = Result<(), Pause>;
@@ -80,6 +95,8 @@ impl Session {
             deadline: None,
             max_wait: MAX_WAIT,
             overloaded_since: None,
+            last_active: None,
+            last_command: None,
         }
     }
 
@@ -90,6 +107,7 @@ impl Session {
             return Pause::Input;
         }
         let now = Instant::now();
+        self.last_active = Some(now);
         let late = self.client.max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
         let manner = Manner { patience, slow: patience == Pace::Patient, late, wrapped: false };
@@ -119,7 +137,10 @@ impl Session {
             };
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
-            if !matches!(handled, Err(Pause::Thread | Pause::Position(..) | Pause::Overload)) {
+            if !matches!(
+                handled,
+                Err(Pause::Thread | Pause::Position(..) | Pause::Overload | Pause::Election)
+            ) {
                 input.pop();
                 self.deadline = None;
             }
@@ -168,6 +189,22 @@ impl Session {
         self.output.backlog() + self.queue.size()
     }
 
+    /// Brings this connection's line of `CLIENT LIST` up to date.
+    pub(crate) fn publish_activity(&self, input_bytes: usize, blocked: bool) {
+        self.client.entry.details.lock().activity = Activity {
+            last_active: self.last_active,
+            last_command: self.last_command,
+            protocol: self.client.protocol,
+            channels: self.client.subscriptions.channels.len(),
+            patterns: self.client.subscriptions.patterns.len(),
+            queued: (self.multi != Multi::No).then(|| self.queue.count()),
+            blocked,
+            input_bytes,
+            queued_bytes: self.queue.size(),
+            output_bytes: self.output.backlog(),
+        };
+    }
+
     pub(crate) fn reply(&mut self) -> Reply<'_> {
         self.output.reply(self.client.protocol)
     }
@@ -186,13 +223,16 @@ impl Session {
         let Some(command) = self.admit(request.command, args) else {
             return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
         };
+        self.last_command = Some(command.name);
         if command.access != Access::Server {
             return match self.multi {
                 Multi::No => self.run_single(command, args, manner),
                 Multi::Open | Multi::Spoiled => self.enqueue(command, request),
             };
         }
-        match (command.name, self.multi != Multi::No) {
+        let name = client_command::name_of(command, args);
+        self.last_command = Some(name);
+        match (name, self.multi != Multi::No) {
             ("multi", false) => {
                 self.multi = Multi::Open;
                 self.output.no_hurry();
@@ -215,7 +255,7 @@ impl Session {
             ("exec", false) => self.error("ERR EXEC without MULTI"),
             ("discard", false) => self.error("ERR DISCARD without MULTI"),
             ("watch", true) => self.error("ERR WATCH inside MULTI is not allowed"),
-            ("abreast" | "auth" | "hello" | "subscribe" | "unsubscribe", true) => {
+            (_, true) if NOT_IN_BLOCKS.contains(&name) => {
                 self.multi = Multi::Spoiled;
                 self.error("ERR Command not allowed inside a transaction")
             }
@@ -227,6 +267,14 @@ impl Session {
             }
             ("abreast", false) => {
                 Err(Pause::Errand(admin::errand(&self.client.server, &self.backup, &args[1..])))
+            }
+            ("sentinel", false) if sentinel::should_wait(&self.client.server, args) => {
+                Err(Pause::Election)
+            }
+            ("client|info" | "client|list" | "client|kill", false) => {
+                self.publish_activity(0, false);
+                self.answer_locally(command, args)?;
+                if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
             }
             (_, false) => self.answer_locally(command, args),
         }

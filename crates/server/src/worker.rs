@@ -46,12 +46,13 @@ impl Worker {
 
     async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
         while let Some(arrival) = arrivals.recv().await {
-            let worker = self.clone();
-            tokio::task::spawn_local(async move {
+            let (worker, id) = (self.clone(), arrival.1.entry.id);
+            let task = tokio::task::spawn_local(async move {
                 if let Err(error) = worker.serve(arrival).await {
                     tracing::debug!(%error, "a client's connection failed");
                 }
             });
+            self.server.clients.attach(id, task.abort_handle());
         }
     }
 

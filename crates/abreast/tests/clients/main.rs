@@ -129,6 +129,14 @@ fn ioredis_6_follows_with_the_documented_settings() {
     ioredis_follows("ioredis6", options, &FAULTS);
 }
 
+#[test]
+fn node_redis_follows_with_its_defaults() {
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", LIBRARIES.join("node_modules"));
+    node.arg(in_repository("crates/abreast/tests/clients/follow-node-redis.js"));
+    follows(&mut node, &[Fault::Switchover, Fault::Kill], "SCARD numbers");
+}
+
 /// Its blocking Sentinel client has no timeouts, so it is not frozen.
 #[test]
 fn redis_rs_follows() {

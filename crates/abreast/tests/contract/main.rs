@@ -3,12 +3,14 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod client_list;
 mod cold;
 mod connections;
 mod damage;
 mod operating;
 mod positions;
 mod refusals;
+mod sentinel;
 mod sizes;
 mod transactions;
 mod up;

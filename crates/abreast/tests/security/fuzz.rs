@@ -43,7 +43,8 @@ fn pick(rng: &mut StdRng, words: &'static str) -> &'static str {
 }
 
 fn commands() -> Vec<&'static Command> {
-    let excluded = ["at", "quit", "reset", "subscribe", "unsubscribe"];
+    let excluded =
+        ["at", "psubscribe", "punsubscribe", "quit", "reset", "subscribe", "unsubscribe"];
     Command::all().filter(|command| !excluded.contains(&command.name)).collect()
 }
 

@@ -51,6 +51,9 @@ fn a_role_holds_however_a_command_is_wrapped() {
         ("AUTH rae sesame-r; EXEC; SET a 4; AT 0 0 SET a 5", "OK; ERR; NOPERM; NOPERM"),
         ("MULTI; SET a 6; AT 0 0 EXEC", "OK; NOPERM; EXECABORT"),
         ("GETDEL a; MULTI; GET a; EXEC", "NOPERM; OK; QUEUED; [1]"),
+        ("AUTH wes sesame-w; CLIENT LIST; client kill USER ann", "OK; NOPERM; NOPERM"),
+        ("MULTI; CLIENT list; EXEC", "OK; NOPERM; EXECABORT"),
+        ("AUTH ann sesame-a; CLIENT KILL USER wes SKIPME no", "OK; 0"),
         ("AUTH ann sesame-a; FLUSHALL; GET a", "OK; OK; nil"),
     ] {
         assert_eq!(codes(&mut client, requests), expected, "{requests}");

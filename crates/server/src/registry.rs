@@ -1,0 +1,161 @@
+//! The node's list of its connections, for `CLIENT LIST`, `CLIENT KILL` and `--max-clients`.
+//!
+//! The list is locked only when a connection comes or goes, and by those commands. Each connection
+//! describes itself in an [`Entry`] with a lock of its own, once for each lot of requests that it
+//! answers, so serving requests touches no memory that other threads write.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::Instant;
+
+use abreast_resp::Protocol;
+use abreast_security::DEFAULT_USER;
+use parking_lot::Mutex;
+use tokio::task::AbortHandle;
+
+/// One connection, as others see it.
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub(crate) id: u64,
+    pub(crate) address: SocketAddr,
+    pub(crate) local_address: SocketAddr,
+    fd: RawFd,
+    pub(crate) opened: Instant,
+    pub(crate) details: Mutex<Details>,
+}
+
+/// What changes during a connection's life. The texts hold no spaces or control characters.
+#[derive(Debug)]
+pub(crate) struct Details {
+    pub(crate) name: String,
+    pub(crate) user: String,
+    pub(crate) library: String,
+    pub(crate) library_version: String,
+    pub(crate) activity: Activity,
+}
+
+/// What a connection was doing when it last paused.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Activity {
+    /// When it last worked on a request, if it ever has.
+    pub(crate) last_active: Option<Instant>,
+    pub(crate) last_command: Option<&'static str>,
+    pub(crate) protocol: Protocol,
+    pub(crate) channels: usize,
+    pub(crate) patterns: usize,
+    /// How many commands it has queued, if it is inside `MULTI`.
+    pub(crate) queued: Option<usize>,
+    /// Whether a request waits for a position.
+    pub(crate) blocked: bool,
+    pub(crate) input_bytes: usize,
+    pub(crate) queued_bytes: usize,
+    pub(crate) output_bytes: usize,
+}
+
+impl Activity {
+    pub(crate) fn is_subscribed(&self) -> bool {
+        self.channels + self.patterns > 0
+    }
+}
+
+/// A line of `CLIENT LIST`, with Redis's fields in Redis's order. Those that measure buffers which
+/// only Redis has are 0.
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, address, local_address, fd, opened, details } = self;
+        let Details { name, user, library, library_version, activity } = &*details.lock();
+        let Activity { channels, patterns, input_bytes, queued_bytes, output_bytes, .. } = activity;
+        let age = opened.elapsed().as_secs();
+        let idle = activity.last_active.unwrap_or(*opened).elapsed().as_secs();
+        let flags = [
+            ('P', activity.is_subscribed()),
+            ('x', activity.queued.is_some()),
+            ('b', activity.blocked),
+        ];
+        let flags: String = flags.iter().filter(|(_, is_set)| *is_set).map(|(c, _)| c).collect();
+        let flags = if flags.is_empty() { "N" } else { &flags };
+        let multi = activity.queued.map_or(-1, |count| count as i64);
+        let total = input_bytes + queued_bytes + output_bytes;
+        let events = if *output_bytes > 0 { "rw" } else { "r" };
+        let command = activity.last_command.unwrap_or("NULL");
+        let resp = if activity.protocol == Protocol::Resp3 { 3 } else { 2 };
+        writeln!(
+            f,
+            "id={id} addr={address} laddr={local_address} fd={fd} name={name} age={age} \
+             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub=0 multi={multi} \
+             qbuf={input_bytes} qbuf-free=0 argv-mem=0 multi-mem={queued_bytes} rbs=0 rbp=0 obl=0 \
+             oll=0 omem={output_bytes} tot-mem={total} events={events} cmd={command} user={user} \
+             redir=-1 resp={resp} lib-name={library} lib-ver={library_version}"
+        )
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Registry(Mutex<Open>);
+
+#[derive(Debug, Default)]
+struct Open {
+    /// Each with the task that serves it, once a worker has started that.
+    by_id: BTreeMap<u64, (Arc<Entry>, Option<AbortHandle>)>,
+    last_id: u64,
+}
+
+impl Registry {
+    /// Lists a new connection, under the next id.
+    pub(crate) fn add(
+        &self,
+        socket: &TcpStream,
+        address: SocketAddr,
+    ) -> std::io::Result<Arc<Entry>> {
+        let local_address = socket.local_addr()?;
+        let (name, library, library_version, activity) = Default::default();
+        let details =
+            Details { name, user: DEFAULT_USER.into(), library, library_version, activity };
+        let mut open = self.0.lock();
+        open.last_id += 1;
+        let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());
+        let entry =
+            Arc::new(Entry { id, address, local_address, fd, opened, details: details.into() });
+        open.by_id.insert(id, (Arc::clone(&entry), None));
+        Ok(entry)
+    }
+
+    /// Notes which task serves a connection, or ends that task if it has been killed already.
+    pub(crate) fn attach(&self, id: u64, task: AbortHandle) {
+        match self.0.lock().by_id.get_mut(&id) {
+            Some((_, place)) => *place = Some(task),
+            None => task.abort(),
+        }
+    }
+
+    pub(crate) fn remove(&self, id: u64) {
+        self.0.lock().by_id.remove(&id);
+    }
+
+    /// Closes a connection without sending its remaining replies. Says whether it was still open.
+    pub(crate) fn kill(&self, id: u64) -> bool {
+        let removed = self.0.lock().by_id.remove(&id);
+        removed.map(|(_, task)| task.inspect(AbortHandle::abort)).is_some()
+    }
+
+    pub(crate) fn get(&self, id: u64) -> Option<Arc<Entry>> {
+        self.0.lock().by_id.get(&id).map(|(entry, _)| Arc::clone(entry))
+    }
+
+    /// Every connection, oldest first.
+    pub(crate) fn entries(&self) -> Vec<Arc<Entry>> {
+        self.0.lock().by_id.values().map(|(entry, _)| Arc::clone(entry)).collect()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.lock().by_id.len()
+    }
+
+    /// How many connections there have ever been.
+    pub(crate) fn total(&self) -> u64 {
+        self.0.lock().last_id
+    }
+}
