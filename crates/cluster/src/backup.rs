@@ -213,6 +213,7 @@ pub fn restore(
     let mut config = coordination::first_config(members)?;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
+    config.epoch_ids.insert(manifest.mark.epoch, manifest.mark.epoch_id);
     coordination::ensure_vacant(&url)?;
     if fs::read_dir(dir).is_ok_and(|mut entries| entries.any(|entry| !is_debris(entry))) {
         return Err(BackupError::NotEmpty);

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, Epoch, Mark, Position};
+use abreast_log::{Batch, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
     CommandError, Envelope, Input, LogId, Name, Output, StoreHealth, StreamId, Time, Timing,
 };
@@ -122,7 +122,7 @@ impl Driver {
                 self.has_news = true;
                 shared.disk.queue_cut(position);
             }
-            Output::Lead { epoch, after } => self.lead(shared, epoch, after),
+            Output::Lead { epoch, id, after } => self.lead(shared, epoch, id, after),
             Output::Lease(until) => self.renew_lease(shared, until),
             Output::Close => {
                 self.leadership.as_mut().expect("only a leader closes").close();
@@ -194,10 +194,11 @@ impl Driver {
         self.log(shared, batches);
     }
 
-    fn lead(&mut self, shared: &Shared, epoch: Epoch, after: LogId) {
+    fn lead(&mut self, shared: &Shared, epoch: Epoch, epoch_id: EpochId, after: LogId) {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
-        self.leadership = Some(Leadership::begin(self.end, epoch, shared.options.tuning));
+        let end = Mark { epoch_id, ..self.end };
+        self.leadership = Some(Leadership::begin(end, epoch, shared.options.tuning));
         shared.disk.wake_sealer();
     }
 

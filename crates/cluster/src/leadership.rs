@@ -138,7 +138,7 @@ impl Leadership {
         }
         self.unchecked_bytes = match std::mem::take(&mut self.due) {
             Point::Plain => self.unchecked_bytes + bytes as u64,
-            Point::Checkpoint | Point::Verify => 0,
+            Point::Checkpoint | Point::Scrub(_) | Point::Verify => 0,
         };
         if self.service.is_some() {
             self.uncommitted.extend(batches.iter().map(Batch::header));

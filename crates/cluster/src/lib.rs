@@ -49,6 +49,7 @@ mod options;
 mod outflow;
 mod outlets;
 mod peers;
+mod recovery;
 mod relay;
 mod replayer;
 mod requests;

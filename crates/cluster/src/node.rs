@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use abreast_log::{DiskError, Mark, Position, Writer};
+use abreast_log::{EpochId, Position};
 use abreast_replication::{Command, Halt, History, LogId, Name, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -22,7 +22,7 @@ use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
 use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
-use crate::{callers, chores, clock, coordination, slow_disk, writing};
+use crate::{callers, chores, clock, coordination, recovery, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -52,8 +52,7 @@ impl Node {
         folder.claim(config.cluster, name)?;
 
         let outlets = Arc::<Outlets>::default();
-        let store = outlets.open_store(&folder, &options)?;
-        let writer = open_log(&folder, &options, store.checkpointed())?;
+        let (store, writer) = recovery::open(&folder, &options, &config, &outlets)?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),
@@ -61,6 +60,7 @@ impl Node {
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss(),
             store: folder.health()?,
+            epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };
         tracing::info!(checkpoint = %start.checkpoint, log_end = %writer.end().position, "starting");
@@ -233,27 +233,6 @@ async fn hand_over_to_any(shared: &Arc<Shared>) {
 
 fn parse(name: String) -> Result<Name, RequestError> {
     name.parse().map_err(|_| RequestError::Name(name))
-}
-
-/// Opens a log that reaches `checkpoint`. One that is damaged or does not is set aside.
-fn open_log(folder: &Folder, options: &Options, checkpoint: Mark) -> Result<Writer, Error> {
-    let open =
-        || Writer::open_after(&folder.log(), options.tuning.segment_bytes, checkpoint.position);
-    match open() {
-        Ok(writer) => {
-            let history = writer.log().history();
-            if history.epoch_at(checkpoint.position) == Some(checkpoint.epoch) {
-                return Ok(writer);
-            }
-            tracing::warn!(?history, ?checkpoint, "the log does not hold the store's checkpoint");
-        }
-        Err(error @ DiskError::Damaged { .. }) => tracing::error!("{error}"),
-        Err(error) => return Err(error.into()),
-    }
-    folder.give_up_log()?;
-    let mut writer = open()?;
-    writer.reset(checkpoint)?;
-    Ok(writer)
 }
 
 /// The state machine knows epochs by their last records, and the log by their first.

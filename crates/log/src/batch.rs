@@ -9,8 +9,8 @@
 //! | 8 | checksum of the body |
 //! | 4 | length of the body when it is unpacked |
 //! | 4 | number of records |
-//! | 4 | the [`Point`] |
-//! | 5 × 8 | the end's position, epoch, time, keys and expiring keys |
+//! | 3 × 2 | the [`Point`], and the start and end of its [`Slice`] |
+//! | 6 × 8 + 2 | the end's [`Mark`] |
 //! | the body | each record after its length; if it is shorter than that, as Zstandard frames |
 
 use std::cell::RefCell;
@@ -20,7 +20,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocks::Arena;
-use crate::{Blocks, Epoch, MAX_RECORD_BYTES, Mark, Position, Record, Totals, packing, varint};
+use crate::{Blocks, MAX_RECORD_BYTES, Mark, Position, Record, Slice, packing, varint};
 
 thread_local! {
     /// Where this thread unpacks batches.
@@ -33,11 +33,36 @@ thread_local! {
 pub enum Point {
     /// Nothing.
     #[default]
-    Plain = 0,
+    Plain,
     /// Take a checkpoint, and digest what changed since the last one.
-    Checkpoint = 1,
-    /// The same, and then digest the whole state.
-    Verify = 2,
+    Checkpoint,
+    /// Take a checkpoint, and then digest this slice of the state, slowly.
+    Scrub(Slice),
+    /// Take a checkpoint, and then digest the whole state, at full speed.
+    Verify,
+}
+
+impl Point {
+    fn encode(self) -> [u16; 3] {
+        match self {
+            Self::Plain => [0, 0, 0],
+            Self::Checkpoint => [1, 0, 0],
+            Self::Verify => [2, 0, 0],
+            Self::Scrub(Slice { start, end }) => [3, start, end],
+        }
+    }
+
+    fn decode(numbers: [u16; 3]) -> Option<Self> {
+        match numbers {
+            [0, 0, 0] => Some(Self::Plain),
+            [1, 0, 0] => Some(Self::Checkpoint),
+            [2, 0, 0] => Some(Self::Verify),
+            [3, start, end] if start < end && end <= Slice::BUCKETS => {
+                Some(Self::Scrub(Slice { start, end }))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Why bytes are not a batch.
@@ -70,7 +95,7 @@ pub struct BatchHeader {
 
 impl BatchHeader {
     /// The encoded size in bytes.
-    pub const SIZE: usize = 68;
+    pub const SIZE: usize = 80;
 
     /// Reads and checks the header at the front of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, BatchError> {
@@ -80,20 +105,11 @@ impl BatchHeader {
         }
         let (body_len, body_checksum) = (rest.get_u32_le(), rest.get_u64_le());
         let (unpacked_len, records) = (rest.get_u32_le(), rest.get_u32_le());
-        let point = match rest.get_u32_le() {
-            0 => Point::Plain,
-            1 => Point::Checkpoint,
-            2 => Point::Verify,
-            _ => return Err(BatchError::Header),
-        };
-        let end = Mark {
-            position: Position(rest.get_u64_le()),
-            epoch: Epoch(rest.get_u64_le()),
-            time_ms: rest.get_u64_le(),
-            totals: Totals { keys: rest.get_i64_le(), expiring: rest.get_i64_le() },
-        };
+        let point = Point::decode([(); 3].map(|()| rest.get_u16_le())).ok_or(BatchError::Header)?;
+        let end = Mark::decode(&mut rest);
         let header = Self { end, point, records, body_len, body_checksum, unpacked_len };
         let sensible = (1..=end.position.0).contains(&u64::from(records))
+            && end.scrub_cursor < Slice::BUCKETS
             && body_len <= unpacked_len
             && header.batch_size() <= Batch::MAX_SIZE;
         sensible.then_some(header).ok_or(BatchError::Header)
@@ -106,12 +122,8 @@ impl BatchHeader {
         rest.put_u64_le(self.body_checksum);
         rest.put_u32_le(self.unpacked_len);
         rest.put_u32_le(self.records);
-        rest.put_u32_le(self.point as u32);
-        rest.put_u64_le(self.end.position.0);
-        rest.put_u64_le(self.end.epoch.0);
-        rest.put_u64_le(self.end.time_ms);
-        rest.put_i64_le(self.end.totals.keys);
-        rest.put_i64_le(self.end.totals.expiring);
+        self.point.encode().into_iter().for_each(|number| rest.put_u16_le(number));
+        self.end.encode(&mut rest);
         checksum.copy_from_slice(&(xxh3_64(fields) as u32).to_le_bytes());
     }
 
@@ -217,7 +229,9 @@ impl Batch {
 
     /// Whether this batch can come next in a log that ends at `end`.
     pub fn follows(&self, end: Mark) -> bool {
-        self.header.first() == end.position.next() && self.header.end.epoch >= end.epoch
+        let Mark { epoch, epoch_id, .. } = self.header.end;
+        self.header.first() == end.position.next()
+            && (epoch > end.epoch || (epoch, epoch_id) == (end.epoch, end.epoch_id))
     }
 
     /// The encoded batch, with its header.

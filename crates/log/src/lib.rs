@@ -13,6 +13,7 @@ mod packing;
 mod position;
 mod record;
 mod sequencer;
+mod slice;
 mod tray;
 pub mod varint;
 
@@ -20,6 +21,7 @@ pub use batch::{Batch, BatchError, BatchHeader, Point};
 pub use blocks::Blocks;
 pub use disk::{DiskError, History, Log, Writer, sync_dir};
 pub use packing::{Packer, pack, unpack};
-pub use position::{Epoch, Mark, Position, Totals};
+pub use position::{Epoch, EpochId, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};
 pub use sequencer::{Draft, Refusal, Sequencer, Slot};
+pub use slice::Slice;

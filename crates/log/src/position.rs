@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Add;
 
+use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 /// Counts records from 1. Position 0 is the empty log.
@@ -56,6 +57,12 @@ impl fmt::Display for Epoch {
     }
 }
 
+/// A random number that the coordinator records with each epoch, as Redis's replication ID is for a
+/// primary. Epochs and positions are counters, which another cluster or a fork of this one reaches
+/// too. With this beside them, a [`Mark`] names one history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochId(pub u64);
+
 /// Counts over the whole store, or a change to them.
 ///
 /// The log carries them because replay overwrites blindly: a backup does not know whether a key
@@ -78,13 +85,44 @@ impl Add for Totals {
 
 /// The end of a batch: a place where the store can be read, checkpointed or resumed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+// The fields that every record changes come first, to share a cache line with the sequencer's lock.
+#[repr(C)]
 pub struct Mark {
     /// The last record.
     pub position: Position,
-    /// That record's epoch.
-    pub epoch: Epoch,
     /// The log's time, in milliseconds since 1970. It never goes back.
     pub time_ms: u64,
     /// The store's counts after that record.
     pub totals: Totals,
+    /// That record's epoch.
+    pub epoch: Epoch,
+    /// Which history that epoch belongs to.
+    pub epoch_id: EpochId,
+    /// Where the next [`Slice`](crate::Slice) of the scrub begins. Being in the log and in every
+    /// checkpoint, the scrub keeps its place across elections and restarts.
+    pub scrub_cursor: u16,
+}
+
+impl Mark {
+    /// Writes it as the headers of batches and segments hold it.
+    pub(crate) fn encode(&self, out: &mut impl BufMut) {
+        out.put_u64_le(self.position.0);
+        out.put_u64_le(self.time_ms);
+        out.put_i64_le(self.totals.keys);
+        out.put_i64_le(self.totals.expiring);
+        out.put_u64_le(self.epoch.0);
+        out.put_u64_le(self.epoch_id.0);
+        out.put_u16_le(self.scrub_cursor);
+    }
+
+    pub(crate) fn decode(bytes: &mut impl Buf) -> Self {
+        Self {
+            position: Position(bytes.get_u64_le()),
+            time_ms: bytes.get_u64_le(),
+            totals: Totals { keys: bytes.get_i64_le(), expiring: bytes.get_i64_le() },
+            epoch: Epoch(bytes.get_u64_le()),
+            epoch_id: EpochId(bytes.get_u64_le()),
+            scrub_cursor: bytes.get_u16_le(),
+        }
+    }
 }

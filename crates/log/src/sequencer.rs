@@ -81,16 +81,16 @@ pub struct Sequencer {
     closed: CachePadded<AtomicBool>,
 }
 
-/// All but the last field lie in the cache line of its lock.
+/// What every record changes lies in the cache line of its lock: the fields through `end.totals`.
 #[derive(Debug, Default)]
 #[repr(C)]
 struct Head {
-    end: Mark,
     /// How many records the last batch has so far, and no less than their size in it.
     open_records: u32,
     open_bytes: u32,
     /// Waking it takes a system call, which is spared while it is busy anyway.
     sealer_waits: bool,
+    end: Mark,
     /// The ends of the batches that filled up before the sealer came for them, oldest first.
     full: Vec<Mark>,
 }
@@ -124,7 +124,7 @@ fn this_threads_tray() -> usize {
 }
 
 impl Sequencer {
-    /// Continues, in `epoch`, the log that ends at `end`.
+    /// Continues, in `epoch`, the log that ends at `end`. The records carry `end`'s epoch id.
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         Self {
             sealer: Mutex::new(Sealer { sealed: end.position, ..Sealer::default() }),
@@ -189,7 +189,7 @@ impl Sequencer {
         let mut sealer = lock(&self.sealer);
         let ends = {
             let mut trays = self.trays.each_ref().map(|tray| lock(tray));
-            let ends = lock(&self.head).end_batches();
+            let ends = lock(&self.head).end_batches(point);
             for (tray, empty) in trays.iter_mut().zip(&mut sealer.trays) {
                 std::mem::swap(&mut **tray, empty);
             }
@@ -239,8 +239,13 @@ impl Head {
         }
     }
 
-    /// Ends the last batch, and returns the end of each since the last time.
-    fn end_batches(&mut self) -> Vec<Mark> {
+    /// Ends the last batch in `point`, and returns the end of each since the last time.
+    fn end_batches(&mut self, point: Point) -> Vec<Mark> {
+        if let Point::Scrub(slice) = point
+            && self.open_records > 0
+        {
+            self.end.scrub_cursor = slice.next_cursor();
+        }
         self.end_batch();
         std::mem::take(&mut self.full)
     }

@@ -1,14 +1,17 @@
 //! The one value that the coordinator holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
-use abreast_log::Epoch;
+use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+
+/// How many epochs' ids the coordinator keeps, beside the floor's.
+const REMEMBERED_EPOCHS: u64 = 64;
 
 /// A member's name. Made with `parse`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ pub struct Config {
     pub version: u64,
     /// Never goes down.
     pub epoch: Epoch,
+    /// The ids of the latest epochs, which tell this cluster's history from any other.
+    pub epoch_ids: BTreeMap<Epoch, EpochId>,
     /// The only member that may lead `epoch`. It may still be campaigning, or be gone: to direct
     /// clients, use [`Node::primary`](crate::Node::primary).
     pub leader: Option<Name>,
@@ -116,6 +121,7 @@ impl Config {
             cluster: 0,
             version: 0,
             epoch: Epoch::default(),
+            epoch_ids: BTreeMap::new(),
             leader: None,
             floor: LogId::default(),
             sync_set: BTreeSet::new(),
@@ -126,5 +132,39 @@ impl Config {
     /// The member called `name`.
     pub fn member(&self, name: Name) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
+    }
+
+    /// Gives the next epoch to `leader`.
+    pub(crate) fn raise_epoch(&mut self, leader: Name, id: EpochId) {
+        (self.epoch, self.leader) = (self.epoch.next(), Some(leader));
+        self.epoch_ids.insert(self.epoch, id);
+        let forgotten = self.epoch.0.saturating_sub(REMEMBERED_EPOCHS);
+        self.epoch_ids.retain(|epoch, _| epoch.0 > forgotten || *epoch == self.floor.epoch);
+    }
+
+    /// Whether `mark` was written in this cluster's history. None if its epoch is not on record.
+    pub fn has_written(&self, mark: Mark) -> Option<bool> {
+        let recorded = self.epoch_ids.get(&mark.epoch);
+        if mark.position == Position::ZERO { Some(true) } else { Some(*recorded? == mark.epoch_id) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ids_of_the_latest_epochs_and_of_the_floor_are_kept() {
+        let mut config = Config::empty();
+        config.floor.epoch = Epoch(3);
+        (1..=1000).for_each(|id| config.raise_epoch("a".parse().unwrap(), EpochId(id)));
+        assert_eq!(config.epoch_ids.len() as u64, REMEMBERED_EPOCHS + 1);
+        let has_written = |epoch, id| {
+            let (epoch, epoch_id) = (Epoch(epoch), EpochId(id));
+            config.has_written(Mark { position: Position(1), epoch, epoch_id, ..Mark::default() })
+        };
+        assert_eq!([has_written(3, 3), has_written(1000, 1000)], [Some(true); 2]);
+        assert_eq!([has_written(3, 4), has_written(1000, 4)], [Some(false); 2]);
+        assert_eq!([has_written(4, 4), has_written(1001, 1001)], [None; 2]);
     }
 }

@@ -1,6 +1,6 @@
 //! The contract between a [`Node`](crate::Node) and its driver.
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, EpochId, Position};
 
 use crate::{
     CommandError, Config, Envelope, History, LogId, Name, StoreHealth, StreamId, Time, Timing,
@@ -15,7 +15,8 @@ pub struct Start {
     pub client_address: String,
     /// The log. **Sync it first**: all of it is taken to be durable, and a killed process leaves
     /// writes in the page cache. It holds `checkpoint` or starts right after it; empty a log that
-    /// does neither, as a crash in the middle of an [`Install`] leaves it.
+    /// does neither, as a crash in the middle of an [`Install`] leaves it. The log and the store
+    /// must be of this cluster's history: see [`Config::has_written`].
     pub history: History,
     /// Where the store stands. Replay nothing beyond it before [`Output::Commit`] says so.
     pub checkpoint: Position,
@@ -23,6 +24,8 @@ pub struct Start {
     pub damaged: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
+    /// Drawn at random. It becomes the id of every epoch that this process raises.
+    pub epoch_id: EpochId,
     /// Normally the default.
     pub timing: Timing,
 }
@@ -139,6 +142,8 @@ pub enum Output {
     Lead {
         /// The new records' epoch.
         epoch: Epoch,
+        /// Its id, as the coordinator has it.
+        id: EpochId,
         /// The end of the log, with all batches accepted so far, written yet or not.
         after: LogId,
     },

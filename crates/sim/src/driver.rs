@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, EpochId, Position};
 use abreast_replication::{
     Halt, Input, Install, LogId, Node, Output, Start, StoreHealth, StreamId, Time, Timing,
 };
@@ -72,6 +72,7 @@ impl World {
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged),
             store: machine.disk.health,
+            epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };
         trace!(self, "{} starts on {:?} at {}", start.name, start.history, start.checkpoint);
@@ -163,7 +164,7 @@ impl World {
             Output::SendCheckpoint { to, stream } => self.open_stream(machine, to, stream, None),
             Output::StopShipping { stream, .. } => self.stop_shipping(stream),
             Output::Cut(after) => self.queue_disk_job(machine, DiskJob::Cut(after)),
-            Output::Lead { epoch, after } => self.lead(machine, epoch, after),
+            Output::Lead { epoch, after, .. } => self.lead(machine, epoch, after),
             Output::Lease(until) => self.grant_lease(machine, until),
             Output::Close => {
                 assert!(

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url};
+use abreast_coordinator::Coordinator;
 use abreast_log::Position;
 use abreast_replay::Hook;
 use abreast_store::Pace;
@@ -140,6 +141,18 @@ impl Cluster {
         self.dir.path().join(name(index))
     }
 
+    pub(crate) fn coordinator_dir(&self) -> PathBuf {
+        self.dir.path().join("coordinator")
+    }
+
+    /// The epoch that the coordinator has.
+    pub(crate) fn epoch(&self) -> u64 {
+        let coordinator = Coordinator::new(Url::File(self.coordinator_dir()));
+        let found = eventually(|| self.runtime.block_on(coordinator.read()).ok()?);
+        let value: serde_json::Value = serde_json::from_slice(&found.value).unwrap();
+        value["config"]["epoch"].as_u64().unwrap()
+    }
+
     pub(crate) fn options(&self, index: usize) -> Options {
         let gate = Arc::clone(&self.replay_gate);
         let before_write: Option<Hook> = Some(Arc::new(move |_| drop(gate.read())));
@@ -149,7 +162,7 @@ impl Cluster {
             peer_listen: self.listens[index].clone(),
             client_address: format!("client-{index}:1"),
             sentinel_address: Some(format!("sentinel-{index}:1")),
-            coordinator: Url::File(self.dir.path().join("coordinator")),
+            coordinator: Url::File(self.coordinator_dir()),
             memory: 32 << 20,
             replay: abreast_replay::Options { threads: 2, before_write, ..Default::default() },
             peer_secret: Some(Secret::new("secret")),

@@ -4,10 +4,10 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::file::BLOCK;
-use crate::{Batch, BatchHeader, Epoch, Mark, Position, Totals};
+use crate::{Batch, BatchHeader, Mark};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
-pub(super) const VERSION: u32 = 2;
+pub(super) const VERSION: u32 = 3;
 const GROUP_HEADER_SIZE: usize = 32;
 
 /// The first block of a segment.
@@ -24,11 +24,7 @@ impl SegmentHeader {
         rest.put_u64_le(MAGIC);
         rest.put_u32_le(self.version);
         rest.put_u64_le(self.salt);
-        rest.put_u64_le(self.start.position.0);
-        rest.put_u64_le(self.start.epoch.0);
-        rest.put_u64_le(self.start.time_ms);
-        rest.put_i64_le(self.start.totals.keys);
-        rest.put_i64_le(self.start.totals.expiring);
+        self.start.encode(&mut rest);
         rest.fill(0);
         checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
     }
@@ -39,13 +35,7 @@ impl SegmentHeader {
             return None;
         }
         let (version, salt) = (rest.get_u32_le(), rest.get_u64_le());
-        let start = Mark {
-            position: Position(rest.get_u64_le()),
-            epoch: Epoch(rest.get_u64_le()),
-            time_ms: rest.get_u64_le(),
-            totals: Totals { keys: rest.get_i64_le(), expiring: rest.get_i64_le() },
-        };
-        Some(Self { version, salt, start })
+        Some(Self { version, salt, start: Mark::decode(&mut rest) })
     }
 }
 

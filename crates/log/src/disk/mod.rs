@@ -163,6 +163,18 @@ impl Log {
         }
     }
 
+    /// The mark at `position`, which must be the end of a batch or the log's start.
+    pub fn mark_at(&self, position: Position) -> Result<Mark, DiskError> {
+        let start = self.history().start;
+        let mark = if position > start.position {
+            let around = self.read_around(Position(position.0 - 1))?;
+            around.iter().map(Batch::end).find(|end| end.position == position)
+        } else {
+            Some(start).filter(|start| start.position == position)
+        };
+        mark.ok_or(DiskError::NotHeld(position))
+    }
+
     /// The batches of some whole groups, the first of which holds the record after `after`.
     fn read_around(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
         let segments = self.segments.lock();

@@ -102,14 +102,7 @@ impl Writer {
         }
         let log = Arc::clone(&self.log);
         let _removing = log.removing.lock();
-        let start = log.history().start;
-        let end = if position > start.position {
-            let around = log.read_around(Position(position.0 - 1))?;
-            around.iter().map(Batch::end).find(|end| end.position == position)
-        } else {
-            Some(start).filter(|start| start.position == position)
-        };
-        let end = end.ok_or(DiskError::NotHeld(position))?;
+        let end = log.mark_at(position)?;
         self.change(|writer| {
             writer.remove_segments_from(position.next())?;
             writer.begin_segment(end)

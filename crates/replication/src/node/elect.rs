@@ -94,7 +94,8 @@ impl Node {
 
     /// Tries to give the next epoch to `leader`.
     pub(super) fn raise_epoch(&mut self, leader: Name) {
-        self.swap(|config| (config.epoch, config.leader) = (config.epoch.next(), Some(leader)));
+        let id = self.epoch_id;
+        self.swap(|config| config.raise_epoch(leader, id));
     }
 
     pub(super) fn advance_election(&mut self) {

@@ -69,7 +69,8 @@ impl Node {
             handover: None,
             yielding: None,
         });
-        self.outbox.push_back(Output::Lead { epoch, after });
+        let id = *self.config.epoch_ids.get(&epoch).expect("an epoch is raised with its id");
+        self.outbox.push_back(Output::Lead { epoch, id, after });
     }
 
     /// Ends this node's part in the epoch. From here on it commits nothing and confirms nothing

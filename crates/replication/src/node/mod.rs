@@ -29,7 +29,7 @@ mod sync_set;
 
 use std::collections::VecDeque;
 
-use abreast_log::{Epoch, Position};
+use abreast_log::{Epoch, EpochId, Position};
 
 use self::coordinator::Coordinator;
 use self::elect::{Candidate, Watch};
@@ -50,6 +50,7 @@ use crate::{
 pub struct Node {
     name: Name,
     client_address: String,
+    epoch_id: EpochId,
     timing: Timing,
     /// The time of the latest input. Never goes back.
     now: Time,
@@ -115,6 +116,7 @@ impl Node {
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,
+            epoch_id: start.epoch_id,
             timing: start.timing,
             now,
             phase: Phase::Starting,

@@ -1,0 +1,79 @@
+//! Data from another history, whose epochs and positions would pass for this cluster's.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use abreast_cluster::Tuning;
+
+use crate::harness::{Cluster, eventually, get, put, small};
+
+/// No idle records, so that a test knows which of two logs is the longer.
+fn start() -> Cluster {
+    Cluster::start_with(
+        Tuning { checkpoint_interval: Tuning::default().checkpoint_interval, ..small() },
+        None,
+    )
+}
+
+fn replace(to: &Path, from: &Path) {
+    drop(fs::remove_dir_all(to));
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+/// Sets the balance, has it reach every store, and stops every node.
+fn finish_with_balance(cluster: &mut Cluster, balance: &[u8], times: usize) {
+    for _ in 0..times {
+        eventually(|| {
+            let service = cluster.primary().1;
+            cluster.is_saved(&service, put(&service, b"balance", balance)?).then_some(())
+        });
+    }
+    cluster.check();
+    (0..4).for_each(|index| cluster.kill(index));
+}
+
+/// Starts every node. From its first answer on, each must show the right balance.
+fn restart_and_check(cluster: &mut Cluster) {
+    (0..4).for_each(|index| cluster.launch(index));
+    for index in 0..4 {
+        let service = eventually(|| cluster.node(index).service());
+        assert_eq!(get(&service, b"balance").as_deref(), Some(&b"right"[..]), "node {index}");
+    }
+    cluster.check();
+}
+
+#[test]
+fn the_store_of_another_cluster_is_set_aside() {
+    let (mut cluster, mut other) = (start(), start());
+    finish_with_balance(&mut cluster, b"right", 1);
+    finish_with_balance(&mut other, b"wrong", 1);
+    replace(&cluster.dir(1).join("store"), &other.dir(1).join("store"));
+    restart_and_check(&mut cluster);
+    assert!(cluster.dir(1).join("kept").exists());
+}
+
+/// The fork has the cluster's id, its early epochs and the longer log, so it would win the election.
+#[test]
+fn the_whole_folder_of_a_fork_is_set_aside() {
+    let mut cluster = start();
+    finish_with_balance(&mut cluster, b"shared", 1);
+    let [at_fork, of_fork] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let root = cluster.coordinator_dir().parent().unwrap().to_owned();
+    replace(at_fork.path(), &root);
+
+    (0..4).for_each(|index| cluster.launch(index));
+    finish_with_balance(&mut cluster, b"wrong", 50);
+    replace(of_fork.path(), &cluster.dir(1));
+    let fork_epoch = cluster.epoch();
+
+    replace(&root, at_fork.path());
+    // A busy machine may have cost the fork more than one election.
+    while cluster.epoch() < fork_epoch {
+        (0..4).for_each(|index| cluster.launch(index));
+        finish_with_balance(&mut cluster, b"right", 1);
+    }
+    replace(&cluster.dir(1), of_fork.path());
+    restart_and_check(&mut cluster);
+    assert!(cluster.dir(1).join("kept").exists());
+}
