@@ -1,0 +1,93 @@
+//! What is built from the calls of a [`Vfs`], and so runs unchanged on the simulated disk.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{Open, Vfs};
+
+impl dyn Vfs {
+    /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
+    pub fn exists(&self, path: &Path) -> io::Result<bool> {
+        match self.size(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    /// The whole of a file.
+    pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let file = self.open(path, Open::Read)?;
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    }
+
+    /// Creates or replaces a file, durably and atomically: a crash leaves the old one or the new.
+    /// It writes a draft with the extension `new`, so two calls for one path must not overlap.
+    pub fn write_atomically(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let draft = path.with_extension("new");
+        let file = self.open(&draft, Open::Write)?;
+        file.set_len(0)?;
+        file.write_all_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_dir(parent(path))
+    }
+
+    /// Creates `dir` and the folders above it, where they are missing, and makes their names durable.
+    pub fn ensure_dir(&self, dir: &Path) -> io::Result<()> {
+        if !self.exists(dir)? {
+            self.ensure_dir(parent(dir))?;
+            match self.create_dir(dir) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+        }
+        // Also if it was there: the process that created it may have died before this point.
+        let Some(above) = self.canonicalize(dir)?.parent().map(Path::to_owned) else {
+            return Ok(());
+        };
+        match self.sync_dir(&above) {
+            // A folder that is not ours to read, or a read-only image, holds no name that we made.
+            Err(error) if is_out_of_bounds(&error) => Ok(()),
+            synced => synced,
+        }
+    }
+}
+
+fn is_out_of_bounds(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput)
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
+}
+
+/// A folder that is removed, with all that is in it, when this is dropped. A crash leaves it behind.
+#[derive(Debug)]
+pub struct TempDir {
+    vfs: Arc<dyn Vfs>,
+    path: PathBuf,
+}
+
+impl TempDir {
+    /// Creates an empty folder with a random name in `parent`.
+    pub fn new_in(vfs: &Arc<dyn Vfs>, parent: &Path) -> io::Result<Self> {
+        let path = parent.join(format!(".tmp{:016x}", vfs.nonce()));
+        vfs.create_dir(&path)?;
+        Ok(Self { vfs: Arc::clone(vfs), path })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+impl Drop for TempDir {
+    fn drop(&mut self) {
+        // It may have been renamed, in order to keep it.
+        let _ = self.vfs.remove_dir_all(&self.path);
+    }
+}

@@ -1,0 +1,117 @@
+//! A virtual file system (VFS): all I/O that has to survive a crash goes through [`Vfs`].
+//!
+//! A node runs on the [`real`] one. Tests run the same code on a [`sim::SimDisk`], which loses all
+//! that a disk is allowed to lose, and so shows whether every sync is in its place.
+//!
+//! Code may rely on these rules, and on no others:
+//!
+//! - **A file's contents and size are durable once the file is synced.** Until then, each
+//!   [`BLOCK`] that a write touched may be left holding anything. Other blocks are unharmed.
+//! - **A name is durable once its folder is synced.** Until then, its creation, renaming or removal
+//!   may be undone. Changes to different names reach the disk in any order, even in one folder.
+//! - **A rename is atomic.** If it moves between folders, the new folder is the one to sync.
+//! - **A failed sync may have dropped the data,** and a second attempt may then report success.
+//!
+//! A process that is killed loses nothing, so the next one can see data that is not durable yet.
+//! Recovery must sync what it finds before it acts on it.
+
+mod helpers;
+mod real;
+pub mod sim;
+
+use std::fmt::Debug;
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use helpers::TempDir;
+pub use real::real;
+
+/// The most that a torn write can harm around itself, and the alignment of direct I/O.
+pub const BLOCK: usize = 4096;
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Open {
+    /// An existing file, for reading only.
+    Read,
+    /// A new file, for reading and writing. Fails if the name is taken.
+    CreateNew,
+    /// For reading and writing. The file is created if need be, and otherwise keeps its contents.
+    Write,
+    /// Like `Write`, but past the page cache where the file system allows. Offsets, lengths and
+    /// addresses of all reads and writes must be multiples of [`BLOCK`].
+    Direct,
+}
+
+/// A tree of files and folders. Each call blocks, and fails as its namesake in [`std::fs`] does.
+///
+/// What can be built from these calls is written once, as methods of `dyn Vfs`.
+pub trait Vfs: Debug + Send + Sync {
+    /// Opens a file.
+    fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>>;
+
+    /// The size of a file. For a folder it succeeds, with a number that means nothing.
+    fn size(&self, path: &Path) -> io::Result<u64>;
+
+    /// The names in a folder, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+
+    /// The absolute path, with no symbolic links.
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf>;
+
+    /// Creates a folder in one that exists.
+    fn create_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// Moves a file or folder, replacing the file or empty folder at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Gives a file a further name. Fails if `link` is taken.
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()>;
+
+    /// Removes one name of a file. Open handles go on working.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Removes a folder with all that is in it. This is not atomic.
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()>;
+
+    /// Makes the names in `dir` durable, but neither its own name nor its files' contents.
+    #[track_caller]
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// How many more bytes the disk that holds `dir` will take.
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+
+    /// A random number for a file's name or salt. A simulated disk draws it from its seed, so that
+    /// a failing test can be repeated.
+    fn nonce(&self) -> u64;
+}
+
+/// An open file. It has no cursor, so any number of threads can use it at once.
+pub trait File: Debug + Send + Sync {
+    /// Fills `buffer` from `offset` on. Fails if the file ends sooner.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes all of `bytes` at `offset`. After a failure, some of them may have been written.
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// The file's size.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Cuts the file, or extends it with zeros.
+    fn set_len(&self, size: u64) -> io::Result<()>;
+
+    /// Extends the file with zeros to at least `size`, and reserves the room, so that writes up to
+    /// there cannot find the disk full.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the contents and the size durable, but not the file's name.
+    #[track_caller]
+    fn sync(&self) -> io::Result<()>;
+
+    /// Takes an advisory lock, which lasts until [`Self::unlock`] or until this handle is dropped.
+    /// False if another handle has it.
+    fn try_lock(&self) -> io::Result<bool>;
+
+    /// Releases the lock, if this handle has it.
+    fn unlock(&self) -> io::Result<()>;
+}

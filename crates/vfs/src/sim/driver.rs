@@ -1,0 +1,112 @@
+//! Crash-consistency testing by exhaustion: one run for each operation at which a fault can strike.
+
+use std::sync::Arc;
+
+use super::{Fault, Restart, SimDisk};
+use crate::Vfs;
+
+/// How a workload or a recovery ended. An error is right only after an injected fault. Wrong data
+/// is never right, and is reported by a panic.
+pub type Outcome = Result<(), Box<dyn std::error::Error>>;
+
+const RESTARTS: [Restart; 4] = [
+    Restart::Kill,
+    Restart::PowerLoss { survival: 0.0 },
+    Restart::PowerLoss { survival: 0.5 },
+    Restart::PowerLoss { survival: 0.9 },
+];
+const FINAL_POWER_LOSSES: [Restart; 3] = [
+    Restart::PowerLoss { survival: 0.0 },
+    Restart::PowerLoss { survival: 0.3 },
+    Restart::PowerLoss { survival: 0.6 },
+];
+
+/// Runs `workload` on an empty disk, once for each [`Fault`] at each of its operations and once to
+/// its end, and follows each run with [`crash_during_recovery`]. Returns the number of recoveries.
+///
+/// The *model* says which states are right after a crash. The workload keeps it up to date: before
+/// a step it admits the step's result, and once the step is confirmed it rules out what came before.
+/// It should do the same on every run, and return at the first error.
+pub fn crash_at_every_operation<M: Clone>(
+    seed: u64,
+    model: &M,
+    workload: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
+    recover: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
+) -> u64 {
+    let _context = Context(format!("with seed {seed}"));
+    let mut recoveries = 0;
+    for fault in [Fault::Crash, Fault::Error, Fault::Full] {
+        at_every_operation(
+            fault,
+            || SimDisk::new(seed),
+            model,
+            &workload,
+            |disk, model| {
+                recoveries += crash_during_recovery(disk, model, &recover);
+            },
+        );
+    }
+    recoveries
+}
+
+/// Restarts `disk` after a kill and after several power losses, and crashes `recover` at each of
+/// its operations. Then the power fails, and `recover` must succeed. Returns the number of
+/// recoveries.
+///
+/// `recover` asserts that the model admits what it finds. If the program would act on that, it
+/// narrows the model to it. It should also do a little work, to show that the program can go on.
+pub fn crash_during_recovery<M: Clone>(
+    disk: &SimDisk,
+    model: &M,
+    recover: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
+) -> u64 {
+    let mut recoveries = 0;
+    for restart in RESTARTS {
+        let _context = Context(format!("after {restart:?}"));
+        let found = disk.restart(restart);
+        let copy = || found.restart(Restart::Kill);
+        at_every_operation(Fault::Crash, copy, model, &recover, |disk, model| {
+            for power_loss in FINAL_POWER_LOSSES {
+                let _context = Context(format!("after {power_loss:?}"));
+                let outcome = recover(&disk.restart(power_loss).vfs(), &mut model.clone());
+                outcome.expect("recovery succeeds on a disk with no fault");
+            }
+            recoveries += 1 + FINAL_POWER_LOSSES.len() as u64;
+        });
+    }
+    recoveries
+}
+
+/// Runs `work` with `fault` at its first operation, then at its second, and so on until it ends
+/// before the fault strikes. `follow_up` gets what each run leaves.
+fn at_every_operation<M: Clone>(
+    fault: Fault,
+    new_disk: impl Fn() -> SimDisk,
+    model: &M,
+    work: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
+    mut follow_up: impl FnMut(&SimDisk, &M),
+) {
+    for index in 0.. {
+        let _context = Context(format!("with {fault:?} planned for operation {index}"));
+        let (disk, mut model) = (new_disk(), model.clone());
+        disk.inject(fault, index);
+        let outcome = work(&disk.vfs(), &mut model);
+        let Some(operation) = disk.struck() else {
+            outcome.expect("it succeeds on a disk with no fault");
+            return follow_up(&disk, &model);
+        };
+        let _context = Context(format!("which struck: {operation}"));
+        follow_up(&disk, &model);
+    }
+}
+
+/// A step on the way to a failure. A panic prints those that it unwinds through, the latest first.
+struct Context(String);
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("  {}", self.0);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! A disk in memory that is as unkind as the [crate's rules](crate) allow, and a driver that
+//! crashes a workload on it at every operation.
+//!
+//! For mutation testing, the disk ignores the sync that is called from the `FILE:LINE` in the
+//! environment variable `ABREAST_SKIP_SYNC`. `scripts/mutate-syncs.sh` tries every sync that way.
+
+mod contents;
+mod driver;
+mod file;
+mod names;
+mod state;
+
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::panic::Location;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::Rng;
+
+pub use self::driver::{Outcome, crash_at_every_operation, crash_during_recovery};
+use self::file::SimFile;
+use self::names::Inode;
+use self::state::{Access, State};
+use crate::{File, Open, Vfs};
+
+/// What can go wrong at an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The process dies: this operation and all later ones fail and have no effect. It strikes only
+    /// at operations that change something, since a crash before a read is no different.
+    Crash,
+    /// This one operation fails. A write is left half done, and a sync drops some of its data.
+    Error,
+    /// The disk is full from this change on, until something is removed.
+    Full,
+}
+
+/// How the next process comes to start.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Restart {
+    /// The last one was killed. What it had not synced is still there, and still not durable.
+    Kill,
+    /// The machine lost power.
+    PowerLoss {
+        /// The chance, from 0 to 1, that each unsynced block or name has reached the disk.
+        survival: f64,
+    },
+}
+
+/// A simulated disk, as one process sees it. Clones are handles of the same disk.
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+impl SimDisk {
+    /// An empty disk with a tebibyte of room. The seed decides all that is left to chance.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(State::new(seed).into()))
+    }
+
+    /// The handle for the code under test.
+    pub fn vfs(&self) -> Arc<dyn Vfs> {
+        Arc::new(self.clone())
+    }
+
+    /// Sets how many bytes the files may take together.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// Lets so many operations pass, and has `fault` strike the next.
+    pub fn inject(&self, fault: Fault, after: u64) {
+        self.0.lock().planned = Some((fault, after));
+    }
+
+    /// The operation that the injected fault struck, if it has come to that.
+    pub fn struck(&self) -> Option<String> {
+        self.0.lock().struck.clone()
+    }
+
+    /// What a new process would find after a restart at this moment: a disk of its own, with no
+    /// faults, locks or limit on its room. This one goes on unchanged, so one crash can be followed
+    /// up in many ways, and no thread of the old process can write to the new one's disk.
+    pub fn restart(&self, how: Restart) -> Self {
+        Self(Arc::new(self.0.lock().restart(how).into()))
+    }
+
+    /// Begins an operation, unless a fault stops it.
+    fn begin(&self, access: Access, verb: &str, path: &Path) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        state.admit(access, verb, path).map(|()| state)
+    }
+
+    fn remove(&self, path: &Path, is_dir: bool) -> io::Result<()> {
+        let mut state = self.begin(Access::Change, "remove", path)?;
+        state.check_replaceable(state.names.find(path)?, is_dir)?;
+        let slot = state.names.slot(path)?;
+        state.names.change(Some(slot), None);
+        Ok(())
+    }
+}
+
+impl Vfs for SimDisk {
+    fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
+        let mut state = self.0.lock();
+        let found = state.names.find(path);
+        let creates = how == Open::CreateNew || (how != Open::Read && found.is_err());
+        state.admit(if creates { Access::Change } else { Access::Read }, "open", path)?;
+        match if creates { state.create(path, Inode::File)? } else { found? } {
+            Inode::Dir(_) => Err(ErrorKind::IsADirectory.into()),
+            inode => Ok(Box::new(SimFile::new(self.clone(), inode, path, how))),
+        }
+    }
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        let state = self.begin(Access::Read, "size", path)?;
+        Ok(state.size(state.names.find(path)?))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let names = &self.begin(Access::Read, "list", dir)?.names;
+        Ok(names.entries(names.find_dir(dir)?).map(|(name, _)| name.clone()).collect())
+    }
+
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        self.begin(Access::Read, "canonicalize", path)?.names.find(path)?;
+        Ok(Path::new("/").join(names::parts(path).collect::<PathBuf>()))
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.begin(Access::Change, "create", dir)?.create(dir, Inode::Dir).map(drop)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.begin(Access::Change, "rename to", to)?;
+        let inode = state.names.find(from)?;
+        let (from, to) = (state.names.slot(from)?, state.names.slot(to)?);
+        match state.names.get(&to) {
+            Some(replaced) if replaced == inode => return Ok(()),
+            Some(replaced) => state.check_replaceable(replaced, matches!(inode, Inode::Dir(_)))?,
+            None => {}
+        }
+        state.names.change(Some(from), Some((to, inode)));
+        Ok(())
+    }
+
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        let mut state = self.begin(Access::Change, "link", link)?;
+        match state.names.find(original)? {
+            Inode::Dir(_) => Err(ErrorKind::PermissionDenied.into()),
+            file => state.add_name(link, file),
+        }
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.remove(path, false)
+    }
+
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
+        for path in self.list(dir)?.iter().map(|name| dir.join(name)) {
+            let is_dir = self.0.lock().names.find_dir(&path).is_ok();
+            if is_dir { self.remove_dir_all(&path)? } else { self.remove_file(&path)? }
+        }
+        self.remove(dir, true)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        if !is_skipped(Location::caller()) {
+            let names = &mut self.begin(Access::Change, "sync", dir)?.names;
+            names.sync(names.find_dir(dir)?);
+        }
+        Ok(())
+    }
+
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
+        Ok(self.begin(Access::Read, "measure", dir)?.free_bytes())
+    }
+
+    fn nonce(&self) -> u64 {
+        self.0.lock().rng.random()
+    }
+}
+
+impl fmt::Debug for SimDisk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("SimDisk").finish_non_exhaustive()
+    }
+}
+
+/// Whether mutation testing has taken out the sync that is called from `caller`.
+fn is_skipped(caller: &Location<'_>) -> bool {
+    static SKIPPED: LazyLock<Option<String>> =
+        LazyLock::new(|| std::env::var("ABREAST_SKIP_SYNC").ok());
+    SKIPPED.as_ref().is_some_and(|site| *site == format!("{}:{}", caller.file(), caller.line()))
+}
