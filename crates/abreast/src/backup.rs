@@ -1,7 +1,6 @@
 //! `abreast backup`, `abreast check-backup` and `abreast restore`.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -67,14 +66,15 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             println!("Saved in {}, and checked.", folder.display());
         }
         Command::CheckBackup { folder } => {
-            let manifest = Manifest::read(&folder)?;
+            let manifest = Manifest::read(&abreast_vfs::real(), &folder)?;
             manifest.check(&folder)?;
             describe(&manifest);
             println!("The backup is whole.");
         }
         Command::Restore { folder, dir, members, coordinator } => {
             let first = members[0].0.clone();
-            describe(&abreast_cluster::restore(&folder, &dir, coordinator.url()?, members)?);
+            let (vfs, url) = (abreast_vfs::real(), coordinator.url()?);
+            describe(&abreast_cluster::restore(&vfs, &folder, &dir, url, members)?);
             println!(
                 "Restored and checked. Start {first} on that folder, and the rest on empty ones."
             );
@@ -88,23 +88,15 @@ fn back_up(mut node: Connection, folder: &Path, rate: ByteSize) -> anyhow::Resul
     let json: String = redis::cmd("ABREAST").arg("BACKUP").query(&mut node).map_err(explain)?;
     let manifest: Manifest = serde_json::from_str(&json)?;
     node.set_read_timeout(Some(CHUNK_WITHIN))?;
-    for (name, size) in manifest.files() {
-        let mut file = File::create_new(folder.join(name))?;
-        let mut offset = 0;
-        while offset < size {
-            let began = Instant::now();
-            let read = redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
-            let chunk: Vec<u8> = read.map_err(explain)?;
-            ensure!(!chunk.is_empty(), "the node's copy of {name} ends early");
-            file.write_all(&chunk)?;
-            offset += chunk.len() as u64;
-            let due = Duration::from_secs_f64(chunk.len() as f64 / rate.as_u64() as f64);
-            std::thread::sleep(due.saturating_sub(began.elapsed()));
-        }
-        file.sync_all()?;
-    }
-    drop(node);
-    manifest.finish(folder)?;
+    let mut due = Instant::now();
+    manifest.save(&abreast_vfs::real(), folder, move |name, offset| {
+        std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        let began = Instant::now();
+        let read = redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);
+        let chunk: Vec<u8> = read.map_err(explain)?;
+        due = began + Duration::from_secs_f64(chunk.len() as f64 / rate.as_u64() as f64);
+        anyhow::Ok(chunk)
+    })?;
     Ok(manifest)
 }
 

@@ -85,10 +85,7 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<(Str
         let member = |i| Ok((format!("n{i}"), free_address(args.port + i + PEER_OFFSET)?));
         let members = (0..=args.backups.unwrap_or(3)).map(member);
         let members: Vec<_> = members.collect::<anyhow::Result<_>>()?;
-        let draft = path.with_extension("new");
-        fs::write(&draft, serde_json::to_vec(&members)?)?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(draft, &path)?;
+        abreast_vfs::real().write_atomically(&path, &serde_json::to_vec(&members)?)?;
     }
     let members: Vec<(String, String)> = serde_json::from_slice(&fs::read(path)?)?;
     let backups = members.len() - 1;

@@ -6,17 +6,16 @@
 //! goes with the files. It is one that the primary also found, and it is worked out again from the
 //! files after they are fetched and after they are restored.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Mark, Position, Writer, sync_dir};
+use abreast_log::{Mark, Position, Writer};
 use abreast_replication::Name;
 use abreast_store::Digest;
+use abreast_vfs::{File, Open, TempDir, Vfs};
 use serde::{Deserialize, Serialize};
-use tempfile::TempDir;
 
 use crate::folder::{Folder, read_json, write_json};
 use crate::shared::Shared;
@@ -77,9 +76,9 @@ pub struct Manifest {
 
 impl Manifest {
     /// Reads the manifest of the backup in `dir`.
-    pub fn read(dir: &Path) -> Result<Self, BackupError> {
+    pub fn read(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, BackupError> {
         let path = dir.join(MANIFEST);
-        match read_json::<Self>(&path)?.ok_or(BackupError::Unfinished)? {
+        match read_json::<Self>(vfs, &path)?.ok_or(BackupError::Unfinished)? {
             manifest if manifest.format == FORMAT => Ok(manifest),
             _ => Err(Error::Format(path.display().to_string()).into()),
         }
@@ -103,11 +102,43 @@ impl Manifest {
         )))
     }
 
-    /// Makes the synced files in `dir` a backup, if they pass the check.
-    pub fn finish(&self, dir: &Path) -> Result<(), BackupError> {
-        self.check(dir)?;
-        write_json(&dir.join(MANIFEST), self)?;
-        Ok(dir.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)?)
+    /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
+    /// of a file from an offset on, as [`Backup::read`] does.
+    pub fn save<E: From<BackupError>>(
+        &self,
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        self.copy_files(vfs, dir, fetch)?;
+        let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
+        Ok(finish.map_err(BackupError::from)?)
+    }
+
+    /// Copies the files into `dir`, durably, and checks them.
+    fn copy_files<E: From<BackupError>>(
+        &self,
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        mut fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        for (name, size) in self.files() {
+            let file = vfs.open(&dir.join(name), Open::CreateNew).map_err(BackupError::from)?;
+            let mut offset = 0;
+            while offset < size {
+                let chunk = fetch(name, offset)?;
+                if chunk.is_empty() {
+                    return Err(BackupError::Damaged(format!("{name} ends early")).into());
+                }
+                file.write_all_at(&chunk, offset).map_err(BackupError::from)?;
+                offset += chunk.len() as u64;
+            }
+            file.sync().map_err(BackupError::from)?;
+        }
+        // Its source need not be kept for as long as the check takes.
+        drop(fetch);
+        vfs.sync_dir(dir).map_err(BackupError::from)?;
+        Ok(self.check(dir)?)
     }
 }
 
@@ -116,6 +147,7 @@ impl Manifest {
 pub struct Backup {
     /// What it holds.
     pub manifest: Manifest,
+    vfs: Arc<dyn Vfs>,
     links: Links,
 }
 
@@ -123,11 +155,14 @@ impl Backup {
     /// The next bytes of one of the manifest's files. It waits for the disk.
     pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
         self.manifest.files().find(|file| file.0 == name).ok_or(io::ErrorKind::NotFound)?;
-        let mut file = File::open(self.links.dir().join(name))?;
-        file.seek(SeekFrom::Start(offset))?;
-        let mut chunk = Vec::with_capacity(CHUNK_SIZE as usize);
-        file.take(CHUNK_SIZE).read_to_end(&mut chunk).map(|_| chunk)
+        read_chunk(&*self.vfs.open(&self.links.dir().join(name), Open::Read)?, offset)
     }
+}
+
+/// Empty at the end of the file.
+fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
+    let mut chunk = vec![0; file.size()?.saturating_sub(offset).min(CHUNK_SIZE) as usize];
+    file.read_exact_at(&mut chunk, offset).map(|()| chunk)
 }
 
 /// A scratch folder of hard links. It is None only while it is dropped.
@@ -161,7 +196,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             let (digest, confirmed_by) =
                 confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
             let manifest = Manifest { format: FORMAT, mark, digest, confirmed_by, files };
-            return Ok(Backup { manifest, links });
+            return Ok(Backup { manifest, vfs: Arc::clone(shared.folder.vfs()), links });
         }
     }
     Err(BackupError::NoCheckpoint)
@@ -182,11 +217,9 @@ fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
         std::thread::sleep(Duration::from_millis(1));
     }
     let mark = store().export(&links.dir()).map_err(Error::from)?;
-    let describe = |entry: io::Result<fs::DirEntry>| {
-        let entry = entry?;
-        Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
-    };
-    let files = fs::read_dir(links.dir())?.map(describe).collect::<io::Result<_>>()?;
+    let (vfs, dir) = (shared.folder.vfs(), links.dir());
+    let describe = |name| vfs.size(&dir.join(&name)).map(|size| (name, size));
+    let files = vfs.list(&dir)?.into_iter().map(describe).collect::<io::Result<_>>()?;
     Ok((links, mark, files))
 }
 
@@ -204,34 +237,33 @@ fn confirm(found: Verification, own: Name, primary: Name) -> Option<(Digest, Vec
 /// first member's data folder, and the others copy from that member when they start.
 /// Blocks, and must not be called from a runtime's thread.
 pub fn restore(
+    vfs: &Arc<dyn Vfs>,
     backup: &Path,
     dir: &Path,
     url: Url,
     members: Vec<(String, String)>,
 ) -> Result<Manifest, BackupError> {
-    let manifest = Manifest::read(backup)?;
+    let manifest = Manifest::read(vfs, backup)?;
     let mut config = coordination::first_config(members)?;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
     config.epoch_ids.insert(manifest.mark.epoch, manifest.mark.epoch_id);
     coordination::ensure_vacant(&url)?;
-    if fs::read_dir(dir).is_ok_and(|mut entries| entries.any(|entry| !is_debris(entry))) {
+    if vfs.exists(dir)? && !vfs.list(dir)?.iter().all(|name| is_debris(name)) {
         return Err(BackupError::NotEmpty);
     }
-    let folder = Folder::lock(dir)?;
-    let copy = TempDir::new_in(dir)?;
-    for (name, _) in manifest.files() {
-        let mut original = File::open(backup.join(name))
-            .map_err(|error| BackupError::Damaged(format!("{name}: {error}")))?;
-        let mut file = File::create_new(copy.path().join(name))?;
-        io::copy(&mut original, &mut file).and_then(|_| file.sync_all())?;
-    }
-    sync_dir(copy.path())?;
-    manifest.check(copy.path())?;
+    let folder = Folder::lock(vfs, dir)?;
+    let copy = TempDir::new_in(vfs, dir)?;
+    manifest.copy_files(vfs, copy.path(), |name, offset| {
+        let file = vfs.open(&backup.join(name), Open::Read);
+        let chunk = file.and_then(|file| read_chunk(&*file, offset));
+        chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
+    })?;
 
     folder.claim(config.cluster, config.members[0].name)?;
     folder.swap_store(copy.path())?;
-    let log = Writer::open(&folder.log(), Tuning::default().segment_bytes);
+    let log =
+        Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
     log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
     // The cluster comes last, so that it never exists without its data.
     coordination::create(url, config)?;
@@ -239,8 +271,8 @@ pub fn restore(
 }
 
 /// What a new filesystem has in it, or a restore that was refused has left.
-fn is_debris(entry: io::Result<fs::DirEntry>) -> bool {
-    entry.is_ok_and(|entry| entry.file_name() == "lost+found" || entry.file_name() == "lock")
+fn is_debris(name: &str) -> bool {
+    name == "lost+found" || name == "lock"
 }
 
 #[cfg(test)]

@@ -75,7 +75,7 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
     let verdict = shared.outlets.digests.lock().judge(primary);
     let verdict = match verdict {
         // A node that keeps going wrong would be rebuilt for ever, and fill its disk.
-        StoreHealth::Wrong if shared.folder.has_kept_store() => StoreHealth::Suspect,
+        StoreHealth::Wrong if shared.folder.has_kept_store()? => StoreHealth::Suspect,
         verdict => verdict,
     };
     match (health(shared.name), verdict) {

@@ -43,7 +43,7 @@ impl Node {
     /// Blocks, for as long as the coordinator is down, and must not be called from a runtime's thread.
     pub fn start(options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let folder = Folder::lock(&options.dir)?;
+        let folder = Folder::lock(&options.vfs, &options.dir)?;
         let listener = TcpListener::bind(&options.peer_listen)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
@@ -58,7 +58,7 @@ impl Node {
             client_address: options.client_address.clone(),
             history: outline(&writer.log().history()),
             checkpoint: store.checkpointed().position,
-            damaged: folder.has_loss(),
+            damaged: folder.has_loss()?,
             store: folder.health()?,
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use abreast_vfs::Vfs;
+
 use crate::{PeerTls, Secret, Timing, Url};
 
 /// What [`Node::start`](crate::Node::start) needs to know.
@@ -15,6 +17,8 @@ pub struct Options {
     pub name: String,
     /// The data folder. It is created if need be.
     pub dir: PathBuf,
+    /// The disk that it is on: [`abreast_vfs::real`], except in tests.
+    pub vfs: Arc<dyn Vfs>,
     /// `HOST:PORT` to listen on for peers.
     pub peer_listen: String,
     /// `HOST:PORT` at which clients reach this node.

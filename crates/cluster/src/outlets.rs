@@ -41,7 +41,7 @@ impl Outlets {
                 on_event,
             )
         };
-        if !folder.is_store_condemned() {
+        if !folder.is_store_condemned()? {
             match open() {
                 Err(error) if error.is_damage() => tracing::error!("{error}"),
                 opened => return Ok(opened?),

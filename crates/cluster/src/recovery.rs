@@ -92,6 +92,11 @@ impl Recovery<'_> {
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
         let segment_bytes = self.options.tuning.segment_bytes;
-        Writer::open_after(&self.folder.log(), segment_bytes, checkpoint.position)
+        Writer::open_after(
+            self.folder.vfs(),
+            &self.folder.log(),
+            segment_bytes,
+            checkpoint.position,
+        )
     }
 }

@@ -1,25 +1,28 @@
 //! The value in a folder, with one file for each version that it has had, named by its number.
 //!
-//! A swap writes a draft, and renames it to the next number unless that name is taken. There is no
+//! A swap writes a draft, and links it to the next number, which fails if that is taken. There is no
 //! lock, because a node that froze while holding one would stop the election that replaces it.
 //! For the same reason old versions stay: the frozen node may still be about to take their names.
 //! They are small, and a failover adds only a few.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use abreast_vfs::{Open, Vfs};
 use tokio::task::spawn_blocking;
 
 use crate::{Failure, Swap, Version, Versioned};
 
 #[derive(Clone, Debug)]
-pub(crate) struct Folder(PathBuf);
+pub(crate) struct Folder {
+    vfs: Arc<dyn Vfs>,
+    dir: PathBuf,
+}
 
 impl Folder {
-    pub(crate) fn new(path: &Path) -> Self {
-        Self(path.to_owned())
+    pub(crate) fn new(vfs: Arc<dyn Vfs>, dir: &Path) -> Self {
+        Self { vfs, dir: dir.to_owned() }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Versioned>, Failure> {
@@ -33,18 +36,15 @@ impl Folder {
     }
 
     fn load(&self) -> io::Result<Option<Versioned>> {
-        let entries = match fs::read_dir(&self.0) {
+        let names = match self.vfs.list(&self.dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            entries => entries?,
+            names => names?,
         };
-        let mut newest = None;
-        for entry in entries {
-            newest = newest.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()));
-        }
+        let newest = names.iter().filter_map(|name| name.parse().ok()).max();
         let Some(version) = newest.map(Version) else { return Ok(None) };
-        // The writer may not have synced its rename yet, and nobody may act on what could be undone.
-        sync(&self.0)?;
-        Ok(Some(Versioned { version, value: fs::read(self.path_of(version))? }))
+        // The writer may not have synced its link yet, and nobody may act on what could be undone.
+        self.vfs.sync_dir(&self.dir)?;
+        Ok(Some(Versioned { version, value: self.vfs.read(&self.path_of(version))? }))
     }
 
     fn replace(&self, expected: Version, value: &[u8]) -> io::Result<Swap> {
@@ -53,17 +53,15 @@ impl Folder {
             return Ok(Swap::Conflict(current));
         }
         if expected == Version::ABSENT {
-            fs::create_dir_all(&self.0)?;
-            self.0.parent().map_or(Ok(()), sync)?;
+            self.vfs.ensure_dir(&self.dir)?;
         }
-        let as_umask_allows = Permissions::from_mode(0o666);
-        let mut draft =
-            tempfile::Builder::new().permissions(as_umask_allows).tempfile_in(&self.0)?;
-        draft.write_all(value)?;
-        draft.as_file().sync_all()?;
+        let draft = self.dir.join(format!(".tmp{:016x}", self.vfs.nonce()));
         let version = Version(expected.0 + 1);
-        match draft.persist_noclobber(self.path_of(version)).map_err(io::Error::from) {
-            Ok(_) => sync(&self.0).map(|()| Swap::Done(version)),
+        let published = self.publish(&draft, value, version);
+        // A draft that stays does no harm, since its name is not a number.
+        let _ = self.vfs.remove_file(&draft);
+        match published {
+            Ok(()) => self.vfs.sync_dir(&self.dir).map(|()| Swap::Done(version)),
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 self.load().map(Swap::Conflict)
             }
@@ -71,11 +69,14 @@ impl Folder {
         }
     }
 
-    fn path_of(&self, version: Version) -> PathBuf {
-        self.0.join(version.0.to_string())
+    fn publish(&self, draft: &Path, value: &[u8], version: Version) -> io::Result<()> {
+        let file = self.vfs.open(draft, Open::CreateNew)?;
+        file.write_all_at(value, 0)?;
+        file.sync()?;
+        self.vfs.hard_link(draft, &self.path_of(version))
     }
-}
 
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    fn path_of(&self, version: Version) -> PathBuf {
+        self.dir.join(version.0.to_string())
+    }
 }

@@ -72,7 +72,7 @@ impl Coordinator {
     /// Does no I/O.
     pub fn new(url: Url) -> Self {
         let backend = match &url {
-            Url::File(path) => Backend::File(file::Folder::new(path)),
+            Url::File(path) => Backend::File(file::Folder::new(abreast_vfs::real(), path)),
             Url::Etcd { endpoints, cluster, tls } => {
                 Backend::Etcd(etcd::Etcd::new(endpoints, cluster, tls.as_deref()).into())
             }

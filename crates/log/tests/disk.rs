@@ -79,7 +79,9 @@ fn the_log_behind_the_checkpoint_is_checked_only_when_it_is_read() {
     // Three segments, of six records each.
     fill(dir.path(), SMALL_SEGMENTS, 9);
     flip(&files(dir.path())[1], 2 * BLOCK);
-    let open = |checkpoint| Writer::open_after(dir.path(), SMALL_SEGMENTS, Position(checkpoint));
+    let open = |checkpoint| {
+        Writer::open_after(&abreast_vfs::real(), dir.path(), SMALL_SEGMENTS, Position(checkpoint))
+    };
     assert!(matches!(open(10), Err(DiskError::Damaged { .. })));
     let writer = open(12).unwrap();
     assert!(matches!(writer.log().read(Position(8)), Err(DiskError::Damaged { .. })));
@@ -175,7 +177,7 @@ proptest! {
                 }
                 Step::Reopen(at) => {
                     let checkpoint = at.get(&ends).position;
-                    writer = Writer::open_after(dir.path(), SMALL_SEGMENTS, checkpoint).unwrap();
+                    writer = Writer::open_after(&abreast_vfs::real(), dir.path(), SMALL_SEGMENTS, checkpoint).unwrap();
                 }
             }
             let history = writer.log().history();

@@ -1,13 +1,13 @@
 //! The receiving end, which checks the files and puts them in the store's place.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Mark, Position, sync_dir};
+use abreast_log::{Mark, Position};
 use abreast_replication::{Input, Install, StreamId};
+use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
 use crate::link::Link;
@@ -60,13 +60,14 @@ async fn take_rounds(
     dir: &Path,
 ) -> io::Result<Mark> {
     let (mut rounds, mut held, mut whole) = (0, 0, None);
+    let vfs = shared.folder.vfs();
     loop {
         // Whatever comes now, but for the order to install, changes the files.
         match (link.receiver.receive().await?, whole.take()) {
             (Part::Obsolete(name), _) => {
                 let path = plain_file(dir, &name)?;
-                held -= path.metadata()?.len();
-                fs::remove_file(path)?;
+                held -= vfs.size(&path)?;
+                vfs.remove_file(&path)?;
             }
             (Part::Begin(position, bytes), _) => {
                 check_offer(shared, position, bytes, held)?;
@@ -77,7 +78,7 @@ async fn take_rounds(
                 held += save_file(shared, stream, link, &plain_file(dir, &name)?, size).await?;
             }
             (Part::End(mark), _) => {
-                sync_dir(dir)?;
+                vfs.sync_dir(dir)?;
                 rounds += 1;
                 if !keep_alive(shared, stream, is_whole(dir, mark, rounds == 1)).await? {
                     link.sender.send(&Receipt::Damaged).await?;
@@ -118,18 +119,18 @@ async fn save_file(
     path: &Path,
     size: u64,
 ) -> io::Result<u64> {
-    let mut file = File::create_new(path)?;
+    let file = shared.folder.vfs().open(path, Open::CreateNew)?;
     let mut written = 0;
     while written < size {
         let chunk = shared.receive_frame(stream, &mut link.receiver).await?.data()?;
-        file.write_all(&chunk)?;
+        file.write_all_at(&chunk, written)?;
         shared.handle(Input::StreamProgress(stream));
         written += chunk.len() as u64;
         if written % SYNC_SIZE == 0 {
-            file.sync_data()?;
+            file.sync()?;
         }
     }
-    file.sync_all().map(|()| written)
+    file.sync().map(|()| written)
 }
 
 /// The sender only copies its files, and may not know that they have rotted. So the first round

@@ -1,8 +1,7 @@
 //! The sending end, and its pace.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +9,7 @@ use std::time::Duration;
 use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
 use abreast_store::Store;
+use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
 use crate::clock;
@@ -96,15 +96,15 @@ async fn send_round(
     let scratch = shared.folder.scratch()?;
     let dir = scratch.path().join("checkpoint");
     let mark = store.export(&dir).map_err(io::Error::other)?;
-    let names = fs::read_dir(&dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
-    let mut new = names.collect::<io::Result<BTreeSet<String>>>()?;
+    let vfs = shared.folder.vfs();
+    let mut new = BTreeSet::from_iter(vfs.list(&dir)?);
     for name in std::mem::replace(held, new.clone()) {
         match name.ends_with(".sst") && new.remove(&name) {
-            true => fs::remove_file(dir.join(name))?,
+            true => vfs.remove_file(&dir.join(name))?,
             false => link.sender.send(&Part::Obsolete(name)).await?,
         }
     }
-    let sizes = new.iter().map(|name| Ok(dir.join(name).metadata()?.len()));
+    let sizes = new.iter().map(|name| vfs.size(&dir.join(name)));
     let (rate, total) = (shared.options.tuning.rebuild_rate, sizes.sum::<io::Result<u64>>()?);
     link.sender.send(&Part::Begin(mark.position, total)).await?;
     link.receiver.receive::<Receipt>().await?;
@@ -114,7 +114,7 @@ async fn send_round(
         send_file(shared, link, (&path, name), mark, &mut pace).await?;
         // Now it need take no room once the store has merged it away. No sooner: the store cuts
         // pieces off such a file, even an open one, unless it has another name.
-        fs::remove_file(path)?;
+        vfs.remove_file(&path)?;
     }
     link.sender.send(&Part::End(mark)).await?;
     Ok(mark)
@@ -127,14 +127,14 @@ async fn send_file(
     mark: Mark,
     pace: &mut Pace,
 ) -> io::Result<()> {
-    let mut file = File::open(path)?;
-    let size = file.metadata()?.len();
+    let file = shared.folder.vfs().open(path, Open::Read)?;
+    let size = file.size()?;
     link.sender.send(&Part::File { name, size }).await?;
     let mut chunk = vec![0; CHUNK_SIZE.min(size) as usize];
     for offset in (0..size).step_by(CHUNK_SIZE as usize) {
         let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
         let began = clock::now();
-        file.read_exact(chunk)?;
+        file.read_exact_at(chunk, offset)?;
         link.sender.send_data(chunk).await?;
         let allotted = pace.allot(chunk.len() as u64, shared.tail.log.bytes_after(mark.position));
         // With no lease there are no writes to spare, and they may be waiting for this.

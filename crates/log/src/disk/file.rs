@@ -1,34 +1,28 @@
 //! Files that are read and written in whole blocks, past the page cache where the system allows.
 
-use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use abreast_vfs::{File, Open, Vfs};
 use bytes::Bytes;
-use rustix::fs::OFlags;
 
-/// Offsets, lengths and addresses of all reads and writes are multiples of this.
+/// Offsets, lengths and addresses of all reads and writes are multiples of this. It is part of the
+/// format, so it does not follow the disk's.
 pub(super) const BLOCK: usize = 4096;
+const _: () = assert!(BLOCK.is_multiple_of(abreast_vfs::BLOCK));
 
 #[derive(Debug)]
-pub(super) struct BlockFile(File);
+pub(super) struct BlockFile(Box<dyn File>);
 
 impl BlockFile {
     /// Opens the file, or creates it.
-    pub(super) fn open(path: &Path) -> io::Result<Self> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(false);
-        let file = match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path),
-            opened => opened,
-        };
-        file.map(Self)
+    pub(super) fn open(vfs: &dyn Vfs, path: &Path) -> io::Result<Self> {
+        vfs.open(path, Open::Direct).map(Self)
     }
 
     /// The size of the whole blocks in the file.
     pub(super) fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len() / BLOCK as u64 * BLOCK as u64)
+        Ok(self.0.size()? / BLOCK as u64 * BLOCK as u64)
     }
 
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
@@ -38,14 +32,14 @@ impl BlockFile {
         Ok(Bytes::from(bytes).slice(skip..skip + len))
     }
 
-    /// Writes `blocks`, which come from [`aligned`], and syncs them.
-    pub(super) fn write_durably(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(blocks, offset)?;
-        self.sync()
+    /// Writes `blocks`, which come from [`aligned`].
+    pub(super) fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(blocks, offset)
     }
 
+    #[track_caller]
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync()
     }
 }
 
@@ -56,9 +50,4 @@ pub(super) fn aligned(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
     }
     let skip = buffer.as_ptr().align_offset(BLOCK);
     &mut buffer[skip..skip + len]
-}
-
-/// Makes the names in `dir` durable.
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }

@@ -22,15 +22,15 @@ mod spares;
 mod writer;
 
 use std::collections::VecDeque;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io};
 
+use abreast_vfs::Vfs;
 use parking_lot::Mutex;
 
 use self::file::BlockFile;
-pub use self::file::sync_dir;
 use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, Mark, Position};
@@ -83,6 +83,7 @@ impl History {
 /// The synced part of the log.
 #[derive(Debug)]
 pub struct Log {
+    vfs: Arc<dyn Vfs>,
     dir: PathBuf,
     /// Never empty. Each starts where the one before ends. Not held across I/O.
     segments: Mutex<VecDeque<Segment>>,
@@ -228,7 +229,7 @@ impl Log {
         let _removing = self.removing.lock();
         // One a call, since the disk may take a while over each.
         let needless = self.spares.lock().take_needless(Instant::now());
-        needless.map_or(Ok(()), fs::remove_file)?;
+        needless.map_or(Ok(()), |path| self.vfs.remove_file(&path))?;
         loop {
             let too_large = self.bytes_after(Position::ZERO) > max_bytes;
             let limit = if too_large { at_most } else { through.min(at_most) };
@@ -247,12 +248,12 @@ impl Log {
         let path = segment_path(&self.dir, segment.start);
         // Out of `segments` it gains no readers. One that it has must not see it overwritten.
         if Arc::strong_count(&segment.file) > 1 || !self.spares.lock().has_room() {
-            fs::remove_file(path)?;
-            return sync_dir(&self.dir);
+            self.vfs.remove_file(&path)?;
+            return self.vfs.sync_dir(&self.dir);
         }
         let spare = spare_path(&self.dir, segment.salt);
-        fs::rename(path, &spare)?;
-        sync_dir(&self.dir)?;
+        self.vfs.rename(&path, &spare)?;
+        self.vfs.sync_dir(&self.dir)?;
         self.spares.lock().add(spare, Instant::now());
         Ok(())
     }

@@ -1,8 +1,10 @@
 //! Finds out, on opening, what the files hold.
 
 use std::collections::VecDeque;
-use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
+
+use abreast_vfs::Vfs;
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{SegmentHeader, VERSION, decode_group, decode_group_header};
@@ -10,20 +12,21 @@ use super::{DiskError, Segment, segment_path};
 use crate::{Mark, Position};
 
 /// The files in `dir` whose names end in `extension`, in the order of their names.
-pub(super) fn list(dir: &Path, extension: &str) -> Result<Vec<PathBuf>, DiskError> {
-    let mut paths =
-        fs::read_dir(dir)?.map(|e| Ok(e?.path())).collect::<Result<Vec<_>, DiskError>>()?;
-    paths.retain(|path| path.extension().is_some_and(|found| found == extension));
-    paths.sort();
-    Ok(paths)
+pub(super) fn list(vfs: &dyn Vfs, dir: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let paths = vfs.list(dir)?.into_iter().map(|name| dir.join(name));
+    Ok(paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect())
 }
 
 /// Checks every header, and every segment with records after `checkpoint`. It goes newest first,
 /// since each segment says where the one before ends.
-pub(super) fn scan(dir: &Path, checkpoint: Position) -> Result<VecDeque<Segment>, DiskError> {
+pub(super) fn scan(
+    vfs: &dyn Vfs,
+    dir: &Path,
+    checkpoint: Position,
+) -> Result<VecDeque<Segment>, DiskError> {
     let mut segments = VecDeque::<Segment>::new();
-    for path in list(dir, "log")?.iter().rev() {
-        let mut segment = open_segment(dir, path)?;
+    for path in list(vfs, dir, "log")?.iter().rev() {
+        let mut segment = open_segment(vfs, dir, path)?;
         match segments.front().map(|next| next.start) {
             // Only its groups tell where an epoch begins in a segment.
             Some(end) if end.position <= checkpoint && end.epoch == segment.start.epoch => {
@@ -39,9 +42,9 @@ pub(super) fn scan(dir: &Path, checkpoint: Position) -> Result<VecDeque<Segment>
 }
 
 /// Reads only the header.
-fn open_segment(dir: &Path, path: &Path) -> Result<Segment, DiskError> {
+fn open_segment(vfs: &dyn Vfs, dir: &Path, path: &Path) -> Result<Segment, DiskError> {
     let damaged = || DiskError::Damaged { path: path.to_owned(), offset: 0 };
-    let file = BlockFile::open(path)?;
+    let file = BlockFile::open(vfs, path)?;
     let block = file.read(0, BLOCK.min(file.size()? as usize))?;
     let SegmentHeader { version, salt, start } =
         SegmentHeader::decode(&block).ok_or_else(damaged)?;

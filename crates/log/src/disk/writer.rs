@@ -1,12 +1,13 @@
 //! Everything that changes the end of the log.
 
-use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io};
 
-use super::file::{BLOCK, BlockFile, aligned, sync_dir};
+use abreast_vfs::Vfs;
+
+use super::file::{BLOCK, BlockFile, aligned};
 use super::format::{SegmentHeader, VERSION, encode_group, group_size};
 use super::spares::Spares;
 use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
@@ -31,28 +32,30 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Opens the log in `dir`, or creates an empty one. A torn end is dropped.
+    /// Opens the log in `dir` on the real disk, or creates an empty one. A torn end is dropped.
     /// A new segment is begun whenever the last has reached `segment_bytes`.
     pub fn open(dir: &Path, segment_bytes: u64) -> Result<Self, DiskError> {
-        Self::open_after(dir, segment_bytes, Position::ZERO)
+        Self::open_after(&abreast_vfs::real(), dir, segment_bytes, Position::ZERO)
     }
 
-    /// The same, but damage up to `checkpoint` may go unnoticed until that part is read. So the
+    /// The same on any disk, but damage up to `checkpoint` may go unnoticed until that part is read. So the
     /// time that this takes does not grow with the log that is kept behind the checkpoint.
     pub fn open_after(
+        vfs: &Arc<dyn Vfs>,
         dir: &Path,
         segment_bytes: u64,
         checkpoint: Position,
     ) -> Result<Self, DiskError> {
-        fs::create_dir_all(dir)?;
+        vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
-        sync_dir(dir)?;
-        let segments = recover::scan(dir, checkpoint)?;
+        vfs.sync_dir(dir)?;
+        let segments = recover::scan(&**vfs, dir, checkpoint)?;
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
+            vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
             segments: segments.into(),
-            spares: Spares::new(recover::list(dir, "spare")?, Instant::now()).into(),
+            spares: Spares::new(recover::list(&**vfs, dir, "spare")?, Instant::now()).into(),
             removing: Default::default(),
         });
         let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
@@ -117,8 +120,8 @@ impl Writer {
             let first = log.history().start;
             writer.remove_segments_from(first.position.next())?;
             // A crash from here on leaves no segment, which is read as the empty log.
-            fs::remove_file(segment_path(&log.dir, first))?;
-            sync_dir(&log.dir)?;
+            log.vfs.remove_file(&segment_path(&log.dir, first))?;
+            log.vfs.sync_dir(&log.dir)?;
             let segment = writer.create_segment(start)?;
             *log.segments.lock() = [segment].into();
             Ok(())
@@ -154,7 +157,8 @@ impl Writer {
         let written = if grows && size <= GROWTH / 8 { GROWTH } else { size };
         let blocks = aligned(&mut self.buffer, written);
         encode_group(batches, salt, offset, blocks);
-        file.write_durably(offset, blocks)?;
+        file.write(offset, blocks)?;
+        file.sync()?;
         self.file_size = self.file_size.max(offset + written as u64);
         self.with_last(|last| last.push_group(batches, size));
         if self.buffer.len() > 2 * GROUP_SIZE {
@@ -188,15 +192,16 @@ impl Writer {
 
     /// A file gets a segment's name only once its header is synced.
     fn create_segment(&mut self, start: Mark) -> io::Result<Segment> {
-        let dir = &self.log.dir;
-        let salt = RandomState::new().hash_one(start.position);
+        let (vfs, dir) = (&*self.log.vfs, &self.log.dir);
+        let salt = vfs.nonce();
         let spare = self.log.spares.lock().take().unwrap_or_else(|| spare_path(dir, salt));
-        let file = BlockFile::open(&spare)?;
+        let file = BlockFile::open(vfs, &spare)?;
         let block = aligned(&mut self.buffer, BLOCK);
         SegmentHeader { version: VERSION, salt, start }.encode(block);
-        file.write_durably(0, block)?;
-        fs::rename(spare, segment_path(dir, start))?;
-        sync_dir(dir)?;
+        file.write(0, block)?;
+        file.sync()?;
+        vfs.rename(&spare, &segment_path(dir, start))?;
+        vfs.sync_dir(dir)?;
         self.file_size = file.size()?;
         Ok(Segment::new(file.into(), salt, start))
     }
