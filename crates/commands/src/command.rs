@@ -5,8 +5,8 @@ use abreast_view::{HashSecret, Interrupted, View};
 
 use crate::args::Args;
 use crate::failure::{Failure, Outcome, TOO_LARGE, arity_text};
-use crate::layout::Hint;
-use crate::limits::MAX_REPLY_BYTES;
+use crate::layout::{Hint, stored_key};
+use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES, MAX_REPLY_BYTES};
 
 pub(crate) type Handler = fn(&mut dyn View, Args, &mut Reply) -> Outcome;
 
@@ -86,7 +86,13 @@ impl Command {
         }
     }
 
-    /// Passes on a key and a field for the first members that it will probably touch, if its
+    /// The same keys as the store knows them, which is how to lock or prefetch them.
+    #[inline]
+    pub fn stored_keys(&self, args: &[&[u8]], mut each: impl FnMut(&[u8])) {
+        self.keys(args, |name| each(&stored_key(name)));
+    }
+
+    /// Passes on a stored key and a field for the first members that it will probably touch, if its
     /// collection is a large one, or for where it will start to scan. It must accept `args`.
     #[inline]
     pub fn likely_members(
@@ -96,7 +102,7 @@ impl Command {
         mut each: impl FnMut(&[u8], &[u8]),
     ) {
         if let Some(hint) = self.hint {
-            hint.fields(secret, args, |field| each(args[1], field));
+            hint.fields(secret, args, |field| each(&stored_key(args[1]), field));
         }
     }
 
@@ -114,6 +120,12 @@ impl Command {
         let handler = self.handler.expect("the server answers its own commands");
         if !self.accepts(args.len()) {
             wrong_arity(self.name, reply);
+            return Ok(());
+        }
+        let mut longest_key = 0;
+        self.keys(args, |key| longest_key = longest_key.max(key.len()));
+        if longest_key > MAX_KEY_BYTES {
+            reply.error(KEY_TOO_LONG);
             return Ok(());
         }
         // A write cannot fail once it has written. What it replies with, it loaded within bounds.

@@ -18,6 +18,15 @@ pub const HASH_PACKING: Packing = Packing { members: 24, bytes: 768 };
 /// Up to this many objects are deleted one by one, which spares the disk a range tombstone.
 pub const MAX_SINGLE_DELETES: usize = 64;
 
+/// The same, for their size. Each deletion logs its field, which for a set is the whole member.
+pub const MAX_SINGLE_DELETE_BYTES: usize = 8 << 10;
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 64 << 10;
+
+/// The error for a longer one.
+pub const KEY_TOO_LONG: &str = "ERR a key may have 64 KiB at most";
+
 /// The longest string that `APPEND` or `SETRANGE` will build. No record could hold a longer one.
 pub const MAX_STRING_BYTES: usize = abreast_log::MAX_RECORD_BYTES;
 

@@ -37,6 +37,7 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
 - A collection of up to {} members and {} bytes (a hash: {} and {}) is stored as one object. Once it has been larger, each
   member is stored by itself, and a hash's fields no longer come back in the order they were added.
 - A string is one object, and any command that names it reads all of it, even `EXISTS` or `TTL`.
+- A key may have 64 KiB at most.
 - A command, or a `MULTI` block, writes one record of at most {record} MiB. A read's reply is at most {reply} MiB, and a command that
   copies, combines or pops loads at most {loaded} MiB of a collection. Beyond these it gets an error and writes nothing.
 - A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is good on any node, for ever.

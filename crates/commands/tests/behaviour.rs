@@ -4,7 +4,7 @@ mod common;
 
 use std::collections::{HashMap, HashSet};
 
-use abreast_commands::{deadline, reap};
+use abreast_commands::{deadline, reap, stored_key};
 use abreast_view::Totals;
 use common::{Cost, Local, Target};
 
@@ -182,4 +182,13 @@ fn small_requests_cannot_ask_for_unbounded_work() {
             (&format!("keys *{}b", "a".repeat(5000)), "ERR pattern is too costly to match"),
         ],
     );
+}
+
+#[test]
+fn a_long_key_is_not_confused_with_its_alias() {
+    let (mut local, long) = (collections(100), "k".repeat(257));
+    check(&mut local, &[(&format!("rename z {long}"), "OK"), (&format!("zcard {long}"), "100")]);
+    let alias = stored_key(long.as_bytes());
+    assert!(alias.len() < 40 && stored_key(&alias) != alias);
+    check(&mut local, &[("del h s l", "3"), ("randomkey", &long), (&format!("del {long}"), "1")]);
 }

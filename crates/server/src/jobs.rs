@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use abreast_commands::{Access, Command};
+use abreast_commands::{Access, Command, stored_key};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::{Scope, Store, Transaction, Versioned};
@@ -18,7 +18,7 @@ fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
     if command.needs_whole_keyspace() {
         scope.add_everything();
     }
-    command.keys(args, |key| scope.add(key));
+    command.stored_keys(args, |key| scope.add(key));
 }
 
 /// One data command.
@@ -69,7 +69,7 @@ impl Seen {
         Ok(match self.life {
             // Sweeping it away is a write, but no change.
             Life::Expired => now == Life::Alive,
-            then => now != then || view.changed_since(key, self.position)?,
+            then => now != then || view.changed_since(&stored_key(key), self.position)?,
         })
     }
 }
@@ -80,7 +80,7 @@ pub(crate) type Watched = HashMap<Vec<u8>, Seen>;
 fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
     Ok(match abreast_commands::deadline(view, key)? {
         Some(deadline) if view.has_passed(deadline) => Life::Expired,
-        None if !view.get(key, HEADER, &mut Vec::new())? => Life::Absent,
+        None if !view.get(&stored_key(key), HEADER, &mut Vec::new())? => Life::Absent,
         _ => Life::Alive,
     })
 }
@@ -98,7 +98,7 @@ impl Job for Watch<'_> {
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
-        self.keys.iter().for_each(|key| scope.add(key));
+        self.keys.iter().for_each(|key| scope.add(&stored_key(key)));
         scope
     }
 
@@ -183,7 +183,7 @@ impl Job for Block<'_> {
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
-        self.watched.keys().for_each(|key| scope.add(key));
+        self.watched.keys().for_each(|key| scope.add(&stored_key(key)));
         for (command, request) in self.queue.iter() {
             request.with_args(|args| declare(&mut scope, command, args));
         }
@@ -233,7 +233,7 @@ impl Block<'_> {
         for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
             request.with_args(|args| {
-                command.keys(args, |key| match transaction.has_locked(key) {
+                command.stored_keys(args, |key| match transaction.has_locked(key) {
                     true => locked = true,
                     false => unlocked = true,
                 });

@@ -53,7 +53,7 @@ pub(crate) fn read_ahead<'a>(
         } else if command.access == Access::Write {
             request.with_args(|args| {
                 let mut has_cold = false;
-                command.keys(args, |key| has_cold |= is_cold(key));
+                command.stored_keys(args, |key| has_cold |= is_cold(key));
                 if has_cold {
                     rehearse(service, command, args, Pace::Quick, &mut scratch);
                 }
@@ -79,7 +79,7 @@ fn plan(
     let mut keys = 0;
     command.keys(args, |_| keys += 1);
     command.keys(args, |key| match keys {
-        _ if !is_cold(key) => {}
+        _ if !is_cold(&abreast_commands::stored_key(key)) => {}
         1 => rehearsals.push((command, args.iter().map(|arg| arg.to_vec()).collect())),
         // Rehearsed whole, it would read its keys one after another.
         _ => {

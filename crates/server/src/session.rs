@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::Service;
+use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
 use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
@@ -412,6 +413,9 @@ impl Session {
     fn watch(&mut self, keys: &[&[u8]], manner: Manner) -> Handled {
         if self.watched.len() + keys.len() > MAX_WATCHED {
             return self.error("ERR too many watched keys");
+        }
+        if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
+            return self.error(KEY_TOO_LONG);
         }
         let mut job = Watch { keys, lives: Vec::new() };
         if let Some(position) = self.runner().run(&mut job, keys.len() > QUICK_ARGS, manner)? {

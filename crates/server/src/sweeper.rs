@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use abreast_cluster::{Node, Service};
-use abreast_commands::{deadline, reap};
+use abreast_commands::{deadline, key_name, reap, stored_key};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Pace, Scope, Store, Versioned};
 use abreast_view::{Interrupted, View};
@@ -37,6 +37,7 @@ fn step(service: &Service, cursor: &mut u64) -> Result<usize, Interrupted> {
     let (mut keys, mut expired) = (Vec::new(), Vec::new());
     *cursor = snapshot.keys(*cursor, KEYS_A_STEP, &mut keys)?;
     for key in keys {
+        let key = key_name(&mut snapshot, key)?;
         if deadline(&mut snapshot, &key)?.is_some_and(|at| snapshot.has_passed(at)) {
             expired.push(key);
         }
@@ -63,7 +64,7 @@ impl Job for Reap<'_> {
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
-        scope.add(self.0);
+        scope.add(&stored_key(self.0));
         scope
     }
 

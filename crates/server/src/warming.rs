@@ -85,7 +85,7 @@ fn add(upcoming: &mut Upcoming<'_>, secret: &HashSecret, request: Request<'_>) -
         };
     }
     request.with_args(|args| {
-        command.keys(args, |key| upcoming.add(key, command.access == Access::Write));
+        command.stored_keys(args, |key| upcoming.add(key, command.access == Access::Write));
         command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
     });
     None

@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
-use crate::common::{Cluster, Connection, Value};
+use crate::common::{Cluster, Connection, Value, wait_until};
 use crate::{after, noise, write};
 
 const MAX_RECORD: usize = 64 << 20;
+const MAX_KEY: usize = 64 << 10;
 
 fn set(primary: &mut Connection, key: &str, value: &[u8]) -> Value {
     write(primary, &[b"SET", key.as_bytes(), value])
@@ -120,5 +121,71 @@ fn scans_miss_nothing_across_checkpoints_and_eviction() {
     }
     for node in &mut nodes {
         assert_ne!(node.ask("INFO").field("cache_evictions"), "0");
+    }
+}
+
+fn folder_bytes(dir: &std::path::Path) -> u64 {
+    let entries = std::fs::read_dir(dir).unwrap().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
+}
+
+/// In 0.1 the key was stored again for each member, and this took 1.3 GB on every node.
+#[test]
+fn a_long_key_is_stored_once_however_many_members_it_has() {
+    let mut cluster = Cluster::start(2);
+    let (mut primary, key) = (cluster.connect_primary(), noise(1, MAX_KEY));
+    let members = (0..20_000).map(|n: u32| n.to_string().into_bytes());
+    let words: Vec<_> = [b"SADD".to_vec(), key.clone()].into_iter().chain(members).collect();
+    assert_eq!(write(&mut primary, &words), "20000");
+    cluster.admin("verify", &[]).success();
+    assert!(folder_bytes(&cluster.node_dir(0).join("store")) < 4 << 20);
+
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    let mut primary = cluster.connect_primary();
+    assert_eq!(write(&mut primary, &[&b"SISMEMBER"[..], &key, b"19999"]), "1");
+    assert!(primary.ask("KEYS *").list()[0].bytes() == key);
+}
+
+#[test]
+fn a_long_key_can_be_watched_and_expires() {
+    let cluster = Cluster::start(2);
+    let (mut watcher, mut writer) = (cluster.connect_primary(), cluster.connect_primary());
+    let (key, value) = ("k".repeat(300), "v".repeat(1000));
+    assert_eq!(write(&mut writer, &["HSET", &key, "field", &value]), "1");
+    assert_eq!(watcher.ask(&format!("WATCH {key}")), "OK");
+    assert_eq!(write(&mut writer, &["HSET", &key, "field", "other"]), "0");
+    watcher.ask("MULTI");
+    watcher.ask("DBSIZE");
+    assert_eq!(watcher.ask("EXEC"), "nil");
+    assert_eq!(write(&mut writer, &["PEXPIRE", &key, "1"]), "1");
+    wait_until("the sweep", || writer.ask("DBSIZE") == "0");
+}
+
+#[test]
+fn a_key_over_64_kib_is_refused() {
+    let cluster = Cluster::start(2);
+    let (mut primary, key) = (cluster.connect_primary(), "k".repeat(MAX_KEY + 1));
+    for request in ["SET # v", "MSET a 1 # 2", "GET #", "RENAME a #", "WATCH #"] {
+        assert_eq!(primary.ask(&request.replace('#', &key)).code(), "ERR", "{request}");
+    }
+    assert_eq!(primary.ask("DBSIZE"), "0");
+}
+
+/// In 0.1 each member's deletion was logged, and together they did not fit in a record.
+#[test]
+fn a_few_huge_members_can_be_deleted_overwritten_and_expired() {
+    let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
+    let mut primary = cluster.connect_primary();
+    for request in ["DEL z", "PEXPIRE z 1", "SET z v"] {
+        for seed in 0..32 {
+            assert_eq!(
+                write(&mut primary, &[b"ZADD", &b"z"[..], b"1", &noise(seed, 1_100_000)]),
+                "1"
+            );
+        }
+        let reply = write(&mut primary, &request.split(' ').collect::<Vec<_>>());
+        assert!(reply == "1" || reply == "OK", "{request}: {reply:?}");
+        wait_until(request, || primary.ask("DBSIZE") == "0" || primary.ask("TYPE z") == "string");
     }
 }

@@ -8,7 +8,7 @@ use rand::{Rng, rng};
 use crate::args::{Args, integer, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::glob::glob_matches;
-use crate::layout::{Entry, Kind, Map, Rows, Score};
+use crate::layout::{Entry, Kind, Map, Rows, Score, key_name};
 use crate::limits::MAX_SCAN_COUNT;
 
 /// `KEYS` asks the view for this many at a time.
@@ -69,6 +69,7 @@ impl<'a> Options<'a> {
         let (mut found, mut admitted) = (Vec::new(), Vec::new());
         let next = view.keys(cursor, self.count, &mut found)?;
         for key in found {
+            let key = key_name(view, key)?;
             if self.admits_key(view, &key)? {
                 admitted.push(key);
             }

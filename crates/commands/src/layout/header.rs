@@ -1,18 +1,21 @@
 //! A key's header, and with it the key's life: creation, expiry, deletion and the totals.
 //!
 //! The bytes are a body, then a deadline of eight bytes if there is one, then a tag. With the
-//! fixed parts last, reading and writing a header never moves its body.
+//! fixed parts last, reading and writing a header never moves its body. A long key's
+//! [name](super::alias) follows the tag.
 
+use std::borrow::Cow;
 use std::ops::Bound::Unbounded;
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_log::varint;
 use abreast_view::{Direction, HEADER, Interrupted, Totals, View};
 
 use super::Rows;
+use super::alias::{append_name, split_name, stored_key};
 use super::body::Body;
 use crate::failure::{Outcome, WRONG_TYPE};
-use crate::limits::MAX_SINGLE_DELETES;
+use crate::limits::{MAX_SINGLE_DELETE_BYTES, MAX_SINGLE_DELETES};
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
@@ -42,7 +45,10 @@ impl Kind {
 /// A key, which need not exist, and its header. Changes reach the view when it is saved. At most
 /// one entry of a key may be changed at a time.
 pub(crate) struct Entry<'k> {
-    pub(super) key: &'k [u8],
+    /// What the client calls the key.
+    name: &'k [u8],
+    /// What the view calls it. It is owned if it is an alias.
+    pub(super) key: Cow<'k, [u8]>,
     /// Means nothing until the key exists or [`of_kind`](Self::of_kind) has been called.
     pub(crate) kind: Kind,
     pub(crate) deadline: Option<u64>,
@@ -69,13 +75,17 @@ impl<'k> Entry<'k> {
     }
 
     #[inline(always)]
-    fn load_even_if_expired(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
-        let (body, counted) = (Body::new(), Totals::default());
+    fn load_even_if_expired(view: &mut dyn View, name: &'k [u8]) -> Result<Self, Interrupted> {
+        let (key, body, counted) = (stored_key(name), Body::new(), Totals::default());
         let mut entry =
-            Self { key, kind: Kind::String, deadline: None, body, spilled: false, counted };
-        if !view.get(key, HEADER, &mut entry.body)? {
+            Self { name, key, kind: Kind::String, deadline: None, body, spilled: false, counted };
+        if !view.get(&entry.key, HEADER, &mut entry.body)? {
             entry.body.clear();
             return Ok(entry);
+        }
+        if entry.has_alias() {
+            let len = split_name(&entry.body).0.len();
+            entry.body.truncate(len);
         }
         let tag = entry.body.pop().expect("a header ends with its tag");
         entry.kind = Kind::numbered(tag & KIND_MASK);
@@ -88,6 +98,10 @@ impl<'k> Entry<'k> {
         }
         entry.counted = Totals { keys: 1, expiring: entry.deadline.is_some().into() };
         Ok(entry)
+    }
+
+    fn has_alias(&self) -> bool {
+        matches!(&self.key, Cow::Owned(_))
     }
 
     pub(crate) fn exists(&self) -> bool {
@@ -112,7 +126,10 @@ impl<'k> Entry<'k> {
             tag |= HAS_DEADLINE;
         }
         self.body.push(tag);
-        view.put(self.key, HEADER, &self.body);
+        if self.has_alias() {
+            append_name(&mut self.body, self.name);
+        }
+        view.put(&self.key, HEADER, &self.body);
         self.count_as(view, Totals { keys: 1, expiring: self.deadline.is_some().into() });
     }
 
@@ -130,7 +147,7 @@ impl<'k> Entry<'k> {
     pub(crate) fn delete(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
         self.reset(view, self.kind)?;
         if self.exists() {
-            view.delete(self.key, HEADER);
+            view.delete(&self.key, HEADER);
             self.count_as(view, Totals::default());
         }
         Ok(())
@@ -151,7 +168,7 @@ impl<'k> Entry<'k> {
     pub(crate) fn copy_to(&self, view: &mut dyn View, mut target: Entry) -> Outcome {
         let members = self.members(view)?;
         target.reset(view, self.kind)?;
-        members.iter().for_each(|(field, value)| view.put(target.key, field, value));
+        members.iter().for_each(|(field, value)| view.put(&target.key, field, value));
         (target.deadline, target.spilled) = (self.deadline, self.spilled);
         target.body.clone_from(&self.body);
         target.save(view);
@@ -163,7 +180,7 @@ impl<'k> Entry<'k> {
             return Ok(Rows::default());
         }
         Rows::collect(|visit| {
-            view.scan(self.key, (Unbounded, Unbounded), Direction::Forward, visit)
+            view.scan(&self.key, (Unbounded, Unbounded), Direction::Forward, visit)
         })
     }
 
@@ -171,15 +188,23 @@ impl<'k> Entry<'k> {
         let len = varint::take(&mut &self.body[..]).expect("a spilled body starts with its length");
         let objects = if self.kind == Kind::SortedSet { 2 * len } else { len };
         if objects > MAX_SINGLE_DELETES as u64 {
-            view.clear_members(self.key);
+            view.clear_members(&self.key);
             return Ok(());
         }
-        let mut fields = Vec::new();
-        view.scan(self.key, (Unbounded, Unbounded), Direction::Forward, &mut |field, _| {
+        let (mut fields, mut bytes) = (Vec::new(), 0);
+        view.scan(&self.key, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
+            bytes += field.len() + value.len();
+            if bytes > MAX_SINGLE_DELETE_BYTES {
+                return Break(());
+            }
             fields.push(field.to_vec());
             Continue(())
         })?;
-        fields.iter().for_each(|field| view.delete(self.key, field));
+        if bytes > MAX_SINGLE_DELETE_BYTES {
+            view.clear_members(&self.key);
+        } else {
+            fields.iter().for_each(|field| view.delete(&self.key, field));
+        }
         Ok(())
     }
 

@@ -68,7 +68,7 @@ impl<'k> List<'k> {
         }
         let [from, to] = [places.start, places.end].map(|at| index_field(self.0.head + at as i64));
         let range = (Included(&from[..]), Excluded(&to[..]));
-        view.scan(self.0.entry.key, range, direction, &mut |_, element| step(element))
+        view.scan(&self.0.entry.key, range, direction, &mut |_, element| step(element))
     }
 
     /// The elements at `places`, as the members of rows.
@@ -140,7 +140,7 @@ impl<'k> List<'k> {
         };
         let (front, back) = (load(front, front_moves)?, load(back, !front_moves)?);
 
-        let (key, tail) = (self.0.entry.key, head + len as i64);
+        let (key, tail) = (&self.0.entry.key, head + len as i64);
         let new_head = if front_moves { tail - new_len as i64 } else { head };
         if rebuild {
             view.clear_members(key);
@@ -164,7 +164,7 @@ impl<'k> List<'k> {
         elements: impl Iterator<Item = &'a [u8]>,
     ) {
         for element in elements {
-            view.put(self.0.entry.key, &index_field(*next), element);
+            view.put(&self.0.entry.key, &index_field(*next), element);
             *next += 1;
         }
     }

@@ -88,7 +88,7 @@ impl<'k> Map<'k> {
         }
         let mut value = Vec::new();
         Ok(view
-            .get(self.0.entry.key, &member_field(view.hash_secret(), member), &mut value)?
+            .get(&self.0.entry.key, &member_field(view.hash_secret(), member), &mut value)?
             .then_some(value.into()))
     }
 
@@ -178,7 +178,7 @@ impl<'k> Map<'k> {
         let from = (cursor.min(HASH_END.into()) as u32).to_be_bytes();
         let range = (Included(&from[..]), Excluded(&[BY_SCORE][..]));
         let (mut seen, mut last, mut next) = (0, 0, 0);
-        view.scan(self.0.entry.key, range, Direction::Forward, &mut |field, value| {
+        view.scan(&self.0.entry.key, range, Direction::Forward, &mut |field, value| {
             let (hash, member) = field.split_first_chunk().expect("a field starts with its hash");
             let hash = u32::from_be_bytes(*hash);
             if seen >= count && hash != last {
@@ -206,7 +206,7 @@ impl<'k> Map<'k> {
             self.remove_packed(member).expect("the member is present");
             return;
         }
-        view.delete(self.0.entry.key, &member_field(view.hash_secret(), member));
+        view.delete(&self.0.entry.key, &member_field(view.hash_secret(), member));
         self.delete_from_order(view, member, value);
         self.0.len -= 1;
         self.0.changed = true;
@@ -238,7 +238,7 @@ impl<'k> Map<'k> {
     }
 
     fn put_member(&self, view: &mut dyn View, member: &[u8], value: &[u8]) {
-        let Entry { key, kind, .. } = self.0.entry;
+        let Entry { ref key, kind, .. } = self.0.entry;
         view.put(key, &member_field(view.hash_secret(), member), value);
         if kind == Kind::SortedSet {
             view.put(key, &score_field(Score::decode(value), member), &[]);
@@ -247,7 +247,7 @@ impl<'k> Map<'k> {
 
     fn delete_from_order(&self, view: &mut dyn View, member: &[u8], value: &[u8]) {
         if self.0.entry.kind == Kind::SortedSet {
-            view.delete(self.0.entry.key, &score_field(Score::decode(value), member));
+            view.delete(&self.0.entry.key, &score_field(Score::decode(value), member));
         }
     }
 }

@@ -26,6 +26,7 @@
 //! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
 //! the checksums of the log and the disk, so they are a bug.
 
+mod alias;
 mod body;
 mod collection;
 mod header;
@@ -38,6 +39,7 @@ mod sample;
 mod score;
 mod sorted;
 
+pub use alias::{key_name, stored_key};
 pub(crate) use header::{Entry, Kind};
 pub use header::{deadline, reap};
 pub(crate) use hints::Hint;

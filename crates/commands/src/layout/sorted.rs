@@ -203,10 +203,15 @@ impl Map<'_> {
             return Ok(());
         }
         let (from, to) = (score_field(from.0, from.1), score_field(to.0, to.1));
-        view.scan(self.0.entry.key, (Included(&from), Excluded(&to)), direction, &mut |field, _| {
-            let (member, score) = split_score_field(field);
-            visit(member, score)
-        })
+        view.scan(
+            &self.0.entry.key,
+            (Included(&from), Excluded(&to)),
+            direction,
+            &mut |field, _| {
+                let (member, score) = split_score_field(field);
+                visit(member, score)
+            },
+        )
     }
 }
 

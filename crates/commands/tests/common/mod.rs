@@ -8,7 +8,7 @@ mod strict;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::time::UNIX_EPOCH;
 
-use abreast_commands::{Access, Command, deadline, unknown_command};
+use abreast_commands::{Access, Command, deadline, key_name, unknown_command};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{HEADER, MapView, Totals};
 pub(crate) use strict::Cost;
@@ -141,7 +141,8 @@ impl Local {
         let mut timeless =
             Self { map: MapView { now_ms: 0, ..self.map.clone() }, ..Self::default() };
         for (key, fields) in &self.map.objects {
-            let key = str::from_utf8(key).unwrap();
+            let key = key_name(&mut timeless.map, key.clone()).unwrap();
+            let key = str::from_utf8(&key).unwrap();
             assert!(fields.contains_key(HEADER), "{key} has members and no header");
             let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
                 "string" => ("exists", 0),

@@ -20,7 +20,7 @@ pub(crate) struct Cost {
 pub(super) struct StrictView<'a> {
     map: &'a mut MapView,
     /// `None` is the whole keyspace.
-    declared: Option<Vec<&'a [u8]>>,
+    declared: Option<Vec<Vec<u8>>>,
     writable: bool,
     max_reads: usize,
     pub(super) cost: Cost,
@@ -30,19 +30,19 @@ impl<'a> StrictView<'a> {
     pub(super) fn new(
         map: &'a mut MapView,
         command: &Command,
-        args: &[&'a [u8]],
+        args: &[&[u8]],
         writable: bool,
         max_reads: usize,
     ) -> Self {
         let mut keys = Vec::new();
-        command.keys(args, |key| keys.push(key));
+        command.stored_keys(args, |key| keys.push(key.to_vec()));
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
         Self { map, declared, writable, max_reads, cost: Cost::default() }
     }
 
     /// Checks that a key, or with `None` the whole keyspace, was declared.
     fn touch(&self, key: Option<&[u8]>) {
-        let allowed = |declared: &Vec<_>| key.is_some_and(|key| declared.contains(&key));
+        let allowed = |declared: &Vec<_>| key.is_some_and(|key| declared.contains(&key.to_vec()));
         assert!(self.declared.as_ref().is_none_or(allowed), "{key:?} was not declared");
     }
 
