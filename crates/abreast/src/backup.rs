@@ -86,7 +86,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
 fn back_up(mut node: Connection, folder: &Path, rate: ByteSize) -> anyhow::Result<Manifest> {
     // Like `verify`, this takes as long as a read of all the data.
     let json: String = redis::cmd("ABREAST").arg("BACKUP").query(&mut node).map_err(explain)?;
-    let manifest: Manifest = serde_json::from_str(&json)?;
+    let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
     node.set_read_timeout(Some(CHUNK_WITHIN))?;
     let mut due = Instant::now();
     manifest.save(&abreast_vfs::real(), folder, move |name, offset| {

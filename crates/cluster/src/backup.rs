@@ -6,6 +6,7 @@
 //! goes with the files. It is one that the primary also found, and it is worked out again from the
 //! files after they are fetched and after they are restored.
 
+use std::fmt::Display;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,13 +16,16 @@ use abreast_log::{Mark, Position, Writer};
 use abreast_replication::Name;
 use abreast_store::Digest;
 use abreast_vfs::{File, Open, TempDir, Vfs};
+use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{Folder, read_json, write_json};
+use crate::folder::{Folder, write_json};
 use crate::shared::Shared;
-use crate::{Error, RequestError, Tuning, Url, Verification, clock, coordination, requests};
+use crate::{
+    Error, RequestError, Tuning, Url, Verification, clock, coordination, format, requests,
+};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
 const CHUNK_SIZE: u64 = 1 << 20;
@@ -71,6 +75,8 @@ pub struct Manifest {
     pub digest: Digest,
     /// The members that found that digest.
     pub confirmed_by: Vec<String>,
+    /// The files cannot be read without it, so a restored cluster inherits it.
+    hash_secret: HashSecret,
     files: Vec<(String, u64)>,
 }
 
@@ -78,10 +84,15 @@ impl Manifest {
     /// Reads the manifest of the backup in `dir`.
     pub fn read(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, BackupError> {
         let path = dir.join(MANIFEST);
-        match read_json::<Self>(vfs, &path)?.ok_or(BackupError::Unfinished)? {
-            manifest if manifest.format == FORMAT => Ok(manifest),
-            _ => Err(Error::Format(path.display().to_string()).into()),
+        match vfs.read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(BackupError::Unfinished),
+            json => Self::decode(&json?, path.display()),
         }
+    }
+
+    /// Parses a manifest. `origin` names it in an error.
+    pub fn decode(json: &[u8], origin: impl Display) -> Result<Self, BackupError> {
+        Ok(format::decode(json, FORMAT, origin)?)
     }
 
     /// Each file's name and size. No name leads out of the folder, wherever the manifest came from.
@@ -195,7 +206,9 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) =
                 confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
-            let manifest = Manifest { format: FORMAT, mark, digest, confirmed_by, files };
+            let hash_secret = shared.hash_secret;
+            let manifest =
+                Manifest { format: FORMAT, mark, digest, confirmed_by, hash_secret, files };
             return Ok(Backup { manifest, vfs: Arc::clone(shared.folder.vfs()), links });
         }
     }
@@ -260,13 +273,13 @@ pub fn restore(
         chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
     })?;
 
-    folder.claim(config.cluster, config.members[0].name)?;
+    folder.claim(config.cluster, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;
     let log =
         Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
     log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
     // The cluster comes last, so that it never exists without its data.
-    coordination::create(url, config)?;
+    coordination::create(url, config, manifest.hash_secret)?;
     Ok(manifest)
 }
 

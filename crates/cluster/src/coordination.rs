@@ -1,22 +1,32 @@
-//! The cluster's [`Config`] in the coordinator, as JSON that a person can read.
+//! The cluster's [`Config`] and its [`HashSecret`] in the coordinator, as JSON that a person can read.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Swap, Version, Versioned};
 use abreast_replication::{Config, Input, Member};
+use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::worker::block_on;
-use crate::{Error, Url};
+use crate::{Error, Url, format};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
+/// The coordinator's value.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stored {
     format: u32,
-    config: Config,
+    /// Never changes. It is kept out of the config, which nodes send to each other.
+    pub(crate) hash_secret: HashSecret,
+    pub(crate) config: Config,
+}
+
+impl Stored {
+    fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("plain data")
+    }
 }
 
 /// What the state machine asks of the coordinator.
@@ -29,7 +39,7 @@ pub(crate) enum Call {
 /// Creates a cluster of `members`, each a name and a peer address. The first starts as primary.
 /// Blocks, and must not be called from a runtime's thread.
 pub fn init(url: Url, members: Vec<(String, String)>) -> Result<(), Error> {
-    create(url, first_config(members)?)
+    create(url, first_config(members)?, HashSecret::random())
 }
 
 pub(crate) fn first_config(members: Vec<(String, String)>) -> Result<Config, Error> {
@@ -46,19 +56,23 @@ pub(crate) fn ensure_vacant(url: &Url) -> Result<(), Error> {
     block_on(Coordinator::new(url.clone()).read())?.map_or(Ok(()), |_| Err(Error::AlreadyExists))
 }
 
-pub(crate) fn create(url: Url, config: Config) -> Result<(), Error> {
-    match block_on(Coordinator::new(url).create(encode(config)))? {
+pub(crate) fn create(url: Url, config: Config, hash_secret: HashSecret) -> Result<(), Error> {
+    let stored = Stored { format: FORMAT, hash_secret, config };
+    match block_on(Coordinator::new(url.clone()).create(stored.encode()))? {
         Swap::Done(_) => Ok(()),
-        Swap::Conflict(_) => Err(Error::AlreadyExists),
+        Swap::Conflict(found) => match decode(&url, found) {
+            Err(old @ Error::OldFormat(_)) => Err(old),
+            _ => Err(Error::AlreadyExists),
+        },
     }
 }
 
-/// Reads the config, for as long as it takes the coordinator to answer.
-pub(crate) async fn first_read(url: &Url) -> Result<Config, Error> {
+/// Reads the value, for as long as it takes the coordinator to answer.
+pub(crate) async fn first_read(url: &Url) -> Result<Stored, Error> {
     let coordinator = Coordinator::new(url.clone());
     loop {
         match coordinator.read().await {
-            Ok(found) => return decode(url, found).map(|(_, config)| config),
+            Ok(found) => return decode(url, found).map(|(_, stored)| stored),
             Err(error) => tracing::warn!("{error}; trying again"),
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -75,7 +89,7 @@ pub(crate) async fn serve(
     let mut failing = false;
     while let Some(call) = calls.recv().await {
         let answer = match call {
-            Call::Read => client.read().await.map(|(_, config)| Input::ConfigRead(config)),
+            Call::Read => client.read().await.map(|(_, read)| Input::ConfigRead(read.config)),
             Call::Swap(config) => client.swap(config).await,
         };
         if let Err(error) = &answer
@@ -92,44 +106,40 @@ struct Client {
     coordinator: Coordinator,
     url: Url,
     /// The last value seen, which saves a read before most swaps.
-    seen: Option<(Version, Config)>,
+    seen: Option<(Version, Stored)>,
 }
 
 impl Client {
-    async fn read(&mut self) -> Result<(Version, Config), Error> {
+    async fn read(&mut self) -> Result<(Version, Stored), Error> {
         let found = decode(&self.url, self.coordinator.read().await?)?;
         Ok(self.seen.insert(found).clone())
     }
 
     async fn swap(&mut self, new: Config) -> Result<Input, Error> {
-        let precedes = |old: &Config| (old.cluster, old.version + 1) == (new.cluster, new.version);
+        let precedes = |Stored { config: old, .. }: &Stored| {
+            (old.cluster, old.version + 1) == (new.cluster, new.version)
+        };
         let (expected, old) = match self.seen.take() {
             Some(seen) if precedes(&seen.1) => seen,
             _ => self.read().await?,
         };
         if !precedes(&old) {
-            return Ok(Input::ConfigRead(old));
+            return Ok(Input::ConfigRead(old.config));
         }
-        match self.coordinator.swap(expected, encode(new.clone())).await? {
+        let new = Stored { config: new, ..old };
+        match self.coordinator.swap(expected, new.encode()).await? {
             Swap::Done(version) => {
                 self.seen = Some((version, new));
                 Ok(Input::ConfigSwapped)
             }
             Swap::Conflict(found) => {
-                Ok(Input::ConfigRead(self.seen.insert(decode(&self.url, found)?).1.clone()))
+                Ok(Input::ConfigRead(self.seen.insert(decode(&self.url, found)?).1.config.clone()))
             }
         }
     }
 }
 
-fn encode(config: Config) -> Vec<u8> {
-    serde_json::to_vec_pretty(&Stored { format: FORMAT, config }).expect("plain data")
-}
-
-fn decode(url: &Url, found: Option<Versioned>) -> Result<(Version, Config), Error> {
+fn decode(url: &Url, found: Option<Versioned>) -> Result<(Version, Stored), Error> {
     let Versioned { version, value } = found.ok_or_else(|| Error::NoCluster(url.clone()))?;
-    match serde_json::from_slice(&value) {
-        Ok(Stored { format: FORMAT, config }) => Ok((version, config)),
-        _ => Err(Error::Format(url.to_string())),
-    }
+    Ok((version, format::decode(&value, FORMAT, url)?))
 }

@@ -41,6 +41,19 @@ pub enum Error {
     /// The data folder was made for another member.
     #[error("{} holds the data of the member {}", .0.display(), .1)]
     WrongMember(PathBuf, String),
+    /// The data folder is this cluster's, but the coordinator's value was made again, wrongly.
+    #[error(
+        "the coordinator's hash_secret is not the one in {}: \
+        see \"etcd has lost its data\" in docs/operations.md",
+        .0.display()
+    )]
+    WrongHashSecret(PathBuf),
+    /// Something was written by an earlier version of the program.
+    #[error(
+        "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
+        version, and copy the data into a new cluster with `abreast import`"
+    )]
+    OldFormat(String),
     /// Something was not written by this version of the program.
     #[error("{0} is not in a format that this version can read")]
     Format(String),

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use abreast_replication::{Name, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
+use abreast_view::HashSecret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, clock};
+use crate::{Error, clock, format};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const OWNER: &str = "node.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
@@ -45,12 +46,31 @@ impl Owner {
         Self { format, cluster, name, checksum }
     }
 
-    /// None if the file is missing or damaged.
+    fn is_intact(&self) -> bool {
+        *self == Self::new(self.format, self.cluster, self.name)
+    }
+}
+
+/// What [`OWNER`] holds in this format.
+#[derive(Debug, Serialize, Deserialize)]
+struct Label {
+    #[serde(flatten)]
+    owner: Owner,
+    /// A copy of the coordinator's, from which an operator restores it if that is lost.
+    hash_secret: HashSecret,
+    /// The secret's own checksum. Earlier versions check the owner's, so it cannot cover this.
+    fingerprint: u64,
+}
+
+impl Label {
+    /// None if the file is missing or damaged, and an error if it has another format.
     fn read(vfs: &Arc<dyn Vfs>, path: &Path) -> Result<Option<Self>, Error> {
-        match read_json::<Self>(vfs, path) {
-            Err(Error::Format(_)) => Ok(None),
-            read => Ok(read?.filter(|it| *it == Self::new(it.format, it.cluster, it.name))),
-        }
+        let Some(owner) = read_unless_damaged(vfs, path)?.filter(Owner::is_intact) else {
+            return Ok(None);
+        };
+        format::check(owner.format, FORMAT, path.display())?;
+        let label: Option<Self> = read_unless_damaged(vfs, path)?;
+        Ok(label.filter(|it| it.hash_secret.fingerprint() == it.fingerprint))
     }
 }
 
@@ -64,6 +84,8 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub(crate) fn lock(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, Error> {
+        // A folder of another format is refused before anything in it is touched.
+        Label::read(vfs, &dir.join(OWNER))?;
         vfs.ensure_dir(dir)?;
         let lock = vfs.open(&dir.join("lock"), Open::Write)?;
         if !lock.try_lock()? {
@@ -81,21 +103,28 @@ impl Folder {
     }
 
     /// Checks that the folder is new or this member's, and finishes what a crash interrupted.
-    pub(crate) fn claim(&self, cluster: u64, name: Name) -> Result<(), Error> {
+    pub(crate) fn claim(
+        &self,
+        cluster: u64,
+        name: Name,
+        hash_secret: HashSecret,
+    ) -> Result<(), Error> {
         let path = self.dir.join(OWNER);
-        match Owner::read(&self.vfs, &path)? {
+        match Label::read(&self.vfs, &path)? {
             None => {
                 self.give_up_everything()?;
-                write_json(&self.vfs, &path, &Owner::new(FORMAT, cluster, name))?;
+                let owner = Owner::new(FORMAT, cluster, name);
+                let fingerprint = hash_secret.fingerprint();
+                write_json(&self.vfs, &path, &Label { owner, hash_secret, fingerprint })?;
             }
-            Some(Owner { format, .. }) if format != FORMAT => {
-                return Err(Error::Format(path.display().to_string()));
-            }
-            Some(owner) if owner.cluster != cluster => {
+            Some(Label { owner, .. }) if owner.cluster != cluster => {
                 return Err(Error::WrongCluster(self.dir.clone()));
             }
-            Some(owner) if owner.name != name => {
+            Some(Label { owner, .. }) if owner.name != name => {
                 return Err(Error::WrongMember(self.dir.clone(), owner.name.to_string()));
+            }
+            Some(label) if label.hash_secret != hash_secret => {
+                return Err(Error::WrongHashSecret(path));
             }
             Some(_) => {}
         }
@@ -223,10 +252,17 @@ impl Folder {
     }
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(
+fn read_unless_damaged<T: DeserializeOwned>(
     vfs: &Arc<dyn Vfs>,
     path: &Path,
 ) -> Result<Option<T>, Error> {
+    match read_json(vfs, path) {
+        Err(Error::Format(_)) => Ok(None),
+        read => read,
+    }
+}
+
+fn read_json<T: DeserializeOwned>(vfs: &Arc<dyn Vfs>, path: &Path) -> Result<Option<T>, Error> {
     match vfs.read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         read => {

@@ -41,6 +41,7 @@ mod driver;
 mod error;
 mod failovers;
 mod folder;
+mod format;
 mod intake;
 mod leadership;
 mod link;

@@ -47,12 +47,13 @@ impl Node {
         let listener = TcpListener::bind(&options.peer_listen)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
-        let config = block_on(coordination::first_read(&options.coordinator))?;
+        let coordination::Stored { config, hash_secret, .. } =
+            block_on(coordination::first_read(&options.coordinator))?;
         config.member(name).ok_or(Halt::NotMember)?;
-        folder.claim(config.cluster, name)?;
+        folder.claim(config.cluster, name, hash_secret)?;
 
         let outlets = Arc::<Outlets>::default();
-        let (store, writer) = recovery::open(&folder, &options, &config, &outlets)?;
+        let (store, writer) = recovery::open(&folder, &options, &config, hash_secret, &outlets)?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),
@@ -72,10 +73,12 @@ impl Node {
             name,
             identity: Identity {
                 cluster: config.cluster,
+                hash_fingerprint: hash_secret.fingerprint(),
                 name,
                 secret,
                 tls: options.peer_tls.clone(),
             },
+            hash_secret,
             folder,
             launcher: Launcher::start(Arc::clone(&outlets)),
             replayer: Replayer::new(

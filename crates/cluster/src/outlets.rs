@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use abreast_store::{Event, Store};
+use abreast_view::HashSecret;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -26,6 +27,7 @@ impl Outlets {
         self: &Arc<Self>,
         folder: &Folder,
         options: &Options,
+        hash_secret: HashSecret,
     ) -> Result<Arc<Store>, Error> {
         let open = || {
             // The service holds the store, which must not hold the service.
@@ -37,7 +39,7 @@ impl Outlets {
             };
             Store::open(
                 &folder.store(),
-                abreast_store::Options::with_public_secret(options.memory),
+                abreast_store::Options { memory: options.memory, hash_secret },
                 on_event,
             )
         };

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use abreast_log::{DiskError, Mark, Writer};
 use abreast_replication::{Config, LogId};
 use abreast_store::Store;
+use abreast_view::HashSecret;
 
 use crate::folder::Folder;
 use crate::outlets::Outlets;
@@ -21,16 +22,17 @@ pub(crate) fn open(
     folder: &Folder,
     options: &Options,
     config: &Config,
+    hash_secret: HashSecret,
     outlets: &Arc<Outlets>,
 ) -> Result<(Arc<Store>, Writer), Error> {
     let recovery = Recovery { folder, options, config };
-    let mut store = outlets.open_store(folder, options)?;
+    let mut store = outlets.open_store(folder, options, hash_secret)?;
     let checkpoint = store.checkpointed();
     if !recovery.is_own_checkpoint(checkpoint)? {
         tracing::error!(?checkpoint, "the store is not from this cluster's history");
         store.close();
         folder.give_up_store()?;
-        store = outlets.open_store(folder, options)?;
+        store = outlets.open_store(folder, options, hash_secret)?;
     }
     let writer = recovery.open_log(store.checkpointed())?;
     Ok((store, writer))

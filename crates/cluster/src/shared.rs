@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_log::Position;
 use abreast_replication::{Envelope, Input, Name, StreamId};
+use abreast_view::HashSecret;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::disk::Disk;
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub(crate) name: Name,
     pub(crate) options: Options,
     pub(crate) identity: Identity,
+    pub(crate) hash_secret: HashSecret,
     pub(crate) folder: Folder,
     pub(crate) outlets: Arc<Outlets>,
     pub(crate) launcher: Launcher,

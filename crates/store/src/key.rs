@@ -1,4 +1,8 @@
 //! A key's hash, which decides its shard, its place on disk and its place in a scan.
+//!
+//! `SCAN` shows clients the top half of a hash, as a [`Cursor`]. The bottom half, the [`Tag`],
+//! stays hidden, and it alone places a key in a shard's tables, filter and sketch. So a client that
+//! tries keys one by one can learn which share a shard, but not which would share a bucket there.
 
 use std::ops::Range;
 
@@ -74,6 +78,24 @@ pub(crate) fn shards_of(part: usize) -> Range<usize> {
 pub(crate) fn hashes_of(part: usize) -> Range<u64> {
     let shards = shards_of(part);
     first_hash(shards.start)..first_hash(shards.end)
+}
+
+/// A place in a scan: the top half of a hash. Keys that share one are returned together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cursor(u32);
+
+impl Cursor {
+    /// Of a key's hash, or of a client's number. If the bottom half of that number counted, the
+    /// client could find a key's tag by bisection.
+    pub(crate) fn of(hash: u64) -> Self {
+        Self((hash >> u32::BITS) as u32)
+    }
+
+    /// The hashes at this place.
+    pub(crate) fn hashes(self) -> Range<u64> {
+        let first = u64::from(self.0) << u32::BITS;
+        first..first.saturating_add(1 << u32::BITS)
+    }
 }
 
 /// The part of a hash that tells keys apart within a shard, nearly always.

@@ -52,3 +52,14 @@ fn a_changed_byte_that_makes_the_folder_look_like_another_members() {
     fs::write(path, owner.replace(&format!("\"n{backup}\""), "\"n7\"")).unwrap();
     assert_repairs_itself(cluster, backup);
 }
+
+#[test]
+fn a_changed_byte_in_the_folders_copy_of_the_hash_secret() {
+    let (cluster, backup) = cluster_with_a_stopped_backup();
+    let path = cluster.node_dir(backup).join("node.json");
+    let mut label = fs::read(&path).unwrap();
+    let digit = label.iter().position(|byte| *byte == b'-').unwrap() + 1;
+    label[digit] = if label[digit] == b'0' { b'1' } else { b'0' };
+    fs::write(path, label).unwrap();
+    assert_repairs_itself(cluster, backup);
+}

@@ -7,6 +7,8 @@ mod client_list;
 mod cold;
 mod connections;
 mod damage;
+mod hashing;
+mod old_formats;
 mod operating;
 mod positions;
 mod refusals;

@@ -77,6 +77,7 @@ impl Purpose {
 #[derive(Debug, Serialize, Deserialize)]
 struct Hello {
     cluster: u64,
+    hash_fingerprint: u64,
     from: Name,
     to: Name,
     purpose: Purpose,
@@ -90,6 +91,8 @@ type Answer<T> = Result<T, String>;
 #[derive(Clone, Debug)]
 pub(crate) struct Identity {
     pub(crate) cluster: u64,
+    /// Of the hash secret. A node that had another would misread the members in the log.
+    pub(crate) hash_fingerprint: u64,
     pub(crate) name: Name,
     /// The empty secret, if none was given.
     pub(crate) secret: Secret,
@@ -99,8 +102,8 @@ pub(crate) struct Identity {
 impl Identity {
     /// Connects to the member `to`.
     pub(crate) async fn call(&self, to: Name, address: &str, purpose: Purpose) -> io::Result<Link> {
-        let (cluster, from) = (self.cluster, self.name);
-        let hello = Hello { cluster, from, to, purpose, nonce: rand::random() };
+        let Self { cluster, hash_fingerprint, name: from, .. } = *self;
+        let hello = Hello { cluster, hash_fingerprint, from, to, purpose, nonce: rand::random() };
         let steps = async {
             let stream = TcpStream::connect(address).await?;
             let socket = Socket::of(&stream)?;
@@ -139,6 +142,9 @@ impl Identity {
             if (hello.cluster, hello.to) != (self.cluster, self.name) {
                 let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
                 return refuse(link, reason).await;
+            }
+            if hello.hash_fingerprint != self.hash_fingerprint {
+                return refuse(link, "the hash secrets differ".into()).await;
             }
             let proof = secret.prove("called", &hello, challenge);
             link.sender.send(&Answer::Ok(proof.as_bytes())).await?;

@@ -173,7 +173,7 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
     shared.outlets.digests.lock().forget_own();
-    let store = shared.outlets.open_store(&shared.folder, &shared.options)?;
+    let store = shared.outlets.open_store(&shared.folder, &shared.options, shared.hash_secret)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
     writing::flush(shared, None);

@@ -26,7 +26,7 @@ impl Map<'_> {
     pub(crate) fn sample_distinct(&self, view: &mut dyn View, count: usize) -> Outcome<Rows> {
         if self.is_worth_seeking(count) {
             let (mut rows, mut seen) = (Rows::default(), HashSet::new());
-            // Members chosen to share a hash can hide one another, so the attempts are bounded.
+            // Members chosen for their close hashes can hide one another, so the attempts are bounded.
             for _ in 0..4 * count {
                 let (member, value) = self.draw(view)?;
                 if !seen.contains(&member) {

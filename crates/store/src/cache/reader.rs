@@ -20,7 +20,7 @@ use arc_swap::Guard;
 use smallvec::SmallVec;
 
 use crate::engine::Engine;
-use crate::key::{Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
+use crate::key::{Cursor, Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::rows::Row;
@@ -188,14 +188,14 @@ impl<'a> Reader<'a> {
     /// As [`View::keys`](abreast_view::View::keys).
     pub(crate) fn keys(
         &mut self,
-        cursor: u64,
+        cursor: Cursor,
         count: usize,
         out: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
         if self.pace != Pace::Patient {
             return Err(Interrupted);
         }
-        let count = count.max(1);
+        let (cursor, count) = (cursor.hashes().start, count.max(1));
         // Whatever exists is unsaved or in the engine. Memory comes first, since a checkpoint may
         // move keys from there to the engine, but never the other way.
         let mut candidates = BTreeSet::new();
@@ -209,22 +209,23 @@ impl<'a> Reader<'a> {
             next_shard += 1;
         }
         let mut end = first_hash(next_shard).max(cursor);
-        let (mut seen, mut last_hash) = (0, None);
+        let (mut seen, mut last) = (0, None);
         self.with_engine(|engine| {
             engine.keys(cursor..end, |key, _| {
-                if seen >= count && last_hash != Some(key.hash) {
-                    end = key.hash;
+                let place = Cursor::of(key.hash);
+                if seen >= count && last != Some(place) {
+                    end = place.hashes().start;
                     return ControlFlow::Break(());
                 }
-                (seen, last_hash) = (seen + 1, Some(key.hash));
+                (seen, last) = (seen + 1, Some(place));
                 candidates.insert((key.hash, key.bytes.to_vec()));
                 ControlFlow::Continue(())
             })
         })?;
         self.check_not_overtaken()?;
-        // A cursor cannot point between two keys with one hash, so they go together.
+        // A cursor cannot point between two keys that share one, so they go together.
         if let Some((last, _)) = candidates.iter().nth(count - 1) {
-            end = end.min(last + 1);
+            end = end.min(Cursor::of(*last).hashes().end);
         }
         let mut header = Vec::new();
         for (hash, bytes) in candidates.into_iter().take_while(|(hash, _)| *hash < end) {

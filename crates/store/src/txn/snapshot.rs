@@ -5,6 +5,7 @@ use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor
 
 use crate::Versioned;
 use crate::cache::reader::Reader;
+use crate::key::Cursor;
 use crate::mvcc::pages::Window;
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
@@ -69,7 +70,7 @@ impl View for Snapshot<'_> {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        self.reader.keys(cursor, count, keys)
+        self.reader.keys(Cursor::of(cursor), count, keys)
     }
 
     fn totals(&self) -> Totals {

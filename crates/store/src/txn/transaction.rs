@@ -20,6 +20,7 @@ use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
 use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
 use crate::cache::reader::{Pace, Reader};
+use crate::key::Cursor;
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::txn::scope::{Locks, Scope};
@@ -200,7 +201,7 @@ impl View for Transaction<'_> {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        let mut stored = Vec::new();
+        let (cursor, mut stored) = (Cursor::of(cursor), Vec::new());
         let next =
             if self.writes.wiped { 0 } else { self.reader.keys(cursor, count, &mut stored)? };
         let untouched = |key: &Vec<u8>| {
@@ -208,8 +209,9 @@ impl View for Transaction<'_> {
         };
         keys.extend(stored.into_iter().filter(untouched));
         let own = self.writes.keys().iter().filter(|writes| writes.has_header == Some(true));
-        let own =
-            own.map(KeyWrites::key).filter(|k| k.hash >= cursor && (next == 0 || k.hash < next));
+        let own = own
+            .map(KeyWrites::key)
+            .filter(|k| Cursor::of(k.hash) >= cursor && (next == 0 || k.hash < next));
         keys.extend(own.map(|key| key.bytes.to_vec()));
         Ok(next)
     }

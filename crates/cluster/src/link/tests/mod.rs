@@ -5,7 +5,8 @@ use super::*;
 mod hostile;
 
 fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
-    Identity { cluster, name: name.parse().unwrap(), secret: Secret::new(secret), tls: None }
+    let (name, secret) = (name.parse().unwrap(), Secret::new(secret));
+    Identity { cluster, hash_fingerprint: 1, name, secret, tls: None }
 }
 
 /// `caller` calls the member `to`, and reaches `b` of cluster 1.

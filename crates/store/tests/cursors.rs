@@ -1,0 +1,66 @@
+//! What a scan's cursors show of the keys' hashes.
+
+use std::collections::HashMap;
+
+use abreast_log::{Epoch, Point, Sequencer};
+use abreast_store::{Options, Pace, Store};
+use abreast_view::{HEADER, HashSecret, View};
+
+const BOTTOM_HALF: u64 = u32::MAX as u64;
+
+fn hash(key: &[u8]) -> u64 {
+    HashSecret::PUBLIC.hash_key(key)
+}
+
+/// Some keys, in the order of their hashes. Two of those have the same top half.
+fn keys() -> Vec<Vec<u8>> {
+    let (mut tried, all) = (HashMap::new(), (0..).map(|n: u32| n.to_string().into_bytes()));
+    let twins = |key: Vec<u8>| Some([tried.insert(hash(&key) >> 32, key.clone())?, key]);
+    let twins = all.clone().find_map(twins).unwrap();
+    let mut keys: Vec<_> = all.take(50).chain(twins).collect();
+    keys.sort_by_key(|key| hash(key));
+    keys
+}
+
+fn page(view: &mut dyn View, cursor: u64) -> (Vec<Vec<u8>>, u64) {
+    let mut page = Vec::new();
+    let next = view.keys(cursor, 1, &mut page).unwrap();
+    page.sort_by_key(|key| hash(key));
+    (page, next)
+}
+
+fn check(view: &mut dyn View, keys: &[Vec<u8>]) {
+    let (mut seen, mut cursor) = page(view, 0);
+    while cursor != 0 {
+        assert_eq!(cursor & BOTTOM_HALF, 0);
+        let (page, next) = page(view, cursor);
+        seen.extend(page);
+        cursor = next;
+    }
+    assert_eq!(seen, keys);
+    for key in keys {
+        assert!(page(view, hash(key) | BOTTOM_HALF).0.contains(key), "bisection would work");
+    }
+}
+
+#[test]
+fn a_scan_neither_shows_nor_heeds_the_bottom_half_of_a_hash() {
+    let (dir, keys) = (tempfile::tempdir().unwrap(), keys());
+    let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+    let (sequencer, mut scope) = (Sequencer::new(store.readable(), Epoch(1)), store.scope());
+    scope.add_everything();
+    let mut transaction = store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+    keys.iter().for_each(|key| transaction.put(key, HEADER, b"value"));
+    check(&mut transaction, &keys);
+    transaction.commit().unwrap();
+
+    // The keys are found in memory at first, and in the engine after a checkpoint.
+    for point in [Point::Plain, Point::Checkpoint] {
+        sequencer.append(abreast_log::Draft::tick(0)).unwrap();
+        sequencer.seal(point).iter().for_each(|batch| store.publish(batch.header()));
+        while point != Point::Plain && store.stats().checkpoints_due > 0 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        check(&mut store.snapshot(Pace::Patient), &keys);
+    }
+}
