@@ -103,7 +103,8 @@ impl Manifest {
 
     /// Digests the files in `dir`, and changes none.
     pub fn check(&self, dir: &Path) -> Result<(), BackupError> {
-        let found = abreast_store::inspect(dir).map_err(|e| BackupError::Damaged(e.to_string()))?;
+        let found = abreast_store::inspect(abreast_store::DEFAULT_BACKEND, dir)
+            .map_err(|e| BackupError::Damaged(e.to_string()))?;
         if found == (self.mark, self.digest) {
             return Ok(());
         }
@@ -229,7 +230,7 @@ fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-    let mark = store().export(&links.dir()).map_err(Error::from)?;
+    let mark = store().export(&links.dir()).map_err(Error::from)?.mark;
     let (vfs, dir) = (shared.folder.vfs(), links.dir());
     let describe = |name| vfs.size(&dir.join(&name)).map(|size| (name, size));
     let files = vfs.list(&dir)?.into_iter().map(describe).collect::<io::Result<_>>()?;

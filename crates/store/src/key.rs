@@ -6,18 +6,17 @@
 
 use std::ops::Range;
 
+use abreast_engine::{MAX_PARTITIONS, RESERVED_HASH};
 use abreast_view::HashSecret;
 
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
 pub(crate) const SHARDS: usize = 4096;
-/// The shards are grouped into parts. Each has its own files on disk, and one in every checkpoint.
-pub(crate) const PARTS: usize = 8;
-/// How many of a hash's top bits choose its shard.
+/// The top bits of a hash choose a group of shards, so that no shard lies in two of an engine's
+/// partitions. This many more choose the shard within the group.
 const SHARD_BITS: u32 = 24;
-
-/// No key has this hash. The engine keeps its own notes there.
-pub(crate) const RESERVED_HASH: u64 = u64::MAX;
+const GROUP_BITS: u32 = MAX_PARTITIONS.ilog2();
+const SHARDS_A_GROUP: usize = SHARDS / MAX_PARTITIONS;
 
 /// A key with its hash.
 #[derive(Clone, Copy, Debug)]
@@ -49,13 +48,20 @@ impl<'a> Key<'a> {
     }
 }
 
-/// Shards follow the order of hashes, and the last is twice as wide as the first. If they were equal,
-/// their tables would all double in the same few seconds, and stall the node each time.
+impl<'a> From<Key<'a>> for abreast_engine::Key<'a> {
+    fn from(Key { bytes, hash }: Key<'a>) -> Self {
+        Self { hash, bytes }
+    }
+}
+
+/// Shards follow the order of hashes, and the last of a group is twice as wide as the first. If they
+/// were equal, their tables would all double in the same few seconds, and stall the node each time.
 #[inline]
 pub(crate) fn shard_of(hash: u64) -> usize {
     // As fractions of one: x (4 - x) / 3, whose slope falls from 4/3 to 2/3.
-    let x = hash >> (u64::BITS - SHARD_BITS);
-    ((x * ((4 << SHARD_BITS) - x) / 3) >> (2 * SHARD_BITS - SHARDS.ilog2())) as usize
+    let x = (hash << GROUP_BITS) >> (u64::BITS - SHARD_BITS);
+    let within = (x * ((4 << SHARD_BITS) - x) / 3) >> (2 * SHARD_BITS - SHARDS_A_GROUP.ilog2());
+    (hash >> (u64::BITS - GROUP_BITS)) as usize * SHARDS_A_GROUP + within as usize
 }
 
 /// The least hash that belongs to `shard`, or to none if that is one past the last.
@@ -67,17 +73,9 @@ pub(crate) fn first_hash(shard: usize) -> u64 {
     bits.fold(0, |last, bit| if shard_of(last | bit) < shard { last | bit } else { last }) + 1
 }
 
-pub(crate) fn part_of(hash: u64) -> usize {
-    shard_of(hash) * PARTS / SHARDS
-}
-
-pub(crate) fn shards_of(part: usize) -> Range<usize> {
-    part * SHARDS / PARTS..(part + 1) * SHARDS / PARTS
-}
-
-pub(crate) fn hashes_of(part: usize) -> Range<u64> {
-    let shards = shards_of(part);
-    first_hash(shards.start)..first_hash(shards.end)
+/// The shards in one of an engine's `count` partitions.
+pub(crate) fn shards_of(partition: usize, count: usize) -> Range<usize> {
+    partition * SHARDS / count..(partition + 1) * SHARDS / count
 }
 
 /// A place in a scan: the top half of a hash. Keys that share one are returned together.
@@ -133,6 +131,15 @@ mod tests {
         for shard in 0..SHARDS {
             assert_eq!(shard_of(first_hash(shard)), shard);
             assert_eq!(shard_of(first_hash(shard + 1) - 1), shard);
+        }
+    }
+
+    #[test]
+    fn no_shard_lies_in_two_partitions() {
+        for partition in 0..MAX_PARTITIONS {
+            let shards = shards_of(partition, MAX_PARTITIONS);
+            let hashes = abreast_engine::hashes_of(partition, MAX_PARTITIONS);
+            assert_eq!(first_hash(shards.start)..first_hash(shards.end), hashes);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Objects by position: versions in memory, over RocksDB.
+//! Objects by position: versions in memory, over a storage engine.
 //!
 //! The **memory layer** holds every version that somebody may still read, each stamped with the
 //! position of the record that wrote it. It is also the cache: what has been written or read stays
@@ -16,7 +16,6 @@
 
 mod cache;
 mod checkpoint;
-mod engine;
 mod key;
 mod mvcc;
 mod options;
@@ -29,6 +28,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use abreast_engine::Engine;
 use abreast_log::{Batch, BatchHeader, Mark, Point, Position, Sequencer, Write};
 use abreast_view::{HashSecret, Interrupted, View};
 use arc_swap::ArcSwapOption;
@@ -36,20 +36,24 @@ use crossbeam_channel::Sender;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
+pub use abreast_engine::Backend;
 pub use cache::reader::Pace;
 pub use checkpoint::digest::Digest;
+pub use checkpoint::reclaim::Headroom;
 pub use checkpoint::{end_of, inspect};
-pub use engine::Headroom;
 pub use mvcc::install::Change;
 pub use mvcc::upcoming::{Cold, Upcoming};
 pub use options::Options;
-pub use report::{Error, Event, Stats};
+pub use report::{Error, Event, Export, Stats};
 pub use txn::scope::Scope;
 pub use txn::snapshot::Snapshot;
 pub use txn::transaction::Transaction;
 
 use crate::cache::reader::Reader;
-use crate::engine::Engine;
+use crate::checkpoint::metadata::Metadata;
+
+/// The engine that nodes run on.
+pub const DEFAULT_BACKEND: &dyn Backend = &abreast_engine::RocksDb;
 
 /// With this many checkpoints due, they no longer make way for clients.
 const PILED_UP_AT: usize = 3;
@@ -85,7 +89,7 @@ struct Shared {
     room: AtomicU64,
     prefixes: CachePadded<mvcc::prefix::Prefixes>,
     /// Gone once the store is closed, so that the folder is free even if the store lingers.
-    engine: ArcSwapOption<Engine>,
+    engine: ArcSwapOption<Arc<dyn Engine>>,
     /// The engine may be as new as this, so no older prefix can be read. Never goes down.
     oldest_readable: AtomicU64,
     /// What the engine holds. Changed only under `ingesting`.
@@ -99,7 +103,6 @@ struct Shared {
     saved_bytes: AtomicU64,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
-    disk_speed: CachePadded<cache::disk_speed::DiskSpeed>,
     fills: CachePadded<AtomicU64>,
     evictions: CachePadded<AtomicU64>,
     hot_keys: CachePadded<txn::hot_keys::HotKeys>,
@@ -114,14 +117,24 @@ impl Store {
         options: Options,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
-        let engine = Arc::new(Engine::open(dir)?);
-        let mark = engine.mark()?;
+        Self::open_with(DEFAULT_BACKEND, dir, options, on_event)
+    }
+
+    /// The same, on an engine of the caller's choice.
+    pub fn open_with(
+        backend: &dyn Backend,
+        dir: &Path,
+        options: Options,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, Error> {
+        let engine = backend.open(dir)?;
+        let Metadata { mark } = Metadata::load(&*engine)?;
         let shared = Arc::new(Shared {
             memory: mvcc::memory::Memory::new(mark.position, options),
             budget: options.budget(),
             room: options.budget().into(),
             prefixes: mvcc::prefix::Prefixes::new(mark).into(),
-            engine: Some(engine.clone()).into(),
+            engine: Some(Arc::new(engine.clone())).into(),
             oldest_readable: mark.position.0.into(),
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
@@ -130,7 +143,6 @@ impl Store {
             published_bytes: 0.into(),
             saved_bytes: 0.into(),
             overfull: false.into(),
-            disk_speed: CachePadded::default(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
             hot_keys: CachePadded::default(),
@@ -145,16 +157,16 @@ impl Store {
         let store = Self { shared, options, checkpoints, headroom: Some(headroom).into(), threads };
         if mark.position > Position::ZERO {
             let engine = engine.clone();
-            store.spawn("survey", move |shared| cache::evict::survey(shared, &engine))?;
+            store.spawn("survey", move |shared| cache::evict::survey(shared, &*engine))?;
         }
         let indexes = engine.clone();
-        store.spawn("evict", move |shared| cache::evict::run(shared, &indexes, options))?;
+        store.spawn("evict", move |shared| cache::evict::run(shared, &*indexes, options))?;
         let tables = engine.clone();
         store.spawn("reclaim", move |_| {
-            tables.keep_reclaiming(&reports);
+            checkpoint::reclaim::run(&*tables, &reports);
             Ok(())
         })?;
-        store.spawn("checkpoint", move |shared| checkpoint::run(shared, &engine, &requests))?;
+        store.spawn("checkpoint", move |shared| checkpoint::run(shared, &*engine, &requests))?;
         Ok(Arc::new(store))
     }
 
@@ -165,7 +177,8 @@ impl Store {
     ) -> Result<(), Error> {
         let shared = self.shared.clone();
         let run = move || work(&shared).unwrap_or_else(|error| shared.report(error));
-        self.threads.lock().push(std::thread::Builder::new().name(name.into()).spawn(run)?);
+        let thread = std::thread::Builder::new().name(name.into()).spawn(run);
+        self.threads.lock().push(thread.map_err(Error::Thread)?);
         Ok(())
     }
 
@@ -205,7 +218,7 @@ impl Store {
 
     /// Whether reads of the engine have had to wait for a disk of late. Quick views then make none.
     pub fn is_disk_slow(&self) -> bool {
-        !self.shared.disk_speed.is_quick()
+        self.shared.engine.load().as_ref().is_some_and(|engine| engine.is_disk_slow())
     }
 
     /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.
@@ -312,12 +325,13 @@ impl Store {
 
     /// About the most disk that one of the engine's merges needs while it runs.
     pub fn largest_merge_bytes(&self) -> u64 {
-        self.shared.engine.load().as_deref().map_or(0, Engine::disk_bytes) / key::PARTS as u64
+        let engine = self.shared.engine.load();
+        engine.as_ref().map_or(0, |engine| engine.stats().disk_bytes / engine.partitions() as u64)
     }
 
     /// The disk that merges take at present, beyond what the data does. It reads the folder.
-    pub fn passing_bytes(&self) -> std::io::Result<u64> {
-        self.shared.engine.load_full().map_or(Ok(0), |engine| engine.passing_bytes())
+    pub fn passing_bytes(&self) -> Result<u64, Error> {
+        self.shared.engine.load_full().map_or(Ok(0), |engine| Ok(engine.compaction_bytes()?))
     }
 
     /// Tells the store how its disk stands, as its owner should several times a second. If that is
@@ -329,11 +343,12 @@ impl Store {
     /// Figures for operators.
     pub fn stats(&self) -> Stats {
         let (shared, engine) = (&self.shared, self.shared.engine.load());
+        let engine = engine.as_ref().map(|engine| engine.stats()).unwrap_or_default();
         Stats {
             memory_bytes: shared.memory.bytes(),
             memory_budget: shared.budget,
-            disk_bytes: engine.as_deref().map_or(0, Engine::disk_bytes),
-            compaction_debt_bytes: engine.as_deref().map_or(0, Engine::compaction_debt),
+            disk_bytes: engine.disk_bytes,
+            compaction_debt_bytes: engine.compaction_debt_bytes,
             checkpoints_due: shared.checkpoints_due.load(Ordering::Relaxed),
             fills: shared.fills.load(Ordering::Relaxed),
             evictions: shared.evictions.load(Ordering::Relaxed),
@@ -341,13 +356,12 @@ impl Store {
         }
     }
 
-    /// Copies the last checkpoint, by hard links, to the new folder `dir`, and returns its end.
+    /// Copies the last checkpoint, by hard links, to the new folder `dir`.
     /// [`Store::open`] can open the copy.
-    pub fn export(&self, dir: &Path) -> Result<Mark, Error> {
+    pub fn export(&self, dir: &Path) -> Result<Export, Error> {
         let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
         let _no_ingest = self.shared.ingesting.lock();
-        engine.export(dir)?;
-        Ok(self.checkpointed())
+        Ok(Export { immutable_files: engine.export(dir)?, mark: self.checkpointed() })
     }
 
     /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.
@@ -362,7 +376,7 @@ impl Store {
             thread.join().expect("one of the store's threads panicked");
         }
         if let Some(engine) = self.shared.engine.swap(None) {
-            while Arc::strong_count(&engine) > 1 {
+            while Arc::strong_count(&engine) > 1 || Arc::strong_count(&*engine) > 1 {
                 std::thread::sleep(Duration::from_millis(1));
             }
         }

@@ -1,5 +1,7 @@
 //! What a store tells its owner.
 
+use std::collections::BTreeSet;
+
 use abreast_log::Mark;
 use serde::{Deserialize, Serialize};
 
@@ -8,18 +10,12 @@ use crate::Digest;
 /// Why the store cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// RocksDB failed.
-    #[error("the storage engine failed: {0}")]
-    Engine(#[from] rocksdb::Error),
-    /// A compaction failed.
-    #[error("the storage engine could not compact its files; its LOG file says why")]
-    Compaction,
-    /// A file operation failed.
-    #[error("the store's folder cannot be used: {0}")]
-    Io(#[from] std::io::Error),
-    /// The engine holds something that this version did not write.
-    #[error("the store's data is damaged, or is from another version")]
-    Format,
+    /// The engine failed.
+    #[error(transparent)]
+    Engine(#[from] abreast_engine::Error),
+    /// A thread could not be started.
+    #[error("the store could not start a thread: {0}")]
+    Thread(std::io::Error),
     /// The store has been closed.
     #[error("the store is closed")]
     Closed,
@@ -28,12 +24,22 @@ pub enum Error {
 impl Error {
     /// Whether the data is at fault, so that a copy from another node would help.
     pub fn is_damage(&self) -> bool {
-        match self {
-            Self::Engine(error) => error.kind() == rocksdb::ErrorKind::Corruption,
-            Self::Format => true,
-            Self::Compaction | Self::Io(_) | Self::Closed => false,
-        }
+        matches!(self, Self::Engine(abreast_engine::Error::Corrupt(_)))
     }
+
+    /// Whether the disk is full, so that trying again may help.
+    pub fn is_no_space(&self) -> bool {
+        matches!(self, Self::Engine(abreast_engine::Error::NoSpace))
+    }
+}
+
+/// A copy of a checkpoint, in a folder of its own.
+#[derive(Debug)]
+pub struct Export {
+    /// The end of the prefix that it holds.
+    pub mark: Mark,
+    /// A file with one of these names has the same bytes in every later export of the same store.
+    pub immutable_files: BTreeSet<String>,
 }
 
 /// What the store tells its owner, from any thread.

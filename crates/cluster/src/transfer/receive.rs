@@ -138,8 +138,10 @@ async fn save_file(
 async fn is_whole(dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
     let dir = dir.to_owned();
     let inspect = move || match is_first {
-        true => abreast_store::inspect(&dir).map(|(found, _)| found),
-        false => abreast_store::end_of(&dir),
+        true => {
+            abreast_store::inspect(abreast_store::DEFAULT_BACKEND, &dir).map(|(found, _)| found)
+        }
+        false => abreast_store::end_of(abreast_store::DEFAULT_BACKEND, &dir),
     };
     match tokio::task::spawn_blocking(inspect).await? {
         Ok(found) => Ok(found == mark),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
-use abreast_store::Store;
+use abreast_store::{Export, Store};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
@@ -95,11 +95,11 @@ async fn send_round(
 ) -> io::Result<Mark> {
     let scratch = shared.folder.scratch()?;
     let dir = scratch.path().join("checkpoint");
-    let mark = store.export(&dir).map_err(io::Error::other)?;
+    let Export { mark, immutable_files } = store.export(&dir).map_err(io::Error::other)?;
     let vfs = shared.folder.vfs();
     let mut new = BTreeSet::from_iter(vfs.list(&dir)?);
     for name in std::mem::replace(held, new.clone()) {
-        match name.ends_with(".sst") && new.remove(&name) {
+        match immutable_files.contains(&name) && new.remove(&name) {
             true => vfs.remove_file(&dir.join(name))?,
             false => link.sender.send(&Part::Obsolete(name)).await?,
         }
@@ -149,7 +149,9 @@ async fn send_file(
 fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
     let scratch = shared.folder.scratch()?;
     let dir = scratch.path().join("checkpoint");
-    if let Err(error) = store.export(&dir).and_then(|_| abreast_store::inspect(&dir))
+    if let Err(error) = store
+        .export(&dir)
+        .and_then(|_| abreast_store::inspect(abreast_store::DEFAULT_BACKEND, &dir))
         && error.is_damage()
     {
         shared.fail(error.into());

@@ -1,5 +1,8 @@
 //! Faults planted in a backup, which the digests must catch.
 
+use abreast_engine::{Key, hashes_of};
+use abreast_view::HashSecret;
+
 use super::*;
 
 type Object = (&'static [u8], &'static [u8]);
@@ -61,29 +64,27 @@ fn both_digests_catch_a_fault_in_memory() {
     }
 }
 
-/// Sets or deletes objects in a closed store's files through RocksDB, so that its own checksums
+/// Sets or deletes objects in a closed store's files through its engine, so that its own checksums
 /// hold, and returns the full digest that the store gives after its next start.
 fn digest_after(changes: &[(Object, Option<&[u8]>)]) -> Digest {
     let dir = tempfile::tempdir().unwrap();
     replay_with(dir.path(), Strategy::default(), None);
     {
-        let options = rocksdb::Options::default();
-        let families = rocksdb::DB::list_cf(&options, dir.path()).unwrap();
-        let db = rocksdb::DB::open_cf(&options, dir.path(), &families).unwrap();
-        for &((key, field), value) in changes {
-            let find = |family: &String| {
-                let family = db.cf_handle(family).unwrap();
-                let rows = db.iterator_cf(family, rocksdb::IteratorMode::Start);
-                let mut names = rows.map(|row| row.unwrap().0);
-                Some((family, names.find(|name| name.ends_with(&[key, field].concat()))?))
-            };
-            let (family, name) = families.iter().find_map(find).unwrap();
-            match value {
-                Some(value) => db.put_cf(family, name, value).unwrap(),
-                None => db.delete_cf(family, name).unwrap(),
+        let engine = abreast_store::DEFAULT_BACKEND.open(dir.path()).unwrap();
+        let ingest = engine.begin(engine.metadata().unwrap().unwrap()).unwrap();
+        let key = |bytes| Key { hash: HashSecret::PUBLIC.hash_key(bytes), bytes };
+        let mut changes = changes.to_vec();
+        changes.sort_by_key(|((bytes, _), _)| key(bytes));
+        for partition in 0..engine.partitions() {
+            let mut writer = ingest.writer(partition, false).unwrap();
+            for &((bytes, field), value) in &changes {
+                if hashes_of(partition, engine.partitions()).contains(&key(bytes).hash) {
+                    writer.put(key(bytes), field, value).unwrap();
+                }
             }
-            db.flush_cf(family).unwrap();
+            writer.finish(false).unwrap();
         }
+        ingest.commit().unwrap();
     }
     let backup = Backup::open(dir.path(), 1 << 30, || {});
     let verify = batch(backup.store.readable().position, &[record([])], Point::Verify);

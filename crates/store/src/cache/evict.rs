@@ -9,11 +9,11 @@ use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use abreast_engine::Engine;
 use abreast_log::Position;
 
 use crate::cache::demand::Demand;
 use crate::cache::sieve::{Market, Sieve};
-use crate::engine::Engine;
 use crate::key::{SHARDS, Tag, first_hash};
 use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::rows::Rows;
@@ -31,7 +31,7 @@ const COLLECTIONS_A_TURN: usize = 16;
 
 struct Evictor<'a> {
     store: &'a Shared,
-    engine: &'a Engine,
+    engine: &'a dyn Engine,
     options: Options,
     /// When the room was last measured.
     measured: Option<Instant>,
@@ -51,7 +51,7 @@ struct Account {
 }
 
 /// Evicts until the store closes.
-pub(crate) fn run(store: &Shared, engine: &Engine, options: Options) -> Result<(), Error> {
+pub(crate) fn run(store: &Shared, engine: &dyn Engine, options: Options) -> Result<(), Error> {
     let (measured, market, accounts, collected_at, uncollected) = Default::default();
     let mut evictor =
         Evictor { store, engine, options, measured, market, accounts, collected_at, uncollected };
@@ -94,7 +94,7 @@ impl Evictor<'_> {
         }
         self.measured = Some(Instant::now());
         let budget = self.store.budget;
-        let room = budget.saturating_sub(self.engine.memory_bytes()).max(budget / 4);
+        let room = budget.saturating_sub(self.engine.stats().memory_bytes).max(budget / 4);
         self.store.room.store(room, Ordering::Relaxed);
     }
 
@@ -247,15 +247,19 @@ impl Hand {
 
 /// Tells each shard which keys the engine held at the start. Until then it has to ask the engine
 /// about every key that it does not have, so a start need not wait for this.
-pub(crate) fn survey(store: &Shared, engine: &Engine) -> Result<(), Error> {
+pub(crate) fn survey(store: &Shared, engine: &dyn Engine) -> Result<(), Error> {
     for index in 0..SHARDS {
         store.check_open()?;
         let mut tags: Vec<Tag> = Vec::new();
-        engine.keys(first_hash(index)..first_hash(index + 1), |key, has_members| {
-            tags.push(key.tag());
-            tags.extend(has_members.then_some(key.tag().for_members()));
-            ControlFlow::Continue(())
-        })?;
+        engine.snapshot().keys(
+            first_hash(index)..first_hash(index + 1),
+            &mut |key, has_members| {
+                let tag = Tag::of(key.hash);
+                tags.push(tag);
+                tags.extend(has_members.then_some(tag.for_members()));
+                ControlFlow::Continue(())
+            },
+        )?;
         store.memory.write(index).on_disk.finish_survey(&tags);
     }
     Ok(())

@@ -12,21 +12,20 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
+use abreast_engine::{Engine, FieldRange, Found, Lookup, RESERVED_HASH, Target};
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER, Interrupted, Visitor};
 use arc_swap::Guard;
 use smallvec::SmallVec;
 
-use crate::engine::Engine;
-use crate::key::{Cursor, Key, RESERVED_HASH, SHARDS, first_hash, shard_of};
+use crate::Shared;
+use crate::key::{Cursor, Key, SHARDS, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::rows::Row;
 use crate::mvcc::shard::{Miss, Shard, touch};
 use crate::txn::scope::Locks;
-use crate::{Error, Shared};
 
 /// How many bytes a quick view may read: a few hundred microseconds' worth.
 const QUICK_BYTES: usize = 512 << 10;
@@ -136,7 +135,7 @@ impl<'a> Reader<'a> {
             })?;
             match found {
                 Ok(len) => return self.spend(len.unwrap_or(0)).map(|()| len.is_some()),
-                Err(Miss) if field == HEADER => self.fill_header(key)?,
+                Err(Miss) if field == HEADER => self.fill(key, Target::Object(Field::new()))?,
                 Err(Miss) => self.fill_member(key, field)?,
             }
         }
@@ -211,7 +210,7 @@ impl<'a> Reader<'a> {
         let mut end = first_hash(next_shard).max(cursor);
         let (mut seen, mut last) = (0, None);
         self.with_engine(|engine| {
-            engine.keys(cursor..end, |key, _| {
+            engine.snapshot().keys(cursor..end, &mut |key, _| {
                 let place = Cursor::of(key.hash);
                 if seen >= count && last != Some(place) {
                     end = place.hashes().start;
@@ -238,21 +237,13 @@ impl<'a> Reader<'a> {
 
     fn with_engine<T>(
         &self,
-        read: impl FnOnce(&Engine) -> Result<T, Error>,
+        read: impl FnOnce(&dyn Engine) -> abreast_engine::Result<T>,
     ) -> Result<T, Interrupted> {
         let engine = self.store.engine.load();
-        engine.as_deref().ok_or(Error::Closed).and_then(read).map_err(|error| {
-            self.store.report(error);
+        read(&***engine.as_ref().ok_or(Interrupted)?).map_err(|error| {
+            self.store.report(error.into());
             Interrupted
         })
-    }
-
-    fn fill_header(&mut self, key: Key<'_>) -> Result<(), Interrupted> {
-        self.fill(
-            key,
-            |e| e.header(key),
-            |shard, _, value| shard.fill_header(key, value.as_deref()),
-        )
     }
 
     /// One member costs about a tenth of what a range does. So the range is read only once its
@@ -269,13 +260,7 @@ impl<'a> Reader<'a> {
             let wanted = Window { start: Field::from_slice(field), end: None };
             return self.fill_members(key, &wanted, Direction::Forward, *FILL_MEMBERS.start());
         }
-        self.fill(
-            key,
-            |engine| engine.get(key, field),
-            |shard, prefix, value| {
-                shard.fill_member(key, (position, prefix), field, value.as_deref())
-            },
-        )
+        self.fill(key, Target::Object(Field::from_slice(field)))
     }
 
     fn fill_members(
@@ -283,34 +268,37 @@ impl<'a> Reader<'a> {
         key: Key<'_>,
         wanted: &Window,
         direction: Direction,
-        most: usize,
+        limit: usize,
     ) -> Result<(), Interrupted> {
-        let position = self.position;
-        self.fill(
-            key,
-            |engine| engine.members(key, wanted, direction, most),
-            |shard, prefix, found| {
-                let rows = found.rows.iter().map(|(field, value)| (&field[..], &value[..]));
-                shard.fill_members(key, (position, prefix), &found.window, rows);
-            },
-        )
+        let from = match direction {
+            Direction::Forward => Some(wanted.start.clone()).filter(|start| **start > [0][..]),
+            Direction::Backward => wanted.end.clone(),
+        };
+        self.fill(key, Target::Members { from, direction, limit })
+    }
+
+    fn fill(&mut self, key: Key<'_>, target: Target) -> Result<(), Interrupted> {
+        let may_block = self.pace != Pace::Quick;
+        self.fill_by(key, target, |engine, lookup| match may_block {
+            true => engine.read(lookup).map(Some),
+            false => engine.try_read(lookup),
+        })
     }
 
     /// Reads from the engine and caches the result, unless a checkpoint came in between.
-    fn fill<T>(
+    fn fill_by(
         &mut self,
         key: Key<'_>,
-        read: impl FnOnce(&Engine) -> Result<T, Error>,
-        cache: impl FnOnce(&mut Shard, &Prefix, T),
+        target: Target,
+        read: impl FnOnce(&dyn Engine, &Lookup) -> abreast_engine::Result<Option<Found>>,
     ) -> Result<(), Interrupted> {
         let checkpointed = self.with_shard(key.shard(), |shard| shard.checkpointed)?;
-        if self.pace == Pace::Quick && (self.locks.is_some() || !self.store.disk_speed.is_quick()) {
+        if self.pace == Pace::Quick && self.locks.is_some() {
             return Err(Interrupted);
         }
         self.spend(FILL_BYTES)?;
-        let started = Instant::now();
-        let found = self.with_engine(read)?;
-        self.store.disk_speed.note(started.elapsed());
+        let lookup = Lookup::new(key.into(), target);
+        let found = self.with_engine(|engine| read(engine, &lookup))?.ok_or(Interrupted)?;
         self.store.fills.fetch_add(1, Ordering::Relaxed);
         self.check_not_overtaken()?;
         let mut locked_now;
@@ -321,9 +309,26 @@ impl<'a> Reader<'a> {
             &mut *locked_now
         };
         if shard.checkpointed == checkpointed {
-            cache(shard, &self.prefix, found);
+            cache(shard, key, (self.position, &self.prefix), &lookup.target, found);
         }
         Ok(())
+    }
+}
+
+/// Puts what the engine `found` into its key's shard, for readers `at` a position.
+fn cache(shard: &mut Shard, key: Key<'_>, at: (Position, &Prefix), target: &Target, found: Found) {
+    match (target, found) {
+        (Target::Object(field), Found::Object(value)) if field.is_empty() => {
+            shard.fill_header(key, value.as_deref());
+        }
+        (Target::Object(field), Found::Object(value)) => {
+            shard.fill_member(key, at, field, value.as_deref());
+        }
+        (_, Found::Members(members)) => {
+            let FieldRange { start, end } = members.range.clone();
+            shard.fill_members(key, at, &Window { start, end }, members.iter());
+        }
+        (Target::Members { .. }, Found::Object(_)) => unreachable!("a scan finds members"),
     }
 }
 
@@ -377,15 +382,13 @@ mod tests {
         write_and_checkpoint(&store, &new);
         let (mut reader, key) =
             (Reader::new(&store.shared, None, Pace::Patient), Key::public(b"key"));
-        let slow_read = |engine: &Engine| {
-            let stale = engine.header(key);
+        let slow_read = |engine: &dyn Engine, lookup: &Lookup| {
+            let stale = engine.read(lookup).map(Some);
             drop(holds_up_the_checkpoint);
             wait_for_evictions(&store, 2);
             stale
         };
-        reader
-            .fill(key, slow_read, |shard, _, value| shard.fill_header(key, value.as_deref()))
-            .unwrap();
+        reader.fill_by(key, Target::Object(Field::new()), slow_read).unwrap();
 
         let mut value = Vec::new();
         assert!(reader.get(key, HEADER, &mut value).unwrap());

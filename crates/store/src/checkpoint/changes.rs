@@ -6,8 +6,7 @@ use abreast_log::{Position, varint};
 use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::digest::Digest;
-use crate::checkpoint::output::Output;
-use crate::engine;
+use crate::checkpoint::output::{Edit, Output};
 use crate::key::Key;
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;
@@ -45,24 +44,25 @@ impl Span {
     }
 }
 
+/// Some of the changes to one key: a clear, its header, or some of its members in order.
+struct Run {
+    hash: u64,
+    is_clear: bool,
+    /// Where in [`Changes::bytes`] its key lies, followed by a [`pair`] for each object.
+    place: Range<usize>,
+}
+
 pub(crate) struct Changes {
     secret: HashSecret,
     bytes: Vec<u8>,
-    /// Each run's key's hash, and where in `bytes` the run lies. A run is a key, and then either
-    /// its header or some of its members in order, each as a [`pair`] of field and value.
-    runs: Vec<(u64, Range<usize>)>,
-    clears: Vec<Range<Vec<u8>>>,
+    runs: Vec<Run>,
     /// The size of the pages read in this turn.
     bytes_read: usize,
 }
 
 impl Changes {
     pub(crate) fn new(secret: HashSecret) -> Self {
-        Self { secret, bytes: Vec::new(), runs: Vec::new(), clears: Vec::new(), bytes_read: 0 }
-    }
-
-    pub(crate) fn clear(&mut self, names: Range<Vec<u8>>) {
-        self.clears.push(names);
+        Self { secret, bytes: Vec::new(), runs: Vec::new(), bytes_read: 0 }
     }
 
     /// Copies what changed in `span`, and on the way drops members' versions that nobody can read.
@@ -80,7 +80,7 @@ impl Changes {
                 for (_, version) in shard.headers.chunks.get(number).versions(number) {
                     let links = version.links;
                     if span.saves(links.position, links.replaced) && links.position >= span.wiped {
-                        self.begin_run(version.key);
+                        self.begin_run(version.key, false);
                         self.push(HEADER, version.value);
                     }
                 }
@@ -134,7 +134,7 @@ impl Changes {
         prefix: &Prefix,
     ) -> bool {
         let from = visit.resume.take().unwrap_or_else(|| {
-            self.begin_run(&collection.key);
+            self.begin_run(&collection.key, false);
             Vec::new()
         });
         let pages = &mut collection.at_mut(span.to).pages;
@@ -142,7 +142,7 @@ impl Changes {
         if visit.resume.is_none() {
             let untidy = pages.root.is_untidy();
             if collection.at(span.to).since > span.from.max(span.wiped) {
-                self.clear(engine::member_names(Key::new(&self.secret, &collection.key)));
+                self.begin_run(&collection.key, true);
             }
             visit.unread.extend(collection.take_unread(prefix));
             collection.listed =
@@ -182,39 +182,40 @@ impl Changes {
             || page.rows.iter().any(|row| row.value.is_none());
     }
 
-    fn begin_run(&mut self, key: &[u8]) {
+    fn begin_run(&mut self, key: &[u8], is_clear: bool) {
         let start = self.bytes.len();
         varint::put_bytes(&mut self.bytes, key);
-        self.runs.push((Key::new(&self.secret, key).hash, start..self.bytes.len()));
+        let hash = Key::new(&self.secret, key).hash;
+        self.runs.push(Run { hash, is_clear, place: start..self.bytes.len() });
     }
 
     fn push(&mut self, field: &[u8], value: Option<&[u8]>) {
         pair::put(&mut self.bytes, (field, value));
-        self.runs.last_mut().expect("a run has begun").1.end = self.bytes.len();
+        self.runs.last_mut().expect("a run has begun").place.end = self.bytes.len();
     }
 
     pub(crate) fn drain_into(
         &mut self,
-        output: &mut Output<'_, '_>,
+        output: &mut Output<'_>,
         digest: &mut Digest,
     ) -> Result<(), Error> {
-        for names in self.clears.drain(..) {
-            digest.add_clear(&names.start);
-            output.delete_range(names)?;
-        }
-        // Keys with one hash sort as their runs' bytes do, and a header's field is the shortest.
-        let bytes = |run: &Range<usize>| &self.bytes[run.clone()];
-        self.runs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| bytes(&a.1).cmp(bytes(&b.1))));
-        let mut name = Vec::new();
-        for (hash, run) in self.runs.drain(..) {
-            let mut rest = bytes(&run);
-            let key = Key { bytes: varint::take_bytes(&mut rest).expect("it has a key"), hash };
-            while let Some((field, value)) = pair::take(&mut rest) {
-                name.clear();
-                engine::put_name(&mut name, key, field);
-                digest.add_object(&name, value);
-                output.add(&name, value)?;
+        let split = |run: &Run| {
+            let mut rest = &self.bytes[run.place.clone()];
+            let bytes = varint::take_bytes(&mut rest).expect("a run has a key");
+            (abreast_engine::Key { hash: run.hash, bytes }, rest)
+        };
+        // A clear has no pairs, and a header's pair starts with a zero, so they sort in that order.
+        self.runs
+            .sort_unstable_by(|a, b| a.hash.cmp(&b.hash).then_with(|| split(a).cmp(&split(b))));
+        for run in self.runs.drain(..) {
+            let (key, mut pairs) = split(&run);
+            if run.is_clear {
+                digest.add_clear(key);
+                output.add(key, [Edit::ClearMembers].into_iter())?;
             }
+            let objects = std::iter::from_fn(|| pair::take(&mut pairs));
+            let objects = objects.inspect(|&(field, value)| digest.add_object(key, field, value));
+            output.add(key, objects.map(|(field, value)| Edit::Object(field, value)))?;
         }
         self.bytes.clear();
         Ok(())

@@ -2,12 +2,10 @@
 
 use std::fmt;
 
+use abreast_engine::Key;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
-
-use crate::engine;
-use crate::key::Key;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 /// The sum of the hashes of some objects. Being a sum, it can be taken in any order and by any
 /// number of threads. It is meant to catch accidents, not an attacker.
@@ -20,19 +18,25 @@ impl Digest {
     /// model.
     pub fn of(secret: &HashSecret, key: &[u8], field: &[u8], value: &[u8]) -> Self {
         let mut digest = Self::default();
-        digest.add_object(&engine::name(Key::new(secret, key), field), Some(value));
+        digest.add_object(crate::key::Key::new(secret, key).into(), field, Some(value));
         digest
     }
 
     /// Adds an object's value, or its deletion.
-    pub(crate) fn add_object(&mut self, name: &[u8], value: Option<&[u8]>) {
-        *self +=
-            Self(value.map_or_else(|| xxh3_128(name), |v| xxh3_128_with_seed(v, xxh3_64(name))));
+    pub(crate) fn add_object(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) {
+        let name = xxh3_64_with_seed(field, xxh3_64_with_seed(key.bytes, key.hash));
+        let seed = if value.is_some() { name } else { !name };
+        *self += Self(xxh3_128_with_seed(value.unwrap_or_default(), seed));
     }
 
-    /// Adds the deletion of the range of objects that starts at `name`.
-    pub(crate) fn add_clear(&mut self, name: &[u8]) {
-        *self += Self(!xxh3_128(name));
+    /// Adds the deletion of all the members of `key`.
+    pub(crate) fn add_clear(&mut self, key: Key<'_>) {
+        *self += Self(!xxh3_128_with_seed(key.bytes, key.hash));
+    }
+
+    /// Adds the deletion of everything.
+    pub(crate) fn add_wipe(&mut self) {
+        *self += Self(xxh3_128_with_seed(b"wipe", 0));
     }
 }
 

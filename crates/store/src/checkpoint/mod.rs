@@ -10,31 +10,35 @@
 
 mod changes;
 pub(crate) mod digest;
+pub(crate) mod metadata;
 mod output;
+pub(crate) mod reclaim;
 mod schedule;
 pub(crate) mod thrift;
 
-use std::path::{Path, PathBuf};
+use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use abreast_engine::{Backend, Engine, Ingest, Snapshot, hashes_of};
 use abreast_log::{Mark, Point, Position};
 use crossbeam_channel::Receiver;
 
 use crate::checkpoint::changes::{Changes, Span};
 use crate::checkpoint::digest::Digest;
+use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::output::Output;
-use crate::checkpoint::schedule::Schedule;
+use crate::checkpoint::schedule::{MOST_THREADS, Schedule};
 use crate::checkpoint::thrift::{Thrift, WORTHWHILE_BYTES};
-use crate::engine::{self, Engine, File};
-use crate::key::{PARTS, SHARDS, hashes_of, shards_of};
+use crate::key::{SHARDS, shards_of};
 use crate::mvcc::prefix::Prefix;
 use crate::{Error, Event, Shared};
 
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
-const VERIFY_THREADS: u64 = 4;
+const VERIFY_THREADS: usize = 4;
 
 /// A checkpoint that the log has asked for.
 pub(crate) struct Request {
@@ -48,7 +52,7 @@ pub(crate) struct Request {
 /// Takes checkpoints until the store closes.
 pub(crate) fn run(
     store: &Shared,
-    engine: &Engine,
+    engine: &dyn Engine,
     requests: &Receiver<Request>,
 ) -> Result<(), Error> {
     std::thread::scope(|scope| {
@@ -59,15 +63,16 @@ pub(crate) fn run(
             let Request { point, made, .. } = group[group.len() - 1];
             let interval = made - std::mem::replace(&mut last_made, made);
             let set = Set::new(store, &group, interval);
-            let (files, digests) = set.write_files(engine)?;
-            engine.pace_merges(&files, interval)?;
-            thrift.note_ingestion(take(store, engine, files, group)?);
+            let ingest = engine.begin(Metadata { mark: set.end }.encode())?;
+            let digests = set.write(&*ingest, engine.partitions())?;
+            engine.pace_compaction(ingest.bytes(), interval);
+            thrift.note_ingestion(take(store, engine, ingest, group)?);
             for (&mark, digest) in set.ends.iter().zip(digests) {
                 (store.on_event)(Event::Checkpointed { mark, digest });
             }
             if point == Point::Verify {
-                let parts = engine.everything(VERIFY_THREADS);
-                scope.spawn(move || verify(store, parts, set.end));
+                let snapshot = engine.snapshot();
+                scope.spawn(move || verify(store, &*snapshot, set.end));
             }
         }
         Ok(())
@@ -88,8 +93,8 @@ fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Re
 /// Has the engine take the files that were written for `group`, and says how long that step took.
 fn take(
     store: &Shared,
-    engine: &Engine,
-    files: Vec<PathBuf>,
+    engine: &dyn Engine,
+    ingest: Box<dyn Ingest + '_>,
     group: Vec<Request>,
 ) -> Result<Duration, Error> {
     // The earlier prefixes are let go, or they would count as readers to wait for.
@@ -105,7 +110,7 @@ fn take(
     store.oldest_readable.store(mark.position.0, Ordering::SeqCst);
     let took = {
         let (_exports, began) = (store.ingesting.lock(), Instant::now());
-        engine.ingest(files)?;
+        ingest.commit()?;
         *store.checkpointed.lock() = mark;
         began.elapsed()
     };
@@ -150,78 +155,77 @@ impl<'a> Set<'a> {
     }
 
     /// Writes what changed in all, and digests what changed in each.
-    fn write_files(&self, engine: &Engine) -> Result<(Vec<PathBuf>, Vec<Digest>), Error> {
+    fn write(&self, ingest: &dyn Ingest, partitions: usize) -> Result<Vec<Digest>, Error> {
         let next = AtomicUsize::new(0);
         let work = || -> Result<Vec<_>, Error> {
-            let parts = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let parts = parts.take_while(|part| *part < PARTS);
-            parts.map(|part| self.write_part(engine.file(part)?, part)).collect()
+            let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            let mine = mine.take_while(|partition| *partition < partitions);
+            mine.map(|partition| self.write_partition(ingest, partition, partitions)).collect()
         };
         std::thread::scope(|scope| {
             let mut workers = vec![scope.spawn(work)];
-            while next.load(Ordering::Relaxed) < PARTS && !workers.iter().all(|w| w.is_finished()) {
+            while next.load(Ordering::Relaxed) < partitions
+                && !workers.iter().all(|w| w.is_finished())
+            {
                 let unhurried = self.schedule.threads(self.arrived_since());
-                let wanted = if self.is_urgent() { PARTS } else { unhurried };
+                let wanted = if self.is_urgent() { MOST_THREADS } else { unhurried };
                 workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
                 std::thread::sleep(Duration::from_millis(2));
             }
-            let (mut files, mut totals) = (Vec::new(), vec![Digest::default(); self.ends.len()]);
+            let mut totals = vec![Digest::default(); self.ends.len()];
             for worker in workers {
-                for (file, digests) in worker.join().expect("a checkpoint thread panicked")? {
-                    files.extend(file);
+                for digests in worker.join().expect("a checkpoint thread panicked")? {
                     totals.iter_mut().zip(digests).for_each(|(total, digest)| *total += digest);
                 }
             }
-            Ok((files, totals))
+            Ok(totals)
         })
     }
 
-    fn write_part(
+    fn write_partition(
         &self,
-        mut file: File<'_>,
-        part: usize,
-    ) -> Result<(Option<PathBuf>, Vec<Digest>), Error> {
+        ingest: &dyn Ingest,
+        partition: usize,
+        partitions: usize,
+    ) -> Result<Vec<Digest>, Error> {
         let Self { store, saved, end, .. } = *self;
-        let shards = shards_of(part);
+        let shards = shards_of(partition, partitions);
+        // A wipe reaches every shard, so the first speaks for them all.
+        let wiped =
+            store.memory.take_turn(shards.start, true, |shard| shard.wiped_at(end.position));
+        let mut writer = ingest.writer(partition, wiped > saved)?;
         let mut digests = vec![Digest::default(); self.ends.len()];
         let mut changes = Changes::new(store.memory.secret);
-        for index in shards.clone() {
+        for index in shards {
             store.check_open()?;
             let urgent = self.is_urgent();
             if !urgent {
-                file.share_disk()?;
+                writer.share_disk()?;
                 self.schedule.wait_for_next_shard(self.arrived_since());
             }
-            let (mut output, mut from) = (Output::new(&mut file), saved);
+            let (mut output, mut from) = (Output::new(&mut *writer, self.ends.len()), saved);
             for (&Mark { position: to, .. }, digest) in self.ends.iter().zip(&mut digests) {
                 let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
-                // A wipe reaches every shard, so the first speaks for them all.
-                if index == shards.start && wiped > from {
-                    changes.clear(engine::hash_names(hashes_of(part)));
+                if wiped > from {
+                    digest.add_wipe();
+                    output.wipe();
                 }
                 changes.copy(store, index, Span { saved, from, to, wiped, urgent });
-                output.begin(wiped > from, to == end.position);
                 changes.drain_into(&mut output, digest)?;
                 from = to;
             }
             output.finish()?;
         }
-        if part == PARTS - 1 {
-            file.add_mark(&end)?;
-        }
-        let path = file.finish()?;
         // A scan of any collection in the file will want it, once memory no longer holds everything.
         // Until then, reading it would only hold up the log's syncs.
-        if let Some(path) = path.as_ref().filter(|_| store.evictions.load(Ordering::Relaxed) > 0) {
-            engine::read_back(path)?;
-        }
-        Ok((path, digests))
+        writer.finish(store.evictions.load(Ordering::Relaxed) > 0)?;
+        Ok(digests)
     }
 }
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.
-fn verify(store: &Shared, parts: Vec<engine::Part<'_>>, mark: Mark) {
-    match digest_all(parts, &|| store.check_open()) {
+fn verify(store: &Shared, snapshot: &dyn Snapshot, mark: Mark) {
+    match digest_all(snapshot, &|| store.check_open()) {
         Ok(digest) => (store.on_event)(Event::Verified { mark, digest }),
         Err(error) => store.report(error),
     }
@@ -229,23 +233,32 @@ fn verify(store: &Shared, parts: Vec<engine::Part<'_>>, mark: Mark) {
 
 /// Reads all of the [exported](crate::Store::export) checkpoint in `dir`, and changes nothing.
 /// Returns its end, and the digest that [`Event::Verified`] would give there.
-pub fn inspect(dir: &Path) -> Result<(Mark, Digest), Error> {
-    let engine = Engine::open_read_only(dir)?;
-    Ok((engine.mark()?, digest_all(engine.everything(VERIFY_THREADS), &|| Ok(()))?))
+pub fn inspect(backend: &dyn Backend, dir: &Path) -> Result<(Mark, Digest), Error> {
+    let engine = backend.open_read_only(dir)?;
+    Ok((Metadata::load(&*engine)?.mark, digest_all(&*engine.snapshot(), &|| Ok(()))?))
 }
 
-/// The end of the exported checkpoint in `dir`. It opens every table, but reads none through.
-pub fn end_of(dir: &Path) -> Result<Mark, Error> {
-    Engine::open_read_only(dir)?.mark()
+/// The end of the exported checkpoint in `dir`. It opens every file, but reads none through.
+pub fn end_of(backend: &dyn Backend, dir: &Path) -> Result<Mark, Error> {
+    Ok(Metadata::load(&*backend.open_read_only(dir)?)?.mark)
 }
 
+/// Digests every object, for as long as `go_on` allows.
 fn digest_all(
-    parts: Vec<engine::Part<'_>>,
+    snapshot: &dyn Snapshot,
     go_on: &(impl Fn() -> Result<(), Error> + Sync),
 ) -> Result<Digest, Error> {
+    let digest_share = |share| {
+        let mut digest = Digest::default();
+        snapshot.scan(hashes_of(share, VERIFY_THREADS), &mut |key, field, value| {
+            digest.add_object(key, field, Some(value));
+            if go_on().is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        go_on().map(|()| digest)
+    };
     std::thread::scope(|scope| {
-        let spawn = |part| scope.spawn(move || engine::Part::digest(part, go_on));
-        let workers: Vec<_> = parts.into_iter().map(spawn).collect();
+        let spawn = |share| scope.spawn(move || digest_share(share));
+        let workers: Vec<_> = (0..VERIFY_THREADS).map(spawn).collect();
         workers.into_iter().map(|worker| worker.join().expect("a digest thread panicked")).sum()
     })
 }

@@ -1,56 +1,85 @@
-//! One file for several checkpoints, in which each object has the value that the last gave it.
+//! Coalescing: one file for several checkpoints, in which each object has the value that the last
+//! gave it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+
+use abreast_engine::{Key, Writer};
 
 use crate::Error;
-use crate::engine::File;
 
-/// Takes one shard's changes, a checkpoint after another, each in the order of their names.
-pub(crate) struct Output<'f, 'a> {
-    file: &'f mut File<'a>,
-    /// What the earlier checkpoints changed. Mostly there are none.
-    held: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    /// Whether the changes that come now are the last checkpoint's.
-    is_last: bool,
+/// One change to a key. Changes sort as the engine wants them: a clear before the objects.
+#[derive(Clone, Copy)]
+pub(crate) enum Edit<'a> {
+    ClearMembers,
+    /// A field and its value, or its deletion.
+    Object(&'a [u8], Option<&'a [u8]>),
 }
 
-impl<'f, 'a> Output<'f, 'a> {
-    pub(crate) fn new(file: &'f mut File<'a>) -> Self {
-        Self { file, held: BTreeMap::new(), is_last: false }
+/// A hash, a length and a key, which sort as a [`Key`] does.
+type OwnedKey = (u64, usize, Vec<u8>);
+
+/// What several checkpoints did to one key.
+#[derive(Default)]
+struct Held {
+    is_cleared: bool,
+    objects: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+/// Takes one shard's changes, a checkpoint after another, each in the engine's order.
+pub(crate) struct Output<'a> {
+    writer: &'a mut dyn Writer,
+    /// Mostly there is only one checkpoint, and then nothing is held.
+    held: Option<BTreeMap<OwnedKey, Held>>,
+}
+
+impl<'a> Output<'a> {
+    pub(crate) fn new(writer: &'a mut dyn Writer, checkpoints: usize) -> Self {
+        Self { writer, held: (checkpoints > 1).then(BTreeMap::new) }
     }
 
-    /// Goes on to the next checkpoint, in which everything may have been `wiped`.
-    pub(crate) fn begin(&mut self, wiped: bool, is_last: bool) {
-        if wiped {
-            self.held.clear();
+    /// Forgets the earlier checkpoints, since the next deletes everything.
+    pub(crate) fn wipe(&mut self) {
+        self.held.iter_mut().for_each(BTreeMap::clear);
+    }
+
+    pub(crate) fn add<'e>(
+        &mut self,
+        key: Key<'_>,
+        edits: impl Iterator<Item = Edit<'e>>,
+    ) -> Result<(), Error> {
+        let Some(held) = &mut self.held else { return write(self.writer, key, edits) };
+        let held = held.entry((key.hash, key.bytes.len(), key.bytes.to_vec())).or_default();
+        for edit in edits {
+            match edit {
+                Edit::ClearMembers => {
+                    held.is_cleared = true;
+                    held.objects.retain(|field, _| field.is_empty());
+                }
+                Edit::Object(field, value) => {
+                    held.objects.insert(field.to_vec(), value.map(<[u8]>::to_vec));
+                }
+            }
         }
-        self.is_last = is_last;
-    }
-
-    /// Must come before the checkpoint's objects.
-    pub(crate) fn delete_range(&mut self, names: Range<Vec<u8>>) -> Result<(), Error> {
-        self.file.delete_range(&names)?;
-        let deleted: Vec<_> = self.held.range(names).map(|(name, _)| name.clone()).collect();
-        deleted.iter().for_each(|name| drop(self.held.remove(name)));
         Ok(())
     }
 
-    pub(crate) fn add(&mut self, name: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
-        if !self.is_last {
-            self.held.insert(name.to_vec(), value.map(<[u8]>::to_vec));
-            return Ok(());
-        }
-        while let Some(first) = self.held.first_entry().filter(|first| **first.key() <= *name) {
-            let (earlier, value) = first.remove_entry();
-            if earlier != name {
-                self.file.add(&earlier, value.as_deref())?;
-            }
-        }
-        self.file.add(name, value)
-    }
-
     pub(crate) fn finish(self) -> Result<(), Error> {
-        self.held.iter().try_for_each(|(name, value)| self.file.add(name, value.as_deref()))
+        for ((hash, _, bytes), held) in self.held.iter().flatten() {
+            let clear = held.is_cleared.then_some(Edit::ClearMembers);
+            let objects = held.objects.iter().map(|(f, value)| Edit::Object(f, value.as_deref()));
+            write(self.writer, Key { hash: *hash, bytes }, clear.into_iter().chain(objects))?;
+        }
+        Ok(())
     }
+}
+
+fn write<'e>(
+    writer: &mut dyn Writer,
+    key: Key<'_>,
+    mut edits: impl Iterator<Item = Edit<'e>>,
+) -> Result<(), Error> {
+    Ok(edits.try_for_each(|edit| match edit {
+        Edit::ClearMembers => writer.clear_members(key),
+        Edit::Object(field, value) => writer.put(key, field, value),
+    })?)
 }

@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::key::{PARTS, SHARDS};
+use crate::key::SHARDS;
+
+/// The most threads that write one checkpoint.
+pub(crate) const MOST_THREADS: usize = 8;
 
 /// How many times as fast as records arrive a checkpoint goes, while it is on time and while not.
 const ON_TIME: f64 = 1.15;
@@ -49,7 +52,7 @@ impl Schedule {
     pub(crate) fn threads(&self, arrived: u64) -> usize {
         let wanted = self.rate(arrived, Instant::now()) * LATE / THREAD_RATE;
         // A viral album's shard can keep one for seconds.
-        (wanted.ceil() as usize).clamp(2, PARTS)
+        (wanted.ceil() as usize).clamp(2, MOST_THREADS)
     }
 
     pub(crate) fn wait_for_next_shard(&self, arrived: u64) {
@@ -106,6 +109,6 @@ mod tests {
             |records, interval| Schedule::new(records, interval, Instant::now()).threads(0);
         assert_eq!(threads(400_000, Duration::from_secs(1)), 2);
         assert_eq!(threads(1_500_000, Duration::from_secs(1)), 6);
-        assert_eq!(threads(1, Duration::ZERO), PARTS);
+        assert_eq!(threads(1, Duration::ZERO), MOST_THREADS);
     }
 }

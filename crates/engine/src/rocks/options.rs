@@ -9,8 +9,9 @@ use rocksdb::{
     Options, SliceTransform,
 };
 
+use super::names::{HASH_BYTES, is_member};
 use super::pace::MergePace;
-use super::{FAMILIES, HASH_BYTES, PARTS, STALL_AFTER, is_member};
+use super::{FAMILIES, PARTITIONS, STALL_AFTER};
 use crate::Error;
 
 /// What the bindings have no method for. Names start with a hash, so their place in an index can be
@@ -18,7 +19,7 @@ use crate::Error;
 const UNBOUND: &str = "block_based_table_factory={index_block_search_type=kInterpolation}; \
                        strict_bytes_per_sync=true";
 /// A long merge and a short one for each part. RocksDB gives merges three quarters of its jobs.
-const MERGE_THREADS: i32 = 2 * PARTS as i32;
+const MERGE_THREADS: i32 = 2 * PARTITIONS as i32;
 /// How much of one file a merge reads or writes at a time.
 const DISK_STEP: usize = 256 << 10;
 /// The same, for a disk that is short of operations. It would only split longer ones.

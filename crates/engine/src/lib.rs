@@ -1,0 +1,179 @@
+//! The storage engine: one version of every object, as of the last checkpoint.
+//!
+//! The store above has its own write-ahead log, MVCC table and cache, so an engine needs none of
+//! those. It has two jobs: to take a checkpoint's sorted changes in one atomic step, and to answer
+//! the lookups that the cache could not. Nothing outside this crate knows a file format.
+//!
+//! An *object* is a key and a field. The empty field is the key's *header*, and the others are its
+//! *members*. Objects are ordered by [`Key`] and then by field. The caller supplies each key's
+//! hash, whose top bits choose the key's *partition*, so several threads can write one checkpoint.
+
+mod error;
+mod lookup;
+mod memory;
+mod rocks;
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use error::{Error, Result};
+pub use lookup::{Bytes, FieldRange, Found, Key, Lookup, Members, Target};
+pub use memory::{InMemory, Operation};
+pub use rocks::RocksDb;
+
+/// No key may have this hash, so that a half-open range can cover every key.
+pub const RESERVED_HASH: u64 = u64::MAX;
+/// The hashes of all keys.
+pub const ALL_HASHES: Range<u64> = 0..RESERVED_HASH;
+/// An engine has no more partitions than this, and their number is a power of two.
+pub const MAX_PARTITIONS: usize = 64;
+
+/// The hashes in one of `count` partitions.
+pub fn hashes_of(partition: usize, count: usize) -> Range<u64> {
+    let first = |partition| ((partition as u128) << u64::BITS) / count as u128;
+    first(partition) as u64..first(partition + 1).try_into().unwrap_or(RESERVED_HASH)
+}
+
+fn partition_of(hash: u64, count: usize) -> usize {
+    ((u128::from(hash) * count as u128) >> u64::BITS) as usize
+}
+
+/// A kind of engine, which knows how to open a folder.
+pub trait Backend: std::fmt::Debug + Send + Sync {
+    /// Opens the engine in `dir`, or creates it, and finishes what a crash interrupted.
+    fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>>;
+
+    /// Opens an [export](Engine::export) without changing it.
+    fn open_read_only(&self, dir: &Path) -> Result<Arc<dyn Engine>>;
+}
+
+/// Is given the answers to a batch of lookups, in their order.
+pub type Completion = Box<dyn FnOnce(Vec<Lookup>, Result<Vec<Found>>) + Send>;
+
+/// An open engine. Any number of threads may read it, while one at a time ingests.
+pub trait Engine: Maintenance + Send + Sync {
+    /// How many equal ranges the hashes are divided into. See [`hashes_of`].
+    fn partitions(&self) -> usize;
+
+    /// What the last checkpoint was begun with, unless there has been none.
+    fn metadata(&self) -> Result<Option<Vec<u8>>>;
+
+    /// Answers a lookup, and blocks for the disk if it must.
+    fn read(&self, lookup: &Lookup) -> Result<Found>;
+
+    /// Answers a lookup, or returns `None` if that would have to wait for the disk.
+    fn try_read(&self, lookup: &Lookup) -> Result<Option<Found>>;
+
+    /// Starts many lookups at once and returns. `done` is called later, usually on another thread.
+    fn submit(self: Arc<Self>, lookups: Vec<Lookup>, done: Completion);
+
+    /// Everything as of the last checkpoint, whatever is ingested afterwards. During a commit, it
+    /// may have each partition as of either checkpoint.
+    fn snapshot(&self) -> Box<dyn Snapshot + '_>;
+
+    /// Begins a checkpoint, with `metadata` of the caller's that is saved in the same atomic step.
+    fn begin(&self, metadata: Vec<u8>) -> Result<Box<dyn Ingest + '_>>;
+
+    /// Copies the last checkpoint to the new folder `dir`, by hard links where it can. The caller
+    /// must not commit a checkpoint during the call. Returns the names of the immutable files:
+    /// a file of that name in a later export from this engine has the same bytes.
+    fn export(&self, dir: &Path) -> Result<BTreeSet<String>>;
+
+    /// Sizes, for operators and for the memory budget. It may visit every file's entry.
+    fn stats(&self) -> Stats;
+}
+
+/// A checkpoint that is being written. Dropping it leaves the engine as it was.
+pub trait Ingest: Sync {
+    /// Starts the changes to one partition, after deleting all of it if `wipe` is set. Each
+    /// partition must be started and finished exactly once.
+    fn writer(&self, partition: usize, wipe: bool) -> Result<Box<dyn Writer + '_>>;
+
+    /// The size of the partitions that have been finished.
+    fn bytes(&self) -> u64;
+
+    /// Makes all of the checkpoint durable and visible or, after a crash, either all or none.
+    /// While it runs, a lookup may see each partition as of either checkpoint.
+    fn commit(self: Box<Self>) -> Result<()>;
+}
+
+/// Takes one partition's changes, in the order of objects.
+pub trait Writer {
+    /// Deletes the members that earlier checkpoints gave `key`. It comes before the key's objects.
+    fn clear_members(&mut self, key: Key<'_>) -> Result<()>;
+
+    /// Sets an object, or deletes it.
+    fn put(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) -> Result<()>;
+
+    /// Keeps the file from running ahead of the disk, where the log's syncs would queue behind it.
+    fn share_disk(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Ends the partition. `will_be_read` asks for it to be left in the page cache.
+    fn finish(self: Box<Self>, will_be_read: bool) -> Result<()>;
+}
+
+/// Is given a key, a field and a value, and says whether to go on.
+pub type ObjectVisitor<'a> = dyn FnMut(Key<'_>, &[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Is given a key and whether it has members, and says whether to go on.
+pub type KeyVisitor<'a> = dyn FnMut(Key<'_>, bool) -> ControlFlow<()> + 'a;
+
+/// The objects as of one checkpoint. Reading it blocks for the disk.
+pub trait Snapshot: Send + Sync {
+    /// Visits the objects whose keys hash into `hashes`, in order.
+    fn scan(&self, hashes: Range<u64>, visit: &mut ObjectVisitor<'_>) -> Result<()>;
+
+    /// Visits the keys in `hashes` that have any object, in order, without reading all members.
+    fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()>;
+}
+
+/// How the store steers an engine's compaction. An engine that does none needs none of this.
+pub trait Maintenance {
+    /// Lets compaction keep up with a checkpoint of `bytes` in every `interval`.
+    fn pace_compaction(&self, _bytes: u64, _interval: Duration) {}
+
+    /// Has the engine spare the disk's operations, rather than spare the log's syncs a wait.
+    fn set_thrifty(&self, _thrifty: bool) -> Result<()> {
+        Ok(())
+    }
+
+    /// Has the engine leave the disk alone for a moment, since a sync of the log was slow.
+    fn make_way_for_log(&self) {}
+
+    /// Whether compaction is so far behind that the next checkpoint should wait: a write stall.
+    /// Fails if a compaction has.
+    fn is_overloaded(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether [`Engine::try_read`] is refusing lookups, since reads have waited for a disk of late.
+    fn is_disk_slow(&self) -> bool {
+        false
+    }
+
+    /// Frees what has been deleted from a partition, if that takes no more than `spare_bytes`.
+    fn reclaim(&self, _partition: usize, _spare_bytes: u64) {}
+
+    /// Abandons the [`reclaim`](Self::reclaim) that may be under way, and allows no more.
+    fn stop_reclaiming(&self) {}
+
+    /// The size of the files that compactions are writing, or have replaced and not yet deleted.
+    fn compaction_bytes(&self) -> Result<u64> {
+        Ok(0)
+    }
+}
+
+/// An engine's sizes, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// The files of the last checkpoint.
+    pub disk_bytes: u64,
+    /// The indexes and filters that it keeps in memory.
+    pub memory_bytes: u64,
+    /// The part of `disk_bytes` that has yet to be compacted.
+    pub compaction_debt_bytes: u64,
+}

@@ -1,0 +1,149 @@
+//! What can be asked of an engine, and its answers.
+
+use std::cmp::Ordering;
+
+use abreast_view::Direction;
+use smallvec::SmallVec;
+
+/// What a scan allows for each member that it is asked for, so that it ends early if they are large.
+const MEMBER_BYTES: usize = 256;
+
+/// An owned key or field. Most need no allocation.
+pub type Bytes = SmallVec<[u8; 32]>;
+
+/// A key with its hash. Keys are ordered by hash, then by length, and then by their bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key<'a> {
+    /// Below [`RESERVED_HASH`](crate::RESERVED_HASH), and always the same for the same bytes.
+    pub hash: u64,
+    /// An engine may store these again for every member, so they should be a few hundred at most.
+    pub bytes: &'a [u8],
+}
+
+impl Ord for Key<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let parts = |key: &Self| (key.hash, key.bytes.len(), key.bytes);
+        parts(self).cmp(&parts(other))
+    }
+}
+
+impl PartialOrd for Key<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The fields from `start` up to, and not including, `end`. The default is all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FieldRange {
+    /// The lowest field.
+    pub start: Bytes,
+    /// `None` is above every field.
+    pub end: Option<Bytes>,
+}
+
+impl FieldRange {
+    /// Whether `field` lies within it.
+    pub fn contains(&self, field: &[u8]) -> bool {
+        *self.start <= *field && self.end.as_deref().is_none_or(|end| field < end)
+    }
+}
+
+/// One question about one key. It owns its bytes, so that it can be answered later.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lookup {
+    hash: u64,
+    key: Bytes,
+    /// What is wanted of the key.
+    pub target: Target,
+}
+
+impl Lookup {
+    /// Copies `key`.
+    pub fn new(key: Key<'_>, target: Target) -> Self {
+        Self { hash: key.hash, key: Bytes::from_slice(key.bytes), target }
+    }
+
+    /// The key that it is about.
+    pub fn key(&self) -> Key<'_> {
+        Key { hash: self.hash, bytes: &self.key }
+    }
+}
+
+/// What a [`Lookup`] wants of its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// The object with this field.
+    Object(Bytes),
+    /// Some members. The scan has no far end, since finding its start is most of its cost.
+    Members {
+        /// Going forward, the lowest field to return. Going backward, the field below which to
+        /// start. `None` starts at the first member, or at the last.
+        from: Option<Bytes>,
+        /// Which way to go.
+        direction: Direction,
+        /// The most to return, and at least one. Fewer are returned if they are large.
+        limit: usize,
+    },
+}
+
+/// The answer to a [`Lookup`], of the same kind as its [`Target`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// The object's value, if it exists.
+    Object(Option<Vec<u8>>),
+    /// The result of a scan.
+    Members(Members),
+}
+
+/// All the members that a key has within a range.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Members {
+    /// From where the scan started to where it stopped.
+    pub range: FieldRange,
+    /// Fields and values, end to end, in the order of the scan.
+    bytes: Vec<u8>,
+    /// Where in `bytes` each field ends, and its value.
+    ends: Vec<(usize, usize)>,
+}
+
+impl Members {
+    /// Starts the answer to a scan. Until [`offer`](Self::offer) refuses, it covers all the rest.
+    pub(crate) fn starting(from: Option<&Bytes>, direction: Direction) -> Self {
+        let range = match direction {
+            Direction::Forward => {
+                FieldRange { start: from.cloned().unwrap_or_default(), end: None }
+            }
+            Direction::Backward => FieldRange { start: Bytes::new(), end: from.cloned() },
+        };
+        Self { range, ..Self::default() }
+    }
+
+    /// Takes the scan's next member, or else ends the range just short of it and returns false.
+    pub(crate) fn offer(
+        &mut self,
+        (field, value): (&[u8], &[u8]),
+        direction: Direction,
+        limit: usize,
+    ) -> bool {
+        if self.ends.len() >= limit || self.bytes.len() >= limit * MEMBER_BYTES {
+            match direction {
+                Direction::Forward => self.range.end = Some(Bytes::from_slice(field)),
+                Direction::Backward => self.range.start = [field, &[0]].concat().into(),
+            }
+            return false;
+        }
+        self.bytes.extend_from_slice(field);
+        self.ends.push((self.bytes.len(), self.bytes.len() + value.len()));
+        self.bytes.extend_from_slice(value);
+        true
+    }
+
+    /// Each member's field and value, in the order of the scan.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.ends.iter().scan(0, |start, &(middle, end)| {
+            let start = std::mem::replace(start, end);
+            Some((&self.bytes[start..middle], &self.bytes[middle..end]))
+        })
+    }
+}

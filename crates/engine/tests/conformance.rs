@@ -1,0 +1,172 @@
+//! Every engine against the in-memory one, on random checkpoints, lookups, scans and restarts.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use abreast_engine::{
+    ALL_HASHES, Backend, Bytes, Engine, Found, InMemory, Key, Lookup, RocksDb, Snapshot, Target,
+    hashes_of,
+};
+use abreast_vfs::sim::SimDisk;
+use abreast_view::Direction;
+use rand::prelude::*;
+
+type OwnedKey = (u64, Vec<u8>);
+
+/// One key's part of a checkpoint.
+struct Change {
+    key: OwnedKey,
+    clears: bool,
+    objects: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+}
+
+fn borrowed((hash, bytes): &OwnedKey) -> Key<'_> {
+    Key { hash: *hash, bytes }
+}
+
+/// Keys share hashes, lie at the edges of partitions, and have lengths around 255.
+fn any_key(rng: &mut StdRng) -> OwnedKey {
+    let number = rng.random_range(0..60_u64);
+    let hash = match number / 3 {
+        0 => ALL_HASHES.end - 1,
+        1 => (1 << 63) - 1,
+        group => (group - 2) << 60 | ((group - 2) / 16) << 20,
+    };
+    (hash, vec![0xff - number as u8 % 2; [0, 1, 9, 254, 255, 256, 20][number as usize % 7]])
+}
+
+/// Some fields are prefixes of others, and some share a long prefix.
+fn any_field(rng: &mut StdRng) -> Vec<u8> {
+    let number = rng.random_range(0..400);
+    match number % 20 {
+        0 => vec![0; number / 100],
+        1..5 => format!("{number:0>300}").into_bytes(),
+        _ => number.to_string().into_bytes(),
+    }
+}
+
+fn any_change(key: OwnedKey, rng: &mut StdRng) -> Change {
+    let count = *[0, 1, 3, 30, 300].choose(rng).unwrap();
+    let mut fields: BTreeSet<_> = (0..count).map(|_| any_field(rng)).collect();
+    fields.extend(rng.random_bool(0.5).then(Vec::new));
+    let deletions = *[0.0, 0.2, 0.9].choose(rng).unwrap();
+    let value = |rng: &mut StdRng| {
+        let most = if rng.random_ratio(1, 200) { 20_000 } else { 40 };
+        (0..rng.random_range(0..most)).map(|_| rng.random_range(b'a'..b'e')).collect()
+    };
+    let object = |field| (field, (!rng.random_bool(deletions)).then(|| value(rng)));
+    let objects = fields.into_iter().map(object).collect();
+    Change { key, clears: rng.random_ratio(1, 10), objects }
+}
+
+fn any_checkpoint(rng: &mut StdRng) -> Vec<Change> {
+    let mut keys: Vec<_> = (0..rng.random_range(0..30)).map(|_| any_key(rng)).collect();
+    keys.sort_by(|a, b| borrowed(a).cmp(&borrowed(b)));
+    keys.dedup();
+    keys.into_iter().map(|key| any_change(key, rng)).collect()
+}
+
+fn any_lookup(rng: &mut StdRng) -> Lookup {
+    let target = match rng.random_range(0..4) {
+        0 => Target::Object(Bytes::new()),
+        1 => Target::Object(any_field(rng).into()),
+        _ => Target::Members {
+            from: rng.random_bool(0.7).then(|| any_field(rng).into()),
+            direction: *[Direction::Forward, Direction::Backward].choose(rng).unwrap(),
+            limit: rng.random_range(1..200),
+        },
+    };
+    Lookup::new(borrowed(&any_key(rng)), target)
+}
+
+fn ingest(engine: &dyn Engine, changes: &[Change], round: u8, wipe: bool, commits: bool) {
+    let ingest = engine.begin(vec![round]).unwrap();
+    for partition in 0..engine.partitions() {
+        let hashes = hashes_of(partition, engine.partitions());
+        let mut writer = ingest.writer(partition, wipe).unwrap();
+        for change in changes.iter().filter(|change| hashes.contains(&change.key.0)) {
+            let key = borrowed(&change.key);
+            if change.clears {
+                writer.clear_members(key).unwrap();
+            }
+            for (field, value) in &change.objects {
+                writer.put(key, field, value.as_deref()).unwrap();
+            }
+        }
+        writer.finish(false).unwrap();
+    }
+    if commits {
+        ingest.commit().unwrap();
+    }
+}
+
+/// All that a snapshot shows of `hashes`.
+fn contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Vec<(u64, [Vec<u8>; 3])> {
+    let mut found = Vec::new();
+    let mut note = |key: Key<'_>, field: &[u8], value: &[u8]| {
+        found.push((key.hash, [key.bytes, field, value].map(<[u8]>::to_vec)));
+        ControlFlow::Continue(())
+    };
+    snapshot.scan(hashes.clone(), &mut note).unwrap();
+    snapshot.keys(hashes, &mut |key, has_members| note(key, &[], &[has_members.into()])).unwrap();
+    found
+}
+
+fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let done = move |_, found| sender.send(found).unwrap();
+    engine.clone().submit(lookups.to_vec(), Box::new(done));
+    let found: Vec<Found> = receiver.recv().unwrap().unwrap();
+    for (lookup, found) in lookups.iter().zip(&found) {
+        assert_eq!(engine.read(lookup).unwrap(), *found);
+        assert!(engine.try_read(lookup).unwrap().is_none_or(|at_once| at_once == *found));
+    }
+    found
+}
+
+fn compare(backend: &dyn Backend, seed: u64) {
+    let (rng, folder) = (&mut StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+    let (dir, copy) = (folder.path().join("engine"), folder.path().join("copy"));
+    let model = InMemory::new(SimDisk::new(seed).vfs()).open("/model".as_ref()).unwrap();
+    let mut engine = backend.open(&dir).unwrap();
+    for round in 0..40 {
+        let (changes, before) = (any_checkpoint(rng), contents(&*model.snapshot(), ALL_HASHES));
+        let (wipe, commits) = (rng.random_ratio(1, 30), rng.random_ratio(9, 10));
+        let snapshot = engine.snapshot();
+        ingest(&*engine, &changes, round, wipe, commits);
+        ingest(&*model, &changes, round, wipe, commits);
+        assert!(contents(&*snapshot, ALL_HASHES) == before, "a snapshot changed with seed {seed}");
+        drop(snapshot);
+        if rng.random_ratio(1, 8) {
+            drop(engine);
+            engine = backend.open(&dir).unwrap();
+        }
+        assert_eq!(engine.metadata().unwrap(), model.metadata().unwrap());
+        let lookups: Vec<_> = (0..100).map(|_| any_lookup(rng)).collect();
+        let (found, expected) = (answers(&engine, &lookups), answers(&model, &lookups));
+        for (lookup, (found, expected)) in lookups.iter().zip(found.iter().zip(&expected)) {
+            assert_eq!(found, expected, "{lookup:?} with seed {seed}");
+        }
+        let [a, b] = [any_key(rng).0, any_key(rng).0];
+        let slice = |engine: &dyn Engine| contents(&*engine.snapshot(), a.min(b)..a.max(b));
+        assert!(slice(&*engine) == slice(&*model), "a scan with seed {seed}");
+    }
+    engine.export(&copy).unwrap();
+    let copy = backend.open_read_only(&copy).unwrap();
+    assert!(contents(&*copy.snapshot(), ALL_HASHES) == contents(&*model.snapshot(), ALL_HASHES));
+}
+
+fn compare_with_many_seeds(backend: &dyn Backend) {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in 0..8 {
+            scope.spawn(move || (first..seeds).step_by(8).for_each(|seed| compare(backend, seed)));
+        }
+    });
+}
+
+#[test]
+fn rocksdb_matches_the_model() {
+    compare_with_many_seeds(&RocksDb);
+}
