@@ -80,3 +80,33 @@ impl Folder {
         self.dir.join(version.0.to_string())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+
+    use super::*;
+
+    /// Reads the value and replaces it. The model is the versions that may be found.
+    fn advance(vfs: &Arc<dyn Vfs>, model: &mut RangeInclusive<u64>) -> Outcome {
+        let folder = Folder::new(Arc::clone(vfs), Path::new("/clusters/one"));
+        let value_of = |version| vec![version as u8; 1000];
+        let found = folder.load()?;
+        let version = found.as_ref().map_or(0, |found| found.version.0);
+        assert!(model.contains(&version), "{version} is not in {model:?}");
+        assert!(found.is_none_or(|found| found.value == value_of(version)));
+        let next = version + 1;
+        *model = version..=next;
+        assert_eq!(folder.replace(Version(version), &value_of(next))?, Swap::Done(Version(next)));
+        *model = next..=next;
+        Ok(())
+    }
+
+    #[test]
+    fn no_crash_undoes_a_version_that_was_confirmed_or_read() {
+        let workload = |vfs: &_, model: &mut _| (0..3).try_for_each(|_| advance(vfs, model));
+        for_each_seed(4, |seed| crash_at_every_operation(seed, &(0..=0), workload, advance));
+    }
+}

@@ -9,6 +9,7 @@ use crate::Vfs;
 /// is never right, and is reported by a panic.
 pub type Outcome = Result<(), Box<dyn std::error::Error>>;
 
+const THREADS: usize = 4;
 const RESTARTS: [Restart; 4] = [
     Restart::Kill,
     Restart::PowerLoss { survival: 0.0 },
@@ -20,6 +21,19 @@ const FINAL_POWER_LOSSES: [Restart; 3] = [
     Restart::PowerLoss { survival: 0.3 },
     Restart::PowerLoss { survival: 0.6 },
 ];
+
+/// Runs `test` for the first `count` seeds, several at once, and prints the sum of the recoveries
+/// that it returns. For a longer search, set `ABREAST_CRASH_SEEDS` to a larger count.
+pub fn for_each_seed(count: u64, test: impl Fn(u64) -> u64 + Sync) {
+    let asked = std::env::var("ABREAST_CRASH_SEEDS").map(|count| count.parse().expect("a number"));
+    let (count, test) = (asked.unwrap_or(count), &test);
+    let recoveries: u64 = std::thread::scope(|scope| {
+        let share = move |first| (first..count).step_by(THREADS).map(test).sum::<u64>();
+        let threads: Vec<_> = (0..THREADS as u64).map(|n| scope.spawn(move || share(n))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("every seed passes")).sum()
+    });
+    println!("{recoveries} recoveries with {count} seeds");
+}
 
 /// Runs `workload` on an empty disk, once for each [`Fault`] at each of its operations and once to
 /// its end, and follows each run with [`crash_during_recovery`]. Returns the number of recoveries.

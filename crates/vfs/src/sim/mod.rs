@@ -19,7 +19,7 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 
-pub use self::driver::{Outcome, crash_at_every_operation, crash_during_recovery};
+pub use self::driver::{Outcome, crash_at_every_operation, crash_during_recovery, for_each_seed};
 use self::file::SimFile;
 use self::names::Inode;
 use self::state::{Access, State};
