@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use abreast_cluster::Manifest;
+use abreast_cluster::{Manifest, Storage};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use redis::Connection;
@@ -66,15 +66,15 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             println!("Saved in {}, and checked.", folder.display());
         }
         Command::CheckBackup { folder } => {
-            let manifest = Manifest::read(&abreast_vfs::real(), &folder)?;
-            manifest.check(&folder)?;
+            let manifest = Manifest::read(&Storage::default(), &folder)?;
+            manifest.check(&Storage::default(), &folder)?;
             describe(&manifest);
             println!("The backup is whole.");
         }
         Command::Restore { folder, dir, members, coordinator } => {
             let first = members[0].0.clone();
-            let (vfs, url) = (abreast_vfs::real(), coordinator.url()?);
-            describe(&abreast_cluster::restore(&vfs, &folder, &dir, url, members)?);
+            let (storage, url) = (Storage::default(), coordinator.url()?);
+            describe(&abreast_cluster::restore(&storage, &folder, &dir, url, members)?);
             println!(
                 "Restored and checked. Start {first} on that folder, and the rest on empty ones."
             );
@@ -89,7 +89,7 @@ fn back_up(mut node: Connection, folder: &Path, rate: ByteSize) -> anyhow::Resul
     let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
     node.set_read_timeout(Some(CHUNK_WITHIN))?;
     let mut due = Instant::now();
-    manifest.save(&abreast_vfs::real(), folder, move |name, offset| {
+    manifest.save(&Storage::default(), folder, move |name, offset| {
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         let began = Instant::now();
         let read = redis::cmd("ABREAST").arg(("BACKUP-READ", name, offset)).query(&mut node);

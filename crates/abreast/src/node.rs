@@ -139,7 +139,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         },
         peer_secret: args.security.peer_secret()?,
         peer_tls: args.security.peer_tls()?,
-        vfs: abreast_vfs::real(),
+        storage: Default::default(),
         free_bytes: None,
         tuning: Tuning {
             rebuild_rate: args.rebuild_rate.as_u64(),

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::folder::{Folder, write_json};
 use crate::shared::Shared;
 use crate::{
-    Error, RequestError, Tuning, Url, Verification, clock, coordination, format, requests,
+    Error, RequestError, Storage, Tuning, Url, Verification, clock, coordination, format, requests,
 };
 
 const FORMAT: u32 = 3;
@@ -82,9 +82,9 @@ pub struct Manifest {
 
 impl Manifest {
     /// Reads the manifest of the backup in `dir`.
-    pub fn read(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, BackupError> {
+    pub fn read(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
         let path = dir.join(MANIFEST);
-        match vfs.read(&path) {
+        match storage.vfs.read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(BackupError::Unfinished),
             json => Self::decode(&json?, path.display()),
         }
@@ -102,8 +102,8 @@ impl Manifest {
     }
 
     /// Digests the files in `dir`, and changes none.
-    pub fn check(&self, dir: &Path) -> Result<(), BackupError> {
-        let found = abreast_store::inspect(abreast_store::DEFAULT_BACKEND, dir)
+    pub fn check(&self, storage: &Storage, dir: &Path) -> Result<(), BackupError> {
+        let found = abreast_store::inspect(&*storage.engine, dir)
             .map_err(|e| BackupError::Damaged(e.to_string()))?;
         if found == (self.mark, self.digest) {
             return Ok(());
@@ -118,11 +118,12 @@ impl Manifest {
     /// of a file from an offset on, as [`Backup::read`] does.
     pub fn save<E: From<BackupError>>(
         &self,
-        vfs: &Arc<dyn Vfs>,
+        storage: &Storage,
         dir: &Path,
         fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
-        self.copy_files(vfs, dir, fetch)?;
+        self.copy_files(storage, dir, fetch)?;
+        let vfs = &storage.vfs;
         let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
         Ok(finish.map_err(BackupError::from)?)
     }
@@ -130,10 +131,11 @@ impl Manifest {
     /// Copies the files into `dir`, durably, and checks them.
     fn copy_files<E: From<BackupError>>(
         &self,
-        vfs: &Arc<dyn Vfs>,
+        storage: &Storage,
         dir: &Path,
         mut fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
+        let vfs = &storage.vfs;
         for (name, size) in self.files() {
             let file = vfs.open(&dir.join(name), Open::CreateNew).map_err(BackupError::from)?;
             let mut offset = 0;
@@ -150,7 +152,7 @@ impl Manifest {
         // Its source need not be kept for as long as the check takes.
         drop(fetch);
         vfs.sync_dir(dir).map_err(BackupError::from)?;
-        Ok(self.check(dir)?)
+        Ok(self.check(storage, dir)?)
     }
 }
 
@@ -251,13 +253,13 @@ fn confirm(found: Verification, own: Name, primary: Name) -> Option<(Digest, Vec
 /// first member's data folder, and the others copy from that member when they start.
 /// Blocks, and must not be called from a runtime's thread.
 pub fn restore(
-    vfs: &Arc<dyn Vfs>,
+    storage: &Storage,
     backup: &Path,
     dir: &Path,
     url: Url,
     members: Vec<(String, String)>,
 ) -> Result<Manifest, BackupError> {
-    let manifest = Manifest::read(vfs, backup)?;
+    let (vfs, manifest) = (&storage.vfs, Manifest::read(storage, backup)?);
     let mut config = coordination::first_config(members)?;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
@@ -268,7 +270,7 @@ pub fn restore(
     }
     let folder = Folder::lock(vfs, dir)?;
     let copy = TempDir::new_in(vfs, dir)?;
-    manifest.copy_files(vfs, copy.path(), |name, offset| {
+    manifest.copy_files(storage, copy.path(), |name, offset| {
         let file = vfs.open(&backup.join(name), Open::Read);
         let chunk = file.and_then(|file| read_chunk(&*file, offset));
         chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))

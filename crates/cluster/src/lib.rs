@@ -76,7 +76,7 @@ pub use error::{Error, RequestError};
 pub use failovers::Failover;
 pub use link::{PeerTls, Secret};
 pub use node::Node;
-pub use options::{Options, Tuning};
+pub use options::{Options, Storage, Tuning};
 pub use requests::{MemberDigest, Verification};
 pub use service::{Progress, Service, Unavailable};
 pub use status::{MemberStatus, Status};

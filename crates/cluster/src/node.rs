@@ -43,7 +43,7 @@ impl Node {
     /// Blocks, for as long as the coordinator is down, and must not be called from a runtime's thread.
     pub fn start(options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let folder = Folder::lock(&options.vfs, &options.dir)?;
+        let folder = Folder::lock(&options.storage.vfs, &options.dir)?;
         let listener = TcpListener::bind(&options.peer_listen)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use abreast_store::Backend;
 use abreast_vfs::Vfs;
 
 use crate::{PeerTls, Secret, Timing, Url};
@@ -17,8 +18,8 @@ pub struct Options {
     pub name: String,
     /// The data folder. It is created if need be.
     pub dir: PathBuf,
-    /// The disk that it is on: [`abreast_vfs::real`], except in tests.
-    pub vfs: Arc<dyn Vfs>,
+    /// The default, except in tests.
+    pub storage: Storage,
     /// `HOST:PORT` to listen on for peers.
     pub peer_listen: String,
     /// `HOST:PORT` at which clients reach this node.
@@ -39,6 +40,21 @@ pub struct Options {
     pub free_bytes: Option<Arc<AtomicU64>>,
     /// Normally the default.
     pub tuning: Tuning,
+}
+
+/// What data is kept on. Tests can put in a simulated disk, with an engine that runs on it.
+#[derive(Clone, Debug)]
+pub struct Storage {
+    /// The file system.
+    pub vfs: Arc<dyn Vfs>,
+    /// The storage engine, which must use that file system.
+    pub engine: Arc<dyn Backend>,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        Self { vfs: abreast_vfs::real(), engine: abreast_store::default_backend() }
+    }
 }
 
 /// Limits that tests shrink, to make rare paths common.

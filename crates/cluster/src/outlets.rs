@@ -37,7 +37,8 @@ impl Outlets {
                     outlets.take(event);
                 }
             };
-            Store::open(
+            Store::open_with(
+                &*options.storage.engine,
                 &folder.store(),
                 abreast_store::Options { memory: options.memory, hash_secret },
                 on_event,

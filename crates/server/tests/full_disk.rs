@@ -62,7 +62,7 @@ fn start(dir: &Path, free: &Arc<AtomicU64>) -> ([Arc<Node>; 2], Client) {
             replay: Default::default(),
             peer_secret: None,
             peer_tls: None,
-            vfs: abreast_vfs::real(),
+            storage: Default::default(),
             free_bytes: Some(Arc::clone(free)),
             tuning: Tuning { segment_bytes: 1 << 20, ..Tuning::default() },
         })

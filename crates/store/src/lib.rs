@@ -53,7 +53,9 @@ use crate::cache::reader::Reader;
 use crate::checkpoint::metadata::Metadata;
 
 /// The engine that nodes run on.
-pub const DEFAULT_BACKEND: &dyn Backend = &abreast_engine::RocksDb;
+pub fn default_backend() -> Arc<dyn Backend> {
+    Arc::new(abreast_engine::RocksDb)
+}
 
 /// With this many checkpoints due, they no longer make way for clients.
 const PILED_UP_AT: usize = 3;
@@ -117,7 +119,7 @@ impl Store {
         options: Options,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
-        Self::open_with(DEFAULT_BACKEND, dir, options, on_event)
+        Self::open_with(&*default_backend(), dir, options, on_event)
     }
 
     /// The same, on an engine of the caller's choice.

@@ -80,7 +80,7 @@ async fn take_rounds(
             (Part::End(mark), _) => {
                 vfs.sync_dir(dir)?;
                 rounds += 1;
-                if !keep_alive(shared, stream, is_whole(dir, mark, rounds == 1)).await? {
+                if !keep_alive(shared, stream, is_whole(shared, dir, mark, rounds == 1)).await? {
                     link.sender.send(&Receipt::Damaged).await?;
                     return Err(io::Error::other("its files are damaged"));
                 }
@@ -135,13 +135,11 @@ async fn save_file(
 
 /// The sender only copies its files, and may not know that they have rotted. So the first round
 /// reads every block. Later ones bring tables that were only just written, and have to be short.
-async fn is_whole(dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
-    let dir = dir.to_owned();
+async fn is_whole(shared: &Shared, dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
+    let (engine, dir) = (Arc::clone(&shared.options.storage.engine), dir.to_owned());
     let inspect = move || match is_first {
-        true => {
-            abreast_store::inspect(abreast_store::DEFAULT_BACKEND, &dir).map(|(found, _)| found)
-        }
-        false => abreast_store::end_of(abreast_store::DEFAULT_BACKEND, &dir),
+        true => abreast_store::inspect(&*engine, &dir).map(|(found, _)| found),
+        false => abreast_store::end_of(&*engine, &dir),
     };
     match tokio::task::spawn_blocking(inspect).await? {
         Ok(found) => Ok(found == mark),

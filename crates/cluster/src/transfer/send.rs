@@ -151,7 +151,7 @@ fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
     let dir = scratch.path().join("checkpoint");
     if let Err(error) = store
         .export(&dir)
-        .and_then(|_| abreast_store::inspect(abreast_store::DEFAULT_BACKEND, &dir))
+        .and_then(|_| abreast_store::inspect(&*shared.options.storage.engine, &dir))
         && error.is_damage()
     {
         shared.fail(error.into());

@@ -159,7 +159,7 @@ impl Cluster {
         Options {
             name: name(index),
             dir: self.dir(index),
-            vfs: abreast_vfs::real(),
+            storage: Default::default(),
             peer_listen: self.listens[index].clone(),
             client_address: format!("client-{index}:1"),
             sentinel_address: Some(format!("sentinel-{index}:1")),
