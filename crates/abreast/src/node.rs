@@ -158,10 +158,11 @@ fn serve(args: Args) -> anyhow::Result<()> {
         users: users.clone(),
         tls,
     };
-    abreast_server::start(node.clone(), serving)?;
+    let budget = abreast_server::start(node.clone(), serving)?;
     if let Some(listener) = http_listener {
         abreast_monitor::start(
             node.clone(),
+            budget,
             listener,
             users,
             args.security.acceptor(Ports::Http)?,

@@ -4,9 +4,9 @@ use abreast_resp::{Reply, parse_integer};
 use abreast_view::{HashSecret, Interrupted, View};
 
 use crate::args::Args;
-use crate::failure::{Failure, Outcome, TOO_LARGE, arity_text};
+use crate::failure::{Failure, Outcome, arity_text};
 use crate::layout::{Hint, stored_key};
-use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES, MAX_REPLY_BYTES};
+use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 
 pub(crate) type Handler = fn(&mut dyn View, Args, &mut Reply) -> Outcome;
 
@@ -128,11 +128,12 @@ impl Command {
             reply.error(KEY_TOO_LONG);
             return Ok(());
         }
-        // A write cannot fail once it has written. What it replies with, it loaded within bounds.
-        let max_bytes = if self.access == Access::Read { MAX_REPLY_BYTES } else { usize::MAX };
         let start = reply.mark();
-        let outcome = reply.within(max_bytes, |reply| handler(view, args, reply));
-        let Err(failure) = outcome.unwrap_or(Err(TOO_LARGE)) else { return Ok(()) };
+        let outcome = handler(view, args, reply);
+        // Replies and writes do not fail when they go over the memory budget: they are left out.
+        let Err(failure) = abreast_budget::check().map_err(Failure::from).and(outcome) else {
+            return Ok(());
+        };
         reply.rewind(start);
         match failure {
             Failure::Interrupted => return Err(Interrupted),

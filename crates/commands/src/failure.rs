@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use abreast_budget::OverBudget;
 use abreast_view::Interrupted;
 
 /// What a command, or a step of one, comes to.
@@ -9,7 +10,7 @@ pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 
 #[derive(Debug)]
 pub(crate) enum Failure {
-    /// The view cannot go on, and the command will be run again.
+    /// The view cannot go on, or the request is over its memory budget. The caller sees to it.
     Interrupted,
     /// The client gets this error. A handler makes all its checks before its first write.
     Error(Cow<'static, str>),
@@ -17,6 +18,12 @@ pub(crate) enum Failure {
 
 impl From<Interrupted> for Failure {
     fn from(_: Interrupted) -> Self {
+        Self::Interrupted
+    }
+}
+
+impl From<OverBudget> for Failure {
+    fn from(_: OverBudget) -> Self {
         Self::Interrupted
     }
 }
@@ -44,5 +51,3 @@ pub(crate) const NOT_AN_INTEGER: Failure = error("ERR value is not an integer or
 pub(crate) const NOT_A_FLOAT: Failure = error("ERR value is not a valid float");
 pub(crate) const OVERFLOW: Failure = error("ERR increment or decrement would overflow");
 pub(crate) const NO_SUCH_KEY: Failure = error("ERR no such key");
-pub(crate) const TOO_LARGE: Failure =
-    error("ERR too much data for one command: work on a part at a time");

@@ -1,4 +1,4 @@
-//! Every size that the commands are tuned or bounded by.
+//! Every size that the commands are tuned or bounded by. Memory is bounded by `abreast_budget`.
 
 /// How large a collection may be while it is packed into its header.
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +29,6 @@ pub const KEY_TOO_LONG: &str = "ERR a key may have 64 KiB at most";
 
 /// The longest string that `APPEND` or `SETRANGE` will build. No record could hold a longer one.
 pub const MAX_STRING_BYTES: usize = abreast_log::MAX_RECORD_BYTES;
-
-/// The largest reply to a read.
-pub const MAX_REPLY_BYTES: usize = 512 << 20;
-
-/// The most that a command loads of a collection in order to copy, combine or pop from it.
-pub const MAX_LOADED_BYTES: usize = 512 << 20;
 
 /// The most members that one command draws with repetition.
 pub const MAX_DRAWS: usize = 1 << 20;

@@ -1,7 +1,7 @@
 //! `docs/commands.md`: the table, for people.
 
 use crate::command::Access;
-use crate::limits::{HASH_PACKING, MAX_LOADED_BYTES, MAX_REPLY_BYTES, MAX_STRING_BYTES, PACKING};
+use crate::limits::{HASH_PACKING, MAX_STRING_BYTES, PACKING};
 use crate::table::GROUPS;
 
 /// The reference page, in Markdown.
@@ -21,8 +21,7 @@ pub fn reference_page() -> String {
 }
 
 fn introduction() -> String {
-    let [record, reply, loaded] =
-        [MAX_STRING_BYTES, MAX_REPLY_BYTES, MAX_LOADED_BYTES].map(|n| n >> 20);
+    let record = MAX_STRING_BYTES >> 20;
     format!(
         "\
 # Commands
@@ -38,8 +37,8 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
   member is stored by itself, and a hash's fields no longer come back in the order they were added.
 - A string is one object, and any command that names it reads all of it, even `EXISTS` or `TTL`.
 - A key may have 64 KiB at most.
-- A command, or a `MULTI` block, writes one record of at most {record} MiB. A read's reply is at most {reply} MiB, and a command that
-  copies, combines or pops loads at most {loaded} MiB of a collection. Beyond these it gets an error and writes nothing.
+- A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
+  reply must together fit [the memory budget](operations.md#clients-memory). Beyond these it gets an error and writes nothing.
 - A cursor of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN` is good on any node, for ever.
 ",
         PACKING.members, PACKING.bytes, HASH_PACKING.members, HASH_PACKING.bytes,

@@ -4,6 +4,7 @@ mod common;
 
 use std::collections::{HashMap, HashSet};
 
+use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::{deadline, reap, stored_key};
 use abreast_view::Totals;
 use common::{Cost, Local, Target};
@@ -164,8 +165,6 @@ fn draws_reach_every_member_and_pops_repeat_none() {
 #[test]
 fn small_requests_cannot_ask_for_unbounded_work() {
     let mut local = collections(3);
-    let too_much = "ERR too much data for one command: work on a part at a time";
-    local.call(&["sadd", "wide", &"w".repeat(1 << 20)]);
     local.call(&["set", &"a".repeat(10_000), "v"]);
     check(
         &mut local,
@@ -175,9 +174,7 @@ fn small_requests_cannot_ask_for_unbounded_work() {
                 "ERR string exceeds maximum allowed size (proto-max-bulk-len)",
             ),
             ("srandmember s -9223372036854775807", "ERR value is out of range"),
-            ("srandmember wide -1000", too_much),
             ("setrange k 1000000 x", "1000001"),
-            (&format!("mget{}", " k".repeat(1000)), too_much),
             (&format!("keys {}b", "a*".repeat(100)), ""),
             (&format!("keys *{}b", "a".repeat(5000)), "ERR pattern is too costly to match"),
         ],
@@ -191,4 +188,33 @@ fn a_long_key_is_not_confused_with_its_alias() {
     let alias = stored_key(long.as_bytes());
     assert!(alias.len() < 40 && stored_key(&alias) != alias);
     check(&mut local, &[("del h s l", "3"), ("randomkey", &long), (&format!("del {long}"), "1")]);
+}
+
+#[test]
+fn a_command_that_needs_more_than_its_memory_budget_is_abandoned() {
+    static BUDGET: Budget = Budget::new(1 << 30);
+    let mut local = collections(20_000);
+    local.call(&["sadd", "wide", &"w".repeat(50_000)]);
+    local.line("setrange k 50000 x");
+    let repeated = |name: &str, key: &str| format!("{name}{}", format!(" {key}").repeat(1000));
+    let (mget, sinter) = (repeated("mget", "k"), repeated("sinter", "absent"));
+    let greedy = [
+        "srandmember wide -1000",
+        "setrange new 60000000 x",
+        "copy l new",
+        "rename z new",
+        "smembers s",
+        "sunionstore new s",
+        "zintercard 1 z",
+        "zrangestore new z 0 -1",
+        "lpop l 20000",
+        &mget,
+        &sinter,
+    ];
+    for line in greedy {
+        let args: Vec<_> = line.split(' ').collect();
+        let outcome = Account::new(&BUDGET)
+            .track(128 << 10, || (local.try_call(&args, usize::MAX), abreast_budget::check()));
+        assert_eq!(outcome, (None, Err(OverBudget::Request)), "{line:.40}");
+    }
 }

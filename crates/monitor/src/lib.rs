@@ -14,6 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_budget::Budget;
 use abreast_cluster::Node;
 use abreast_security::{TlsAcceptor, Users};
 use axum::Router;
@@ -35,6 +36,7 @@ const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 /// `users`, all but the checks need one's password. With `tls`, only HTTPS is spoken.
 pub fn start(
     node: Arc<Node>,
+    budget: &'static Budget,
     listener: std::net::TcpListener,
     users: Users,
     tls: Option<TlsAcceptor>,
@@ -42,7 +44,7 @@ pub fn start(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-    let router = routes::router(node.clone(), History::record(node)?, users);
+    let router = routes::router(node.clone(), budget, History::record(node)?, users);
     let serve = move || runtime.block_on(accept(listener, router, tls));
     std::thread::Builder::new().name("http".into()).spawn(serve).map(drop)
 }

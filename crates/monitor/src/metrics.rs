@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use abreast_budget::Budget;
 use abreast_cluster::{DigestCheck, MemberStatus, StoreHealth};
 use abreast_server::Report;
 use prometheus_client::collector::Collector;
@@ -18,6 +19,7 @@ pub(crate) struct Scrape {
     pub(crate) is_primary: bool,
     pub(crate) serves_reads: bool,
     pub(crate) report: Report,
+    pub(crate) budget: &'static Budget,
 }
 
 impl Scrape {
@@ -68,6 +70,14 @@ impl Scrape {
         Ok(())
     }
 
+    fn clients(&self, out: &mut Metrics<'_>) -> fmt::Result {
+        let (used, limit) = (self.budget.used() as u64, self.budget.limit() as u64);
+        out.gauge("client_memory_bytes", "What requests, write sets and replies hold", used)?;
+        out.gauge("client_memory_budget_bytes", "What they may hold together", limit)?;
+        let shortages = ConstCounter::new(self.budget.shortages());
+        out.add("client_memory_shortages", "Times that a client found no room there", shortages)
+    }
+
     fn store(&self, out: &mut Metrics<'_>) -> fmt::Result {
         let Some(store) = &self.report.store else { return Ok(()) };
         out.gauge("memory_bytes", "What the store holds in memory", store.memory_bytes)?;
@@ -91,6 +101,7 @@ impl Collector for Scrape {
         let out = &mut Metrics(encoder);
         self.cluster(out)?;
         self.node(out)?;
+        self.clients(out)?;
         self.store(out)
     }
 }

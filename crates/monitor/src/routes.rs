@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_budget::Budget;
 use abreast_cluster::{Node, Unavailable};
 use abreast_security::Users;
 use abreast_server::Report;
@@ -27,10 +28,16 @@ const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'"
 #[derive(Clone)]
 struct Watched {
     node: Arc<Node>,
+    budget: &'static Budget,
     history: Arc<Mutex<History>>,
 }
 
-pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>, users: Users) -> Router {
+pub(crate) fn router(
+    node: Arc<Node>,
+    budget: &'static Budget,
+    history: Arc<Mutex<History>>,
+    users: Users,
+) -> Router {
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
         .route("/style.css", file("text/css", include_str!("../page/style.css")))
@@ -44,7 +51,7 @@ pub(crate) fn router(node: Arc<Node>, history: Arc<Mutex<History>>, users: Users
         .route("/ready", check(Watched::serves_reads))
         .route("/primary", check(Watched::is_primary))
         .route("/backup", check(Watched::is_backup))
-        .with_state(Watched { node, history })
+        .with_state(Watched { node, budget, history })
 }
 
 fn file(kind: &'static str, text: &'static str) -> MethodRouter<Watched> {
@@ -96,6 +103,7 @@ async fn metrics(State(watched): State<Watched>) -> impl IntoResponse {
         is_primary: watched.is_primary().is_ok(),
         serves_reads: watched.serves_reads().is_ok(),
         report: watched.history.lock().report.clone(),
+        budget: watched.budget,
     };
     ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], scrape.into_text())
 }

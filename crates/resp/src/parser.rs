@@ -63,12 +63,14 @@ pub struct Parser {
     scanned: usize,
     /// The arguments that the current array still lacks.
     missing: usize,
+    /// Where the last argument that had not all arrived was to end. Zero between requests.
+    declared: usize,
 }
 
 impl Parser {
     /// A parser that stands before a request.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, args: Vec::new(), whole_args: 0, scanned: 0, missing: 0 }
+        Self { limits, args: Vec::new(), whole_args: 0, scanned: 0, missing: 0, declared: 0 }
     }
 
     /// Changes the limits, as when a client has authenticated.
@@ -87,7 +89,7 @@ impl Parser {
             Some(_) => self.parse_inline(input),
         };
         if !matches!(outcome, Ok(None)) {
-            (self.scanned, self.whole_args) = (0, self.args.len());
+            (self.scanned, self.declared, self.whole_args) = (0, 0, self.args.len());
         }
         outcome
     }
@@ -97,6 +99,17 @@ impl Parser {
     #[inline]
     pub fn args(&self) -> &[Range<usize>] {
         &self.args[..self.whole_args]
+    }
+
+    /// How many arguments it remembers, those of an unfinished request included.
+    #[inline]
+    pub fn arg_count(&self) -> usize {
+        self.args.len()
+    }
+
+    /// The least length of the unfinished request, by what it has declared so far.
+    pub fn declared_len(&self) -> usize {
+        self.declared
     }
 
     /// Empties [`args`](Self::args).
@@ -134,7 +147,10 @@ impl Parser {
                 .filter(|&next| next <= self.limits.max_request_bytes)
                 .ok_or(ProtocolError::InvalidLength)?;
             match input.get(next - 2..next) {
-                None => return Ok(None),
+                None => {
+                    self.declared = next;
+                    return Ok(None);
+                }
                 Some(b"\r\n") => {}
                 Some(_) => return Err(ProtocolError::MissingLineEnd),
             }

@@ -2,6 +2,9 @@
 
 use crate::Double;
 
+/// A marker, a `u64` and the line's end.
+const MAX_NUMBER_LINE_BYTES: usize = 23;
+
 /// The version of the protocol that a connection speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -34,19 +37,20 @@ pub struct Pending {
 }
 
 /// Appends replies to a connection's output.
+///
+/// The output grows within the running request's memory budget. What does not fit is left out, so
+/// a reply must be taken back unless [`abreast_budget::check`] passes afterwards.
 #[derive(Debug)]
 pub struct Reply<'a> {
     out: &'a mut Vec<u8>,
     protocol: Protocol,
-    /// No string is written that would take the output past this. Zero once one has been dropped.
-    limit: usize,
 }
 
 impl<'a> Reply<'a> {
     /// Writes after whatever `out` already holds.
     #[inline]
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { out, protocol, limit: usize::MAX }
+        Self { out, protocol }
     }
 
     /// The protocol, for the few replies whose shape depends on it.
@@ -71,31 +75,24 @@ impl<'a> Reply<'a> {
         self.out.truncate(mark);
     }
 
-    /// Lets `write` add about `max_bytes`. If it tries to add more, the answer is `None`, and what
-    /// it did add must be taken back.
-    #[inline]
-    pub fn within<T>(&mut self, max_bytes: usize, write: impl FnOnce(&mut Self) -> T) -> Option<T> {
-        let outer = std::mem::replace(&mut self.limit, self.out.len().saturating_add(max_bytes));
-        let result = write(self);
-        (std::mem::replace(&mut self.limit, outer) != 0).then_some(result)
-    }
-
     /// What another `Reply` of the same protocol wrote.
     #[inline]
     pub fn encoded(&mut self, bytes: &[u8]) {
-        self.out.extend_from_slice(bytes);
+        if self.make_room(bytes.len()) {
+            self.out.extend_from_slice(bytes);
+        }
     }
 
     /// `+OK`.
     #[inline]
     pub fn ok(&mut self) {
-        self.out.extend_from_slice(b"+OK\r\n");
+        self.encoded(b"+OK\r\n");
     }
 
     /// `+QUEUED`.
     #[inline]
     pub fn queued(&mut self) {
-        self.out.extend_from_slice(b"+QUEUED\r\n");
+        self.encoded(b"+QUEUED\r\n");
     }
 
     /// A status. Line breaks in it become spaces.
@@ -122,14 +119,11 @@ impl<'a> Reply<'a> {
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
-        if self.out.len() + bytes.len() > self.limit {
-            self.limit = 0;
-            return;
+        if self.make_room(MAX_NUMBER_LINE_BYTES + bytes.len() + 2) {
+            self.number(b'$', bytes.len() as u64);
+            self.out.extend_from_slice(bytes);
+            self.out.extend_from_slice(b"\r\n");
         }
-        self.out.reserve(bytes.len() + 25);
-        self.number(b'$', bytes.len() as u64);
-        self.out.extend_from_slice(bytes);
-        self.out.extend_from_slice(b"\r\n");
     }
 
     /// Any bytes, or null.
@@ -144,12 +138,12 @@ impl<'a> Reply<'a> {
     /// No value, where there might have been a string.
     #[inline]
     pub fn null(&mut self) {
-        self.out.extend_from_slice(self.choose(b"$-1\r\n", b"_\r\n"));
+        self.encoded(self.choose(b"$-1\r\n", b"_\r\n"));
     }
 
     /// No value, where there might have been an array.
     pub fn null_array(&mut self) {
-        self.out.extend_from_slice(self.choose(b"*-1\r\n", b"_\r\n"));
+        self.encoded(self.choose(b"*-1\r\n", b"_\r\n"));
     }
 
     /// A double, which in RESP2 is a string.
@@ -167,7 +161,7 @@ impl<'a> Reply<'a> {
         }
         self.number(b'=', text.len() as u64 + 4);
         for part in ["txt:", text, "\r\n"] {
-            self.out.extend_from_slice(part.as_bytes());
+            self.encoded(part.as_bytes());
         }
     }
 
@@ -221,6 +215,9 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     fn number(&mut self, marker: u8, value: u64) {
+        if !self.make_room(MAX_NUMBER_LINE_BYTES) {
+            return;
+        }
         let digit = |value: u64| b'0' + value as u8;
         if value < 10 {
             self.out.extend_from_slice(&[marker, digit(value), b'\r', b'\n']);
@@ -235,9 +232,17 @@ impl<'a> Reply<'a> {
     }
 
     fn line(&mut self, marker: u8, text: &[u8]) {
+        if !self.make_room(text.len() + 3) {
+            return;
+        }
         self.out.push(marker);
         self.out.extend(text.iter().map(|&b| if b == b'\r' || b == b'\n' { b' ' } else { b }));
         self.out.extend_from_slice(b"\r\n");
+    }
+
+    #[inline(always)]
+    fn make_room(&mut self, bytes: usize) -> bool {
+        abreast_budget::reserve(self.out, bytes).is_ok()
     }
 
     #[inline]

@@ -15,6 +15,10 @@ use crate::Server;
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
     MEMBER-REMOVE name, REBUILD name, ACCEPT-LOSS, BACKUP or BACKUP-READ file offset";
 
+/// The arguments are copied outside the memory budget, so they must be few and short.
+const MAX_WORDS: usize = 16;
+const MAX_WORD_BYTES: usize = 4 << 10;
+
 /// What `ABREAST STATUS` answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -41,6 +45,9 @@ pub(crate) type HeldBackup = Arc<OnceLock<Backup>>;
 
 pub(crate) fn errand(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> Errand {
     let (node, held) = (server.node.clone(), held.clone());
+    if args.len() > MAX_WORDS || args.iter().any(|arg| arg.len() > MAX_WORD_BYTES) {
+        return Box::pin(async { Err(USAGE.to_owned()) });
+    }
     let words: Vec<String> = args.iter().map(|arg| String::from_utf8_lossy(arg).into()).collect();
     Box::pin(async move {
         match (words[0].to_ascii_lowercase().as_str(), &words[1..]) {

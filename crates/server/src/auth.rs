@@ -5,6 +5,7 @@ use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
 use crate::client::Client;
+use crate::input::Request;
 use crate::sentinel::Port;
 use crate::{client_command, errors};
 
@@ -24,18 +25,37 @@ impl Client {
     /// when it is queued. Nothing that changes the role can be queued, so the answer holds at `EXEC`.
     #[inline]
     pub(crate) fn permit(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
-        let misplaced = self.port == Port::Sentinel && command.access != Access::Server;
-        if misplaced || self.role < role_for(command, args) {
-            return Err(self.refusal(command, args, misplaced));
-        }
-        Ok(())
+        if self.may(command, args) { Ok(()) } else { Err(self.refusal(command, args)) }
+    }
+
+    /// Whether `request` is a data command that this client may make. Only such a request may
+    /// cause any work ahead of its turn.
+    #[inline]
+    pub(crate) fn may_touch_data(&self, request: &Request<'_>) -> bool {
+        // No data command's role depends on its arguments.
+        request.command.is_some_and(|command| {
+            command.access != Access::Server
+                && command.accepts(request.places.len())
+                && self.may(command, &[])
+        })
+    }
+
+    #[inline]
+    fn may(&self, command: &Command, args: &[&[u8]]) -> bool {
+        !self.is_on_wrong_port(command) && self.role >= role_for(command, args)
+    }
+
+    fn is_on_wrong_port(&self, command: &Command) -> bool {
+        self.port == Port::Sentinel && command.access != Access::Server
     }
 
     #[cold]
-    fn refusal(&self, command: &Command, args: &[&[u8]], misplaced: bool) -> String {
+    fn refusal(&self, command: &Command, args: &[&[u8]]) -> String {
         match (self.role, client_command::name_of(command, args)) {
             (None, _) => NO_AUTH.to_owned(),
-            _ if misplaced => "ERR this port is for Sentinel's commands only".to_owned(),
+            _ if self.is_on_wrong_port(command) => {
+                "ERR this port is for Sentinel's commands only".to_owned()
+            }
             (_, name) => format!("NOPERM this user has no permissions to run the '{name}' command"),
         }
     }

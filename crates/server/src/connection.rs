@@ -1,33 +1,34 @@
 //! One client's socket: reads requests, has the session answer them, and writes replies.
 //!
 //! The three go on side by side, so a client may pipeline as deeply as it likes. What it cannot do
-//! is use memory without bound: while its replies pile up, its requests are not read.
+//! is use memory without bound: while its replies pile up, its requests are not read, and all that
+//! it holds is drawn from the node's [memory budget](crate::memory).
 
 use std::future::pending;
 use std::io;
 use std::time::{Duration, Instant};
 
+use abreast_budget::{Account, FREE_BYTES};
 use abreast_log::Position;
 use abreast_store::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use crate::buffers::Share;
 use crate::client::Client;
 use crate::input::Input;
+use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS, Stall};
 use crate::naps::Visitor;
-use crate::output::KEEP_BYTES;
 use crate::relay::Listener;
 use crate::runner::Pause;
 use crate::session::Session;
 use crate::worker::Worker;
-use crate::{admin, errors};
+use crate::{REQUEST_LIMITS, admin, errors};
 
 /// How long a closing connection waits for its client to take the last replies.
 const LINGER: Duration = Duration::from_secs(2);
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
-/// How soon to look again whether there is room for replies, or for writes. Nothing announces it.
-const OUTPUT_POLL: Duration = Duration::from_millis(100);
+/// How soon to look again whether there is memory, or room for writes. Nothing announces it.
+const MEMORY_POLL: Duration = Duration::from_millis(100);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
 /// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
 /// this many of its turns.
@@ -47,7 +48,8 @@ pub(crate) async fn serve(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let mut share = Share::new(client.server.buffers.clone());
+    let budget = client.server.budget;
+    let (mut input_account, mut stall) = (Account::new(budget), Stall::default());
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
     let mut listener = None;
@@ -70,7 +72,8 @@ pub(crate) async fn serve(
         let State { input, session } = &mut *state;
         session.publish_activity(input.backlog(), matches!(pause, Pause::Position(..)));
         session.output.set_aside();
-        let has_room = share.set(input.backlog() + session.backlog());
+        let pause = account_for_input(input, &mut input_account, pause, session);
+        session.settle();
         let (mut wanted, mut deadline) = (None, None);
         match pause {
             Pause::Turn => {
@@ -97,33 +100,41 @@ pub(crate) async fn serve(
                 session.client.server.primary_watch.settled().await;
                 continue;
             }
-            Pause::Input if !has_room && input.backlog() > Share::LARGE => {
-                session.reply().error(errors::NO_MEMORY);
-                closing = true;
-            }
             Pause::Input => closing = input_ended || session.has_lost_primary(),
             Pause::Close => closing = true,
-            Pause::Output => deadline = Some(Instant::now() + OUTPUT_POLL),
+            Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
         }
         if closing && session.output.backlog() == 0 {
-            drop((state, share));
+            drop((state, input_account));
             return close(reader, writer).await;
         }
 
+        if worker.connections() > MANY_CONNECTIONS {
+            input.trim(CROWDED_KEEP_BYTES);
+            session.trim(CROWDED_KEEP_BYTES);
+        }
         unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         // A request that waits still listens a little, so as to notice when the client goes.
-        let listening = matches!(pause, Pause::Input) || input.backlog() < Share::LARGE;
+        let listening = matches!(pause, Pause::Input) || input.backlog() < FREE_BYTES;
         let ready = session.output.ready();
+        let (held, mut moved) = (input_account.drawn() + session.account.drawn(), 0);
+        if held > 0 && waits_for_client(&pause, session) {
+            deadline = deadline.into_iter().chain([stall.begin_wait(budget)]).min();
+        }
         tokio::select! {
             biased;
-            sent = send(&mut writer, ready) => session.output.advance(sent?),
+            sent = send(&mut writer, ready) => {
+                moved = sent?;
+                session.output.advance(moved);
+            }
             () = wake(listener.as_mut(), wanted, session.used_primary && !input_ended) => {}
             read = input.read_from(&mut reader), if listening && !input_ended && !closing => {
-                input_ended = read? == 0;
+                moved = read?;
+                input_ended = moved == 0;
                 visitor.note_read();
                 if input.grow_if_full() {
                     // There is more where that came from, and other clients are waiting.
@@ -136,7 +147,35 @@ pub(crate) async fn serve(
                 session.client.subscriptions.deliver(&message, reply);
             }
         }
+        stall.end_wait(budget, held, moved)?;
     }
+}
+
+/// Brings the input's account up to date. If more input is needed and there is no memory for it,
+/// the connection has to close, since the rest of the request could not be told from the next.
+#[inline]
+fn account_for_input(
+    input: &mut Input,
+    account: &mut Account,
+    pause: Pause,
+    session: &mut Session,
+) -> Pause {
+    if !matches!(pause, Pause::Input) {
+        account.set(input.footprint());
+    } else if let Err(why) = input.make_room(account) {
+        session.reply().error(errors::over_budget(why));
+        *input = Input::new(REQUEST_LIMITS);
+        account.set(0);
+        return Pause::Close;
+    }
+    pause
+}
+
+/// Whether it is the client that keeps the connection from going on, and not the node.
+fn waits_for_client(pause: &Pause, session: &Session) -> bool {
+    let waits_for_node =
+        matches!(pause, Pause::Overload | Pause::Memory) || session.output.waiting_for().is_some();
+    !waits_for_node || !session.output.ready().is_empty()
 }
 
 /// Releases the replies that have committed, and keeps the session on the node's current service.

@@ -1,6 +1,7 @@
 //! The errors that clients act on. Each starts with the code that says whether
 //! anything was written.
 
+use abreast_budget::OverBudget;
 use abreast_cluster::Unavailable;
 
 pub(crate) const READ_ONLY: &str = "READONLY You can't write against a read only replica.";
@@ -11,12 +12,18 @@ pub(crate) const INTERRUPTED: &str = "TRYAGAIN the command could not finish on o
 pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
 pub(crate) const OVERLOADED: &str = "TRYAGAIN the primary is overloaded";
 pub(crate) const LATE: &str = "TRYAGAIN this node has fallen behind with this connection";
-pub(crate) const NO_MEMORY: &str = "TRYAGAIN this node has no memory for so large a request now";
 pub(crate) const UNCERTAIN: &str =
     "UNCERTAIN this node stopped being the primary before the write was confirmed";
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
+
+pub(crate) fn over_budget(why: OverBudget) -> &'static str {
+    match why {
+        OverBudget::Request => "ERR too much data for one request: work on a part at a time",
+        OverBudget::Node => "TRYAGAIN this node has no memory for so large a request now",
+    }
+}
 
 pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
     match why {

@@ -4,6 +4,7 @@
 //! have to read the disk, wait for a lock or work for long is interrupted instead, and is run again
 //! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
 
+use abreast_budget::OverBudget;
 use abreast_cluster::{Service, Unavailable, wall_ms};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
@@ -54,6 +55,8 @@ pub(crate) enum Outcome {
     Refused(&'static str),
     /// It has to wait until the primary takes writes again.
     Overloaded,
+    /// It was refused memory, and wrote nothing.
+    OverBudget(OverBudget),
     /// It needs a thread of its own.
     TooSlow,
 }
@@ -80,6 +83,12 @@ pub(crate) fn execute(
                 transact(job, &service.store, sequencer, pace, reply)
             }
             sequencer => read(job, &service.store, sequencer.as_deref(), pace, reply),
+        };
+        let attempt = match (attempt, abreast_budget::check()) {
+            // A transaction checks the budget before it commits, and asks for nothing afterwards.
+            (Ok(Outcome::Tentative(_)), Err(_)) => unreachable!("it committed over its budget"),
+            (_, Err(why)) => Ok(Outcome::OverBudget(why)),
+            (attempt, Ok(())) => attempt,
         };
         if !matches!(attempt, Ok(Outcome::Read(_) | Outcome::Tentative(_))) {
             reply.rewind(start);

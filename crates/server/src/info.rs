@@ -32,7 +32,13 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
     );
     let clients =
         lines!(connected_clients = server.clients.count(), maxclients = server.max_clients,);
-    let memory = lines!(used_memory = stats.memory_bytes, maxmemory = server.memory);
+    let memory = lines!(
+        used_memory = stats.memory_bytes,
+        maxmemory = server.memory,
+        mem_clients_normal = server.budget.used(),
+        maxmemory_clients = server.budget.limit(),
+        client_memory_shortages = server.budget.shortages(),
+    );
     let persistence = lines!(
         loading = u8::from(service.is_none()),
         aof_enabled = 1,

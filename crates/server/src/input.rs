@@ -9,13 +9,14 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use abreast_budget::{Account, OverBudget};
 use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
 use arrayvec::ArrayVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::REQUEST_LIMITS;
-use crate::output::KEEP_BYTES;
+use crate::memory::{KEEP_BYTES, footprint, trim};
 
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
@@ -32,6 +33,9 @@ thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new
 /// A request with no more arguments than this has them listed on the stack.
 const USUAL_ARGS: usize = 32;
 
+/// The memory that an argument takes besides its bytes: its place, and its entry in such a list.
+pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>();
+
 /// A whole request.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
@@ -43,6 +47,12 @@ pub(crate) struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
+    /// The memory that it takes.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len() + self.places.len() * ARG_BYTES
+    }
+
     #[inline(always)]
     pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
         let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
@@ -200,13 +210,47 @@ impl Input {
         }
     }
 
+    /// The memory that it holds.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        footprint(&self.bytes) + self.parser.arg_count() * ARG_BYTES
+    }
+
+    /// Makes room for more of an unfinished request, if `account` can have it.
+    #[inline]
+    pub(crate) fn make_room(&mut self, account: &mut Account) -> Result<(), OverBudget> {
+        self.drop_answered();
+        let (len, capacity) = (self.bytes.len(), self.bytes.capacity());
+        if len + READ_BYTES <= capacity.max(KEEP_BYTES) {
+            return account.try_set(self.footprint());
+        }
+        // Growing straight to the declared length spares copies. But declaring costs a client
+        // nothing, so it must have sent a quarter.
+        let declared = self.parsed_to + self.parser.declared_len() + READ_BYTES;
+        let wanted = declared.clamp(capacity + capacity / 2, 4 * capacity);
+        account.try_set(wanted + self.parser.arg_count() * ARG_BYTES)?;
+        self.bytes.reserve_exact(wanted - len);
+        Ok(())
+    }
+
+    /// Frees the unused room of an unfinished request. With none, the buffer goes to the thread.
+    pub(crate) fn trim(&mut self, keep_bytes: usize) {
+        if !self.bytes.is_empty() && self.bytes.capacity() <= KEEP_BYTES {
+            trim(&mut self.bytes, keep_bytes);
+        }
+    }
+
+    fn drop_answered(&mut self) {
+        if self.start > 0 {
+            self.parsed_to -= self.start;
+            self.bytes.drain(..std::mem::take(&mut self.start));
+            trim(&mut self.bytes, KEEP_BYTES);
+        }
+    }
+
     /// The buffer to read more into.
     pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
-        self.parsed_to -= self.start;
-        self.bytes.drain(..std::mem::take(&mut self.start));
-        if self.bytes.is_empty() {
-            self.bytes.shrink_to(KEEP_BYTES);
-        }
+        self.drop_answered();
         self.bytes.reserve(READ_BYTES);
         &mut self.bytes
     }
@@ -216,7 +260,7 @@ impl Input {
     pub(crate) fn grow_if_full(&mut self) -> bool {
         let full = self.bytes.len() == self.bytes.capacity();
         if full && self.bytes.len() < KEEP_BYTES {
-            self.bytes.reserve_exact(self.bytes.len());
+            self.bytes.reserve_exact(self.bytes.len().min(KEEP_BYTES - self.bytes.len()));
         }
         full
     }

@@ -11,8 +11,8 @@ use abreast_view::{HEADER, Interrupted};
 
 use crate::client::Client;
 use crate::execute::Job;
-use crate::input::Request;
-use crate::output::KEEP_BYTES;
+use crate::input::{ARG_BYTES, Request};
+use crate::memory::{KEEP_BYTES, trim};
 
 fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
     if command.needs_whole_keyspace() {
@@ -75,7 +75,37 @@ impl Seen {
 }
 
 /// The keys that a connection watches.
-pub(crate) type Watched = HashMap<Vec<u8>, Seen>;
+#[derive(Debug, Default)]
+pub(crate) struct Watched {
+    keys: HashMap<Vec<u8>, Seen>,
+    size: usize,
+}
+
+impl Watched {
+    /// The memory that watching `key` takes, in a table that may be half empty.
+    pub(crate) fn size_of(key: &[u8]) -> usize {
+        2 * size_of::<(Vec<u8>, Seen)>() + key.len()
+    }
+
+    /// Watches a key, unless it is watched already.
+    pub(crate) fn add(&mut self, key: &[u8], seen: Seen) {
+        self.keys.entry(key.to_vec()).or_insert_with(|| {
+            self.size += Self::size_of(key);
+            seen
+        });
+    }
+
+    /// The memory that it takes.
+    pub(crate) fn size(&self) -> usize {
+        self.size
+    }
+
+    pub(crate) fn clear(&mut self) {
+        if !self.keys.is_empty() {
+            *self = Self::default();
+        }
+    }
+}
 
 fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
     Ok(match abreast_commands::deadline(view, key)? {
@@ -130,7 +160,7 @@ impl Queue {
 
     /// The memory that it takes.
     pub(crate) fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.places[..]) + size_of_val(&self.commands[..])
+        self.bytes.len() + self.places.len() * ARG_BYTES + size_of_val(&self.commands[..])
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -142,13 +172,19 @@ impl Queue {
     }
 
     pub(crate) fn clear(&mut self) {
-        if self.size() > KEEP_BYTES {
-            *self = Self::default();
-        }
         self.bytes.clear();
         self.places.clear();
         self.commands.clear();
         self.writes = false;
+        self.trim(KEEP_BYTES);
+    }
+
+    /// Frees the room that earlier blocks needed.
+    #[inline]
+    pub(crate) fn trim(&mut self, keep_bytes: usize) {
+        trim(&mut self.bytes, keep_bytes);
+        trim(&mut self.places, keep_bytes / 2);
+        trim(&mut self.commands, keep_bytes / 2);
     }
 
     pub(crate) fn requests(&self) -> impl Iterator<Item = Request<'_>> {
@@ -183,7 +219,7 @@ impl Job for Block<'_> {
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
-        self.watched.keys().for_each(|key| scope.add(&stored_key(key)));
+        self.watched.keys.keys().for_each(|key| scope.add(&stored_key(key)));
         for (command, request) in self.queue.iter() {
             request.with_args(|args| declare(&mut scope, command, args));
         }
@@ -202,7 +238,7 @@ impl Job for Block<'_> {
         let mut early = Early::default();
         while !transaction.has_locked_all() {
             // The watched keys say whether anything is to run.
-            if self.watched.is_empty() {
+            if self.watched.keys.is_empty() {
                 self.run_early(transaction, &mut early)?;
             }
             transaction.lock_more()?;
@@ -257,7 +293,7 @@ impl Block<'_> {
         early: &Early,
         reply: &mut Reply<'_>,
     ) -> Result<(), Interrupted> {
-        for (key, seen) in self.watched {
+        for (key, seen) in &self.watched.keys {
             if seen.has_changed(view, key)? {
                 reply.null_array();
                 return Ok(());
@@ -272,7 +308,7 @@ impl Block<'_> {
             request.with_args(|args| match command.access {
                 Access::Server => {
                     self.client.answer(command, args, reply);
-                    Ok(())
+                    Ok(abreast_budget::check()?)
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
             })?;

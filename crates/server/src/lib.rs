@@ -7,7 +7,6 @@
 
 mod admin;
 mod auth;
-mod buffers;
 mod client;
 mod client_command;
 mod connection;
@@ -18,6 +17,7 @@ mod info;
 mod input;
 mod jobs;
 mod local;
+mod memory;
 mod naps;
 mod output;
 mod read_ahead;
@@ -36,6 +36,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use abreast_budget::Budget;
 use abreast_cluster::Node;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
@@ -44,14 +45,13 @@ use tokio::sync::mpsc;
 
 pub use admin::Report;
 
-use crate::buffers::Buffers;
 use crate::client::Client;
 use crate::registry::Registry;
 use crate::sentinel::{Port, PrimaryWatch};
 use crate::worker::{Arrival, Worker};
 
-/// There is room for well over the largest record, so that a request that is only somewhat too
-/// large gets a plain error and keeps its connection.
+/// A request that declares more is a protocol error. There is room for well over the largest record,
+/// so that a request that is only somewhat too large gets a plain error and keeps its connection.
 const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
 
@@ -63,7 +63,7 @@ pub struct Options {
     pub sentinel_listener: Option<TcpListener>,
     /// How many threads serve them.
     pub threads: usize,
-    /// The node's memory bound, a share of which is for connections' buffers.
+    /// The node's memory bound, a share of which is for requests and replies.
     pub memory: u64,
     /// Connections beyond this many are refused.
     pub max_clients: usize,
@@ -78,7 +78,7 @@ pub struct Options {
 /// What all connections share.
 struct Server {
     node: Arc<Node>,
-    buffers: Arc<Buffers>,
+    budget: &'static Budget,
     primary_watch: PrimaryWatch,
     started: Instant,
     port: u16,
@@ -97,12 +97,12 @@ impl Server {
     }
 }
 
-/// Serves clients of `node` on background threads, for as long as the process runs.
-pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
-    let buffer_bytes = (options.memory as usize / 8).max(REQUEST_LIMITS.max_request_bytes);
+/// Serves clients of `node` on background threads, for as long as the process runs. Returns the
+/// memory budget that they share.
+pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
     let server = Arc::new(Server {
         node,
-        buffers: Arc::new(Buffers::new(buffer_bytes)),
+        budget: memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
@@ -124,7 +124,8 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<()> {
         }
     }
     spawn("announce", &server, |server| server.primary_watch.run(&server.node))?;
-    spawn("expire", &server, |server| sweeper::run(&server.node))
+    spawn("expire", &server, |server| sweeper::run(&server.node))?;
+    Ok(server.budget)
 }
 
 fn spawn(

@@ -9,8 +9,8 @@ use std::ops::Range;
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 
-/// A buffer that has grown past this is given back when it is next empty.
-pub(crate) const KEEP_BYTES: usize = 64 << 10;
+use crate::memory::{KEEP_BYTES, footprint, trim};
+
 /// Unsent replies are set aside in pieces of at least this size.
 const PIECE_BYTES: usize = 4 * KEEP_BYTES;
 
@@ -30,6 +30,8 @@ struct Hold {
 pub(crate) struct Output {
     /// Replies that come before `bytes`, each piece with its offset. None is held or wholly sent.
     earlier: VecDeque<(usize, Vec<u8>)>,
+    /// The capacity of those pieces together.
+    earlier_capacity: usize,
     bytes: Vec<u8>,
     /// The offset of `bytes[0]`.
     base: usize,
@@ -127,6 +129,7 @@ impl Output {
         let gate = self.gate();
         if gate - self.sent.max(self.base) >= PIECE_BYTES {
             let held = self.bytes.split_off(gate - self.base);
+            self.earlier_capacity += self.bytes.capacity();
             self.earlier.push_back((self.base, std::mem::replace(&mut self.bytes, held)));
             self.base = gate;
         }
@@ -136,6 +139,7 @@ impl Output {
         self.sent += sent;
         if let Some((offset, piece)) = self.earlier.front() {
             if self.sent == offset + piece.len() {
+                self.earlier_capacity -= piece.capacity();
                 self.earlier.pop_front();
             }
             return;
@@ -145,13 +149,25 @@ impl Output {
         if done >= self.bytes.len() - done {
             self.bytes.drain(..done);
             self.base = self.sent;
-            if self.bytes.is_empty() {
-                self.bytes.shrink_to(KEEP_BYTES);
-            }
         }
     }
 
-    /// The memory taken by what has yet to be sent.
+    /// Frees the room of replies that were sent or taken back.
+    #[inline]
+    pub(crate) fn trim(&mut self, keep_bytes: usize) {
+        trim(&mut self.bytes, keep_bytes);
+        if self.holds.len() < self.holds.capacity() / 4 {
+            self.holds.shrink_to(keep_bytes / size_of::<Hold>());
+        }
+    }
+
+    /// The memory that it holds.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        self.earlier_capacity + footprint(&self.bytes) + self.holds.len() * size_of::<Hold>()
+    }
+
+    /// The size of what has yet to be sent.
     pub(crate) fn backlog(&self) -> usize {
         self.end() - self.sent + self.holds.len() * size_of::<Hold>()
     }

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use abreast_budget::{Account, Budget};
 use abreast_cluster::{Service, wall_ms};
 use abreast_commands::{Access, Command};
 use abreast_resp::{Protocol, Reply};
@@ -21,6 +22,8 @@ const READS_A_THREAD: usize = 3;
 const MOST_THREADS: usize = 8;
 /// A larger request is not worth copying. It will have a thread of its own.
 const MOST_BYTES: usize = 16 << 10;
+/// A rehearsal that needs more memory is given up.
+const MOST_MEMORY: usize = 1 << 20;
 
 /// Rehearsals that are under way on other threads.
 pub(crate) struct DiskReads(Vec<JoinHandle<()>>);
@@ -36,9 +39,11 @@ impl DiskReads {
 /// A command with a copy of its name and arguments.
 type Rehearsal = (&'static Command, Vec<Vec<u8>>);
 
-/// Brings in what `requests` need of the `cold` keys, or starts to.
+/// Brings in what `requests` need of the `cold` keys, or starts to. They must be data commands
+/// that their client may make.
 pub(crate) fn read_ahead<'a>(
     service: &Arc<Service>,
+    budget: &'static Budget,
     cold: &Cold,
     requests: impl Iterator<Item = Request<'a>>,
 ) -> Option<DiskReads> {
@@ -46,7 +51,7 @@ pub(crate) fn read_ahead<'a>(
     let (mut rehearsals, mut scratch) = (Vec::new(), Vec::new());
     let is_cold = |key: &[u8]| cold.includes(service.store.hash_secret(), key);
     let is_slow = service.store.is_disk_slow();
-    for request in requests.filter_map(data_command) {
+    for request in requests {
         let command = request.command.expect("it is a data command");
         if is_slow {
             request.with_args(|args| plan(command, args, is_cold, &mut rehearsals));
@@ -55,19 +60,12 @@ pub(crate) fn read_ahead<'a>(
                 let mut has_cold = false;
                 command.stored_keys(args, |key| has_cold |= is_cold(key));
                 if has_cold {
-                    rehearse(service, command, args, Pace::Quick, &mut scratch);
+                    rehearse(service, budget, command, args, Pace::Quick, &mut scratch);
                 }
             });
         }
     }
-    (!rehearsals.is_empty()).then(|| start(service, rehearsals))
-}
-
-/// The data command that a request is, or that its `AT` wraps.
-fn data_command(request: Request<'_>) -> Option<Request<'_>> {
-    let request = request.inside_at().unwrap_or(request);
-    let command = request.command?;
-    (command.access != Access::Server && command.accepts(request.places.len())).then_some(request)
+    (!rehearsals.is_empty()).then(|| start(service, budget, rehearsals))
 }
 
 fn plan(
@@ -89,7 +87,11 @@ fn plan(
     });
 }
 
-fn start(service: &Arc<Service>, mut rehearsals: Vec<Rehearsal>) -> DiskReads {
+fn start(
+    service: &Arc<Service>,
+    budget: &'static Budget,
+    mut rehearsals: Vec<Rehearsal>,
+) -> DiskReads {
     let share = rehearsals.len().div_ceil(MOST_THREADS).max(READS_A_THREAD);
     let mut threads = Vec::new();
     while !rehearsals.is_empty() {
@@ -99,7 +101,7 @@ fn start(service: &Arc<Service>, mut rehearsals: Vec<Rehearsal>) -> DiskReads {
             let mut scratch = Vec::new();
             for (command, args) in share {
                 let args: Vec<_> = args.iter().map(Vec::as_slice).collect();
-                rehearse(&service, command, &args, Pace::Ahead, &mut scratch);
+                rehearse(&service, budget, command, &args, Pace::Ahead, &mut scratch);
             }
         }));
     }
@@ -109,6 +111,7 @@ fn start(service: &Arc<Service>, mut rehearsals: Vec<Rehearsal>) -> DiskReads {
 /// If it is interrupted, the request itself will read the rest.
 fn rehearse(
     service: &Service,
+    budget: &'static Budget,
     command: &Command,
     args: &[&[u8]],
     pace: Pace,
@@ -116,11 +119,13 @@ fn rehearse(
 ) {
     scratch.clear();
     let (store, reply) = (&service.store, &mut Reply::new(scratch, Protocol::Resp2));
-    if command.access == Access::Read {
-        _ = command.run(&mut store.snapshot(pace), args, reply);
-    } else if let Some(sequencer) = &service.sequencer
-        && let Ok(mut rehearsal) = store.rehearse(sequencer, wall_ms(), pace)
-    {
-        _ = command.run(&mut rehearsal, args, reply);
-    }
+    Account::new(budget).track(MOST_MEMORY, || {
+        if command.access == Access::Read {
+            _ = command.run(&mut store.snapshot(pace), args, reply);
+        } else if let Some(sequencer) = &service.sequencer
+            && let Ok(mut rehearsal) = store.rehearse(sequencer, wall_ms(), pace)
+        {
+            _ = command.run(&mut rehearsal, args, reply);
+        }
+    });
 }

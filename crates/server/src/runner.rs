@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use abreast_budget::{Account, OverBudget};
 use abreast_cluster::Service;
 use abreast_log::Position;
 use abreast_resp::Protocol;
@@ -10,11 +11,13 @@ use abreast_store::Pace;
 use crate::admin::Errand;
 use crate::errors;
 use crate::execute::{Job, Outcome, execute};
+use crate::memory::QUICK_LIMIT;
 use crate::output::Output;
 use crate::read_ahead::DiskReads;
 
-/// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
-/// retries nothing, so it has to be slowed down instead.
+/// How long an overloaded primary holds a client's writes back before it refuses them, and a node
+/// that is short of memory holds back large requests. A bulk load retries nothing, so it has to be
+/// slowed down instead.
 const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
 /// Why the session stopped working through its input.
@@ -25,6 +28,8 @@ pub(crate) enum Pause {
     Output,
     /// The next request writes, and the primary is overloaded.
     Overload,
+    /// The next request needs memory that other clients hold.
+    Memory,
     /// The next request needs a thread of its own.
     Thread,
     /// The next requests need what these bring into memory.
@@ -41,6 +46,16 @@ pub(crate) enum Pause {
     Close,
 }
 
+impl Pause {
+    /// Whether the request that paused has yet to be answered.
+    pub(crate) fn repeats_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Overload | Self::Memory | Self::Thread | Self::Position(..) | Self::Election
+        )
+    }
+}
+
 /// How a request is to be run.
 #[derive(Clone, Copy)]
 pub(crate) struct Manner {
@@ -54,12 +69,34 @@ pub(crate) struct Manner {
     pub(crate) wrapped: bool,
 }
 
+/// When a connection's requests began to be held back, for each reason that still applies.
+#[derive(Default)]
+pub(crate) struct HeldBack {
+    overload: Option<Instant>,
+    memory: Option<Instant>,
+}
+
+/// Notes that a request is held back, and says whether it may be any longer.
+fn may_wait(since: &mut Option<Instant>) -> bool {
+    since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
+}
+
+/// What a job brings with it.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    /// The memory that its arguments take, which counts towards its limit.
+    pub(crate) bytes: usize,
+    /// It is too much work for a thread that has other clients.
+    pub(crate) large: bool,
+}
+
 /// The parts of a session that running a job needs.
 pub(crate) struct Runner<'a> {
     pub(crate) service: Option<&'a Service>,
     pub(crate) output: &'a mut Output,
     pub(crate) protocol: Protocol,
-    pub(crate) overloaded_since: &'a mut Option<Instant>,
+    pub(crate) account: &'a mut Account,
+    pub(crate) held_back: &'a mut HeldBack,
 }
 
 impl Runner<'_> {
@@ -67,7 +104,7 @@ impl Runner<'_> {
     pub(crate) fn run(
         self,
         job: &mut impl Job,
-        large: bool,
+        load: Load,
         how: Manner,
     ) -> Result<Option<Position>, Pause> {
         let offset = self.output.end();
@@ -77,11 +114,20 @@ impl Runner<'_> {
             reply.error(errors::LATE);
             return Ok(None);
         }
-        let mut attempt = |pace| match self.service {
-            Some(service) => execute(job, service, own_writes.is_some(), pace, &mut reply),
-            None => Outcome::Refused(errors::LOADING),
+        let mut attempt = |pace| {
+            let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
+            let limit = match pace {
+                Pace::Patient => self.account.budget().request_limit().saturating_sub(load.bytes),
+                Pace::Quick | Pace::Ahead => QUICK_LIMIT,
+            };
+            let run = || execute(job, service, own_writes.is_some(), pace, &mut reply);
+            match self.account.track(limit, run) {
+                Outcome::OverBudget(OverBudget::Request) if pace == Pace::Quick => Outcome::TooSlow,
+                outcome => outcome,
+            }
         };
-        let mut outcome = if large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
+        let mut outcome =
+            if load.large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
         // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
         let first_wait_for = own_writes.filter(|_| !writes);
         if matches!(outcome, Outcome::TooSlow)
@@ -102,18 +148,25 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::Overloaded, _) => {
-                if self.overloaded_since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
-                {
+                if may_wait(&mut self.held_back.overload) {
                     return Err(Pause::Overload);
                 }
                 reply.error(errors::OVERLOADED);
                 return Ok(None);
             }
+            (Outcome::OverBudget(why), _) => {
+                if why == OverBudget::Node && may_wait(&mut self.held_back.memory) {
+                    return Err(Pause::Memory);
+                }
+                reply.error(errors::over_budget(why));
+                return Ok(None);
+            }
             (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
             (Outcome::TooSlow, None) => return Err(Pause::Thread),
         };
+        self.held_back.memory = None;
         if writes {
-            *self.overloaded_since = None;
+            self.held_back.overload = None;
         }
         if how.wrapped {
             self.output.wrap(offset, position);

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use abreast_budget::{Account, OverBudget};
 use abreast_cluster::Service;
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
@@ -12,15 +13,14 @@ use abreast_resp::{Reply, parse_integer};
 use abreast_store::Pace;
 
 use crate::admin::{self, HeldBackup};
-use crate::buffers::Share;
 use crate::client::Client;
 use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::output::Output;
 use crate::read_ahead::DiskReads;
 use crate::registry::Activity;
-use crate::runner::{Manner, Pause, Runner};
-use crate::{REQUEST_LIMITS, auth, client_command, errors, sentinel, warming};
+use crate::runner::{HeldBack, Load, Manner, Pause, Runner};
+use crate::{auth, client_command, errors, memory, sentinel, warming};
 
 /// A request with more arguments, or a block with more bytes, is too much work for a thread that
 /// has other clients.
@@ -30,8 +30,8 @@ const QUICK_BYTES: usize = 256 << 10;
 const QUICK_TURN: Duration = Duration::from_micros(400);
 /// How long a connection may keep the thread that it was given for one slow request.
 const PATIENT_TURN: Duration = Duration::from_millis(1);
-/// The most keys that one connection may watch.
-const MAX_WATCHED: usize = 1 << 20;
+/// A connection's turn also ends once it has this much more to send.
+const TURN_BYTES: usize = 256 << 10;
 /// `AT` waits no longer than this, whatever it is told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -72,8 +72,9 @@ pub(crate) struct Session {
     /// When the current request, an `AT`, gives up.
     deadline: Option<Instant>,
     max_wait: Duration,
-    /// When a write was first held back, if none has run since.
-    overloaded_since: Option<Instant>,
+    held_back: HeldBack,
+    /// For `output`, `queue` and `watched`, and for the request that is running.
+    pub(crate) account: Account,
     last_active: Option<Instant>,
     last_command: Option<&'static str>,
 }
@@ -84,6 +85,7 @@ impl Session {
     pub(crate) fn new(client: Client) -> Self {
         let (output, multi, queue, watched) = Default::default();
         Self {
+            account: Account::new(client.server.budget),
             client,
             output,
             service: None,
@@ -95,7 +97,7 @@ impl Session {
             backup: HeldBackup::default(),
             deadline: None,
             max_wait: MAX_WAIT,
-            overloaded_since: None,
+            held_back: HeldBack::default(),
             last_active: None,
             last_command: None,
         }
@@ -121,9 +123,10 @@ impl Session {
     }
 
     fn take_turn(&mut self, input: &mut Input, mut manner: Manner, turn_ends: Instant) -> Pause {
-        let enough_output = self.output.end() + Share::LARGE;
+        let enough_output = self.output.end() + TURN_BYTES;
         loop {
-            if self.output.backlog() > self.client.server.buffers.allowance() {
+            self.settle();
+            if !memory::may_queue_replies(&self.account, self.output.backlog()) {
                 return Pause::Output;
             }
             if input.needs_parsing()
@@ -138,10 +141,7 @@ impl Session {
             };
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
-            if !matches!(
-                handled,
-                Err(Pause::Thread | Pause::Position(..) | Pause::Overload | Pause::Election)
-            ) {
+            if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
                 self.deadline = None;
             }
@@ -162,7 +162,9 @@ impl Session {
     fn parse_group(&self, input: &mut Input, late: bool) -> Option<DiskReads> {
         let open_block = (self.multi != Multi::No).then_some(&self.queue);
         match &self.service {
-            Some(service) if !late => warming::parse_group(input, service, open_block),
+            Some(service) if !late => {
+                warming::parse_group(input, &self.client, service, open_block)
+            }
             _ => {
                 warming::parse_group_to_refuse(input);
                 None
@@ -185,9 +187,28 @@ impl Session {
         self.deadline = self.deadline.map(|deadline| deadline.min(Instant::now() + limit));
     }
 
-    /// The memory taken by what the client has sent and by what it has yet to read.
-    pub(crate) fn backlog(&self) -> usize {
-        self.output.backlog() + self.queue.size()
+    /// Brings the account up to date, which gives back what the last request used while it ran.
+    #[inline]
+    pub(crate) fn settle(&mut self) {
+        self.output.trim(memory::KEEP_BYTES);
+        self.account.set(self.output.footprint() + self.block_size());
+    }
+
+    /// Frees the room that its buffers are not using.
+    pub(crate) fn trim(&mut self, keep_bytes: usize) {
+        self.output.trim(keep_bytes);
+        self.queue.trim(keep_bytes);
+    }
+
+    /// The memory that is kept for the next `EXEC`.
+    fn block_size(&self) -> usize {
+        self.queue.size() + self.watched.size()
+    }
+
+    /// Asks to keep `bytes` more for the next `EXEC`.
+    #[inline]
+    fn grow_block(&mut self, bytes: usize) -> Result<(), OverBudget> {
+        self.account.try_set(self.output.footprint() + self.block_size() + bytes)
     }
 
     /// Brings this connection's line of `CLIENT LIST` up to date.
@@ -227,7 +248,7 @@ impl Session {
         self.last_command = Some(command.name);
         if command.access != Access::Server {
             return match self.multi {
-                Multi::No => self.run_single(command, args, manner),
+                Multi::No => self.run_single(command, request, args, manner),
                 Multi::Open | Multi::Spoiled => self.enqueue(command, request),
             };
         }
@@ -261,9 +282,9 @@ impl Session {
                 self.error("ERR Command not allowed inside a transaction")
             }
             (_, true) => self.enqueue(command, request),
-            ("watch", false) => self.watch(&args[1..], manner),
+            ("watch", false) => self.watch(request, &args[1..], manner),
             ("unwatch", false) => {
-                self.watched = Watched::new();
+                self.watched.clear();
                 self.ok()
             }
             ("abreast", false) => {
@@ -274,10 +295,10 @@ impl Session {
             }
             ("client|info" | "client|list" | "client|kill", false) => {
                 self.publish_activity(0, false);
-                self.answer_locally(command, args)?;
+                self.answer_locally(command, request, args)?;
                 if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
             }
-            (_, false) => self.answer_locally(command, args),
+            (_, false) => self.answer_locally(command, request, args),
         }
     }
 
@@ -303,9 +324,24 @@ impl Session {
         None
     }
 
-    fn answer_locally(&mut self, command: &'static Command, args: &[&[u8]]) -> Handled {
+    fn answer_locally(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        args: &[&[u8]],
+    ) -> Handled {
         let offset = self.output.end();
-        self.client.answer(command, args, &mut self.output.reply(self.client.protocol));
+        let limit = self.account.budget().request_limit().saturating_sub(request.size());
+        let mut reply = self.output.reply(self.client.protocol);
+        let start = reply.mark();
+        let answered = self.account.track(limit, || {
+            self.client.answer(command, args, &mut reply);
+            abreast_budget::check()
+        });
+        if let Err(why) = answered {
+            reply.rewind(start);
+            return self.error(errors::over_budget(why));
+        }
         // These speak of the last data command, so they share its fate.
         let speaks_of_it = matches!(command.name, "position" | "wait" | "waitaof");
         if speaks_of_it && let Some(position) = self.output.last_held() {
@@ -316,30 +352,22 @@ impl Session {
 
     fn enqueue(&mut self, command: &'static Command, request: &Request<'_>) -> Handled {
         if self.multi == Multi::Open {
+            if let Err(why) = self.grow_block(request.size()) {
+                self.multi = Multi::Spoiled;
+                self.queue.clear();
+                return self.error(errors::over_budget(why));
+            }
             self.queue.push(command, request);
         }
-        let error = match self.queue.size() {
-            size if size > REQUEST_LIMITS.max_request_bytes => errors::TOO_LARGE,
-            size if size > Share::LARGE && !self.client.server.buffers.has_room() => {
-                errors::NO_MEMORY
-            }
-            _ => {
-                self.reply().queued();
-                return Ok(());
-            }
-        };
-        self.multi = Multi::Spoiled;
-        self.queue.clear();
-        self.error(error)
+        self.reply().queued();
+        Ok(())
     }
 
     fn end_block(&mut self) {
         self.multi = Multi::No;
         self.queue.clear();
         self.output.hurry();
-        if !self.watched.is_empty() {
-            self.watched = Watched::new();
-        }
+        self.watched.clear();
     }
 
     /// `AT min timeout-ms command [arg…]`.
@@ -354,6 +382,10 @@ impl Session {
             }
             Some(("exec", _)) | None => return self.handle(&request, inner, manner),
             Some((_, Access::Server)) => return self.error("ERR AT is only for data commands"),
+            // It is refused at once, rather than after the wait.
+            _ if !self.client.may_touch_data(&request) => {
+                return self.handle(&request, inner, manner);
+            }
             Some((_, access)) => access == Access::Write,
         };
         let number = |arg| parse_integer(arg).and_then(|number| u64::try_from(number).ok());
@@ -385,10 +417,17 @@ impl Session {
         })
     }
 
-    fn run_single(&mut self, command: &'static Command, args: &[&[u8]], manner: Manner) -> Handled {
+    fn run_single(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        manner: Manner,
+    ) -> Handled {
         let large = args.len() > QUICK_ARGS || args.iter().any(|arg| arg.len() > QUICK_BYTES);
         let mut job = Single { command, args };
-        let position = self.runner().run(&mut job, large, manner)?;
+        let position =
+            self.runner().run(&mut job, Load { bytes: request.size(), large }, manner)?;
         self.note_data_command(position);
         Ok(())
     }
@@ -398,29 +437,31 @@ impl Session {
             self.end_block();
             return self.error("EXECABORT Transaction discarded because of previous errors.");
         }
-        let large = self.queue.size() > QUICK_BYTES / 8 || self.watched.len() > QUICK_ARGS;
+        let bytes = self.block_size();
+        let load = Load { bytes, large: bytes > QUICK_BYTES / 4 };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let mut job =
             Block { queue: &self.queue, watched: &self.watched, client: &mut self.client };
-        let overloaded_since = &mut self.overloaded_since;
-        let runner = Runner { service, output: &mut self.output, protocol, overloaded_since };
-        let position = runner.run(&mut job, large, manner)?;
+        let (account, held_back) = (&mut self.account, &mut self.held_back);
+        let runner = Runner { service, output: &mut self.output, protocol, account, held_back };
+        let position = runner.run(&mut job, load, manner)?;
         self.note_data_command(position);
         self.end_block();
         Ok(())
     }
 
-    fn watch(&mut self, keys: &[&[u8]], manner: Manner) -> Handled {
-        if self.watched.len() + keys.len() > MAX_WATCHED {
-            return self.error("ERR too many watched keys");
+    fn watch(&mut self, request: &Request<'_>, keys: &[&[u8]], manner: Manner) -> Handled {
+        if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
+            return self.error(errors::over_budget(why));
         }
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG);
         }
+        let load = Load { bytes: request.size(), large: keys.len() > QUICK_ARGS };
         let mut job = Watch { keys, lives: Vec::new() };
-        if let Some(position) = self.runner().run(&mut job, keys.len() > QUICK_ARGS, manner)? {
+        if let Some(position) = self.runner().run(&mut job, load, manner)? {
             for (key, life) in keys.iter().zip(job.lives) {
-                self.watched.entry(key.to_vec()).or_insert(Seen { position, life });
+                self.watched.add(key, Seen { position, life });
             }
             self.note_data_command(None);
         }
@@ -434,7 +475,7 @@ impl Session {
 
     fn runner(&mut self) -> Runner<'_> {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
-        let overloaded_since = &mut self.overloaded_since;
-        Runner { service, output: &mut self.output, protocol, overloaded_since }
+        let (account, held_back) = (&mut self.account, &mut self.held_back);
+        Runner { service, output: &mut self.output, protocol, account, held_back }
     }
 }

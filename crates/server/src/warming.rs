@@ -8,6 +8,7 @@ use abreast_commands::Access;
 use abreast_store::Upcoming;
 use abreast_view::HashSecret;
 
+use crate::client::Client;
 use crate::input::{Input, Request};
 use crate::jobs::Queue;
 use crate::read_ahead::{DiskReads, read_ahead};
@@ -17,12 +18,13 @@ const MAX_GROUP: usize = 64;
 /// Of a request with more arguments, the first keys would leave the cache before they were used.
 const MAX_ARGS: usize = 1024;
 
-/// Parses the next group of requests, and warms `store` for all of them. `open_block` has the
-/// commands since a `MULTI` in an earlier group, which may have come long ago.
+/// Parses the next group of requests, and warms the store for those that `client` may make.
+/// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
 ///
 /// If some of it has to come from a disk, the group should wait for the reads that are returned.
 pub(crate) fn parse_group(
     input: &mut Input,
+    client: &Client,
     service: &Arc<Service>,
     mut open_block: Option<&Queue>,
 ) -> Option<DiskReads> {
@@ -30,7 +32,7 @@ pub(crate) fn parse_group(
     let (mut in_block, mut ended_block) = (open_block.is_some(), None);
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
-        match add(&mut upcoming, secret, request) {
+        match add(&mut upcoming, secret, client, request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
@@ -38,10 +40,11 @@ pub(crate) fn parse_group(
                     block
                         .requests()
                         .take(MAX_GROUP)
-                        .for_each(|request| _ = add(&mut upcoming, secret, request));
+                        .for_each(|request| _ = add(&mut upcoming, secret, client, request));
                     ended_block = Some(block);
                 }
             }
+            Some(Edge::ChangesUser) => break,
             None => {}
         }
         if !in_block && upcoming.is_nearly_full() {
@@ -53,8 +56,10 @@ pub(crate) fn parse_group(
         return None;
     }
     let queued = ended_block.into_iter().flat_map(Queue::requests).take(MAX_GROUP);
-    let requests = queued.chain(input.group()).filter(|request| request.places.len() <= MAX_ARGS);
-    read_ahead(service, cold, requests)
+    let requests = (queued.chain(input.group()))
+        .map(|request| request.inside_at().unwrap_or(request))
+        .filter(|request| request.places.len() <= MAX_ARGS && client.may_touch_data(request));
+    read_ahead(service, client.server.budget, cold, requests)
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -66,14 +71,21 @@ pub(crate) fn parse_group_to_refuse(input: &mut Input) {
     }
 }
 
-/// What a request does to a block.
+/// What a request does to a block, or to the group.
 enum Edge {
     Opens,
     Ends,
+    /// What the next requests may do is not known until this one has been answered.
+    ChangesUser,
 }
 
 #[inline]
-fn add(upcoming: &mut Upcoming<'_>, secret: &HashSecret, request: Request<'_>) -> Option<Edge> {
+fn add(
+    upcoming: &mut Upcoming<'_>,
+    secret: &HashSecret,
+    client: &Client,
+    request: Request<'_>,
+) -> Option<Edge> {
     let request = request.inside_at().unwrap_or(request);
     let count = request.places.len();
     let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
@@ -81,8 +93,12 @@ fn add(upcoming: &mut Upcoming<'_>, secret: &HashSecret, request: Request<'_>) -
         return match command.name {
             "multi" => Some(Edge::Opens),
             "exec" | "discard" => Some(Edge::Ends),
+            "auth" | "hello" | "reset" => Some(Edge::ChangesUser),
             _ => None,
         };
+    }
+    if !client.may_touch_data(&request) {
+        return None;
     }
     request.with_args(|args| {
         command.stored_keys(args, |key| upcoming.add(key, command.access == Access::Write));

@@ -1,7 +1,7 @@
 //! The threads that serve clients. Each has its own event loop, and keeps the connections that it
 //! is given, so a request is read, run and answered without changing threads.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ pub(crate) type Arrival = (std::net::TcpStream, Client);
 pub(crate) struct Worker {
     server: Arc<Server>,
     relay: RefCell<Option<Rc<Relay>>>,
+    connections: Cell<usize>,
 }
 
 impl Worker {
@@ -38,7 +39,8 @@ impl Worker {
             .build()?;
         let (arrivals, queue) = mpsc::channel(ARRIVALS);
         std::thread::Builder::new().name("clients".into()).spawn(move || {
-            let worker = Rc::new(Self { server, relay: RefCell::default() });
+            let worker =
+                Rc::new(Self { server, relay: RefCell::default(), connections: Cell::new(0) });
             tokio::task::LocalSet::new().block_on(&runtime, worker.run(queue));
         })?;
         Ok(arrivals)
@@ -48,9 +50,11 @@ impl Worker {
         while let Some(arrival) = arrivals.recv().await {
             let (worker, id) = (self.clone(), arrival.1.entry.id);
             let task = tokio::task::spawn_local(async move {
+                worker.connections.update(|count| count + 1);
                 if let Err(error) = worker.serve(arrival).await {
                     tracing::debug!(%error, "a client's connection failed");
                 }
+                worker.connections.update(|count| count - 1);
             });
             self.server.clients.attach(id, task.abort_handle());
         }
@@ -60,6 +64,11 @@ impl Worker {
         let socket = tokio::net::TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         gate::enter(self, socket, client).await
+    }
+
+    /// How many connections this thread serves.
+    pub(crate) fn connections(&self) -> usize {
+        self.connections.get()
     }
 
     /// This thread's relay for the node's current service, if it has one.

@@ -9,6 +9,7 @@ mod map;
 
 use std::ops::{Bound, ControlFlow};
 
+use abreast_budget::OverBudget;
 pub use abreast_log::Totals;
 pub use hash::HashSecret;
 pub use map::MapView;
@@ -18,9 +19,16 @@ pub use map::MapView;
 pub const HEADER: &[u8] = b"\0".split_at(0).0;
 
 /// The view cannot go on here: it would have to wait for the disk, say, on a thread that must
-/// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again.
+/// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again,
+/// unless [`abreast_budget::check`] says that it ran out of memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interrupted;
+
+impl From<OverBudget> for Interrupted {
+    fn from(_: OverBudget) -> Self {
+        Self
+    }
+}
 
 /// Which end of a range a scan starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +50,9 @@ pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 /// A view that can write holds locks on the keys that its commands declared, and may touch no
 /// others. [`keys`](Self::keys), [`totals`](Self::totals) and [`clear_all`](Self::clear_all)
 /// need the whole keyspace to have been declared.
+///
+/// A write that is over the request's memory budget is dropped. Every later read is then
+/// interrupted and the view cannot be committed, so no command sees that a write is missing.
 pub trait View {
     /// What members are hashed with. It is the same on every node, and never changes.
     fn hash_secret(&self) -> &HashSecret;

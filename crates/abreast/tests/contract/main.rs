@@ -8,6 +8,7 @@ mod cold;
 mod connections;
 mod damage;
 mod hashing;
+mod memory;
 mod old_formats;
 mod operating;
 mod positions;

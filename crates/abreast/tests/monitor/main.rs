@@ -66,6 +66,7 @@ fn status_and_metrics_show_the_last_write() {
         let readable = || metric(&cluster, node, "abreast_readable_position");
         wait_until("the metrics catch up", || readable() >= Some(position as f64));
         assert_eq!(metric(&cluster, node, "abreast_primary"), Some(is_primary));
+        assert_eq!(metric(&cluster, node, "abreast_client_memory_bytes"), Some(0.0));
     }
 }
 

@@ -147,3 +147,25 @@ fn over_http_only_the_checks_are_open() {
     }
     assert_eq!(get("/health", ""), "200");
 }
+
+#[test]
+fn a_request_that_is_not_permitted_is_not_read_ahead() {
+    let mut cluster = start_guarded(2, &[]);
+    let increments: Vec<_> = (0..50).map(|n| format!("INCR {n}")).collect();
+    cluster.connect_primary().pipeline(&increments);
+    // After a checkpoint and a restart, the keys are on the disk alone.
+    cluster.admin("verify", &[]).success();
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+
+    let mut client = cluster.connect_primary();
+    let fills = |client: &mut Connection| client.ask("INFO").field("cache_fills");
+    let before = fills(&mut client);
+    // The user changes in the middle of a pipeline.
+    let replies = codes(&mut client, &format!("AUTH rae sesame-r; {}", increments.join("; ")));
+    assert_eq!(replies.matches("NOPERM").count(), increments.len());
+    assert_eq!(client.ask("AT 1000000 3600000 INCR 1").code(), "NOPERM");
+    assert_eq!(fills(&mut client), before);
+    assert_eq!(client.ask("GET 1"), "1");
+    assert_ne!(fills(&mut client), before);
+}

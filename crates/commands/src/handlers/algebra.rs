@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::View;
 
@@ -17,6 +18,9 @@ pub(crate) const DIFF: u8 = 2;
 
 /// A source is read this many members at a time.
 const STEP: usize = 256;
+
+/// What a member of a result takes besides its row: a score, and a place in a table or an order.
+const BYTES_A_MEMBER: usize = 80;
 
 struct Source<'k> {
     map: Map<'k>,
@@ -72,19 +76,22 @@ struct Query<'k> {
     with_scores: bool,
     /// The members to stop at. Zero is no limit.
     limit: usize,
+    /// For the sources, and for all of the result that is not in its rows.
+    charge: Charge,
 }
 
 impl<'k> Query<'k> {
     /// Opens sources, which must be sets or of this `kind`.
     fn open(view: &mut dyn View, operation: u8, keys: Args<'k>, kind: Kind) -> Outcome<Self> {
-        let mut sources = Vec::new();
+        let (mut sources, mut charge) = (Vec::new(), Charge::default());
+        charge.reserve(&mut sources, keys.len())?;
         for key in keys {
             let entry = Entry::load(view, key)?;
             let kind = if entry.kind == Kind::Set { Kind::Set } else { kind };
             sources.push(Source { map: Map::from_entry(entry, kind)?, weight: 1.0 });
         }
         let aggregate = |a, b| or_zero(a + b);
-        Ok(Self { operation, sources, aggregate, with_scores: false, limit: 0 })
+        Ok(Self { operation, sources, aggregate, with_scores: false, limit: 0, charge })
     }
 
     /// Reads a sorted-set command, from its number of keys on.
@@ -136,7 +143,7 @@ impl<'k> Query<'k> {
         if self.operation == UNION { self.union(view) } else { self.filter_first(view) }
     }
 
-    fn union(&self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
+    fn union(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         let mut places: HashMap<Box<[u8]>, usize> = HashMap::new();
         for source in &self.sources {
@@ -144,6 +151,7 @@ impl<'k> Query<'k> {
                 if let Some(&place) = places.get(member) {
                     scores[place] = (self.aggregate)(scores[place], score);
                 } else {
+                    self.charge.add(BYTES_A_MEMBER + member.len())?;
                     members.push(member, &[])?;
                     places.insert(member.into(), scores.len());
                     scores.push(score);
@@ -155,7 +163,7 @@ impl<'k> Query<'k> {
     }
 
     /// The first source's members that are in all the others, or for a difference in none.
-    fn filter_first(&self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
+    fn filter_first(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         self.sources[0].each(view, |view, member, mut score| {
             for other in &self.sources[1..] {
@@ -165,6 +173,7 @@ impl<'k> Query<'k> {
                     _ => return Ok(true),
                 }
             }
+            self.charge.add(BYTES_A_MEMBER)?;
             members.push(member, &[])?;
             scores.push(score);
             Ok(scores.len() != self.limit)

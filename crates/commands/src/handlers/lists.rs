@@ -4,6 +4,7 @@ use std::iter::{empty, once};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
+use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
@@ -202,9 +203,13 @@ impl Search {
                 self.skip -= 1;
                 return Continue(());
             }
+            if abreast_budget::reserve(&mut found, 1).is_err() {
+                return Break(());
+            }
             found.push(place);
             if found.len() == self.count { Break(()) } else { Continue(()) }
         })?;
+        abreast_budget::check()?;
         Ok(found)
     }
 }
@@ -233,7 +238,9 @@ pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     let found = search.run(view, &list, args[3])?;
     if let (Some(&first), Some(&last)) = (found.iter().min(), found.iter().max()) {
         let between = list.load(view, first..last + 1, LEFT)?;
-        let kept: Vec<_> = between.members().filter(|&element| element != args[3]).collect();
+        let (mut kept, mut charge) = (Vec::new(), Charge::default());
+        charge.reserve(&mut kept, between.len() - found.len())?;
+        kept.extend(between.members().filter(|&element| element != args[3]));
         list.splice(view, first..last + 1, kept.into_iter())?;
     }
     list.save(view)?;

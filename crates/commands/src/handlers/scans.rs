@@ -1,5 +1,6 @@
 //! Walks over the keyspace or a map. A cursor is a hash, so no node remembers anything of a scan.
 
+use abreast_budget::Charge;
 use abreast_resp::{Aggregate, Double, Reply};
 use abreast_view::View;
 use rand::seq::IndexedRandom;
@@ -65,13 +66,15 @@ impl<'a> Options<'a> {
     }
 
     /// Takes one step from `cursor`, and returns the keys that it admits and the next cursor.
-    fn step(&self, view: &mut dyn View, cursor: u64) -> Outcome<(Vec<Vec<u8>>, u64)> {
-        let (mut found, mut admitted) = (Vec::new(), Vec::new());
+    fn step(&self, view: &mut dyn View, cursor: u64) -> Outcome<(Rows, u64)> {
+        let (mut found, mut admitted, mut charge) =
+            (Vec::new(), Rows::default(), Charge::default());
         let next = view.keys(cursor, self.count, &mut found)?;
+        charge.add(found.iter().map(|key| size_of_val(key) + key.len()).sum())?;
         for key in found {
             let key = key_name(view, key)?;
             if self.admits_key(view, &key)? {
-                admitted.push(key);
+                admitted.push(&key, &[])?;
             }
         }
         Ok((admitted, next))
@@ -92,7 +95,7 @@ pub(crate) fn scan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     let (keys, next) = Options::parse(&args[2..], None)?.step(view, cursor)?;
     begin_page(reply, next);
     reply.array(keys.len());
-    keys.iter().for_each(|key| reply.bulk(key));
+    keys.members().for_each(|key| reply.bulk(key));
     Ok(())
 }
 
@@ -101,7 +104,7 @@ pub(crate) fn keys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     let (array, mut len, mut cursor) = (reply.begin(Aggregate::Array), 0, 0);
     loop {
         let (keys, next) = options.step(view, cursor)?;
-        keys.iter().for_each(|key| reply.bulk(key));
+        keys.members().for_each(|key| reply.bulk(key));
         (len, cursor) = (len + keys.len(), next);
         if cursor == 0 {
             reply.end(array, len);
@@ -116,7 +119,7 @@ pub(crate) fn randomkey(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outc
     for mut cursor in [rng().random(), 0] {
         while window.len() < RANDOM_WINDOW {
             let (keys, next) = options.step(view, cursor)?;
-            window.extend(keys);
+            window.extend(keys.members().map(<[u8]>::to_vec));
             cursor = next;
             if cursor == 0 {
                 break;

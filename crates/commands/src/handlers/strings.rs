@@ -24,8 +24,7 @@ fn contents<'a>(entry: &'a Entry) -> Option<&'a [u8]> {
 #[inline]
 fn overwrite(view: &mut dyn View, entry: &mut Entry, value: &[u8]) -> Outcome {
     entry.reset(view, Kind::String)?;
-    // With room for the rest of the header, so that a large value is not copied again.
-    entry.body.reserve(value.len() + 9);
+    entry.body.make_room(value.len())?;
     entry.body.extend_from_slice(value);
     Ok(())
 }
@@ -255,6 +254,7 @@ fn write_at(
         return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
     }
     let len = end.max(entry.body.len());
+    entry.body.make_room(len)?;
     entry.body.resize(len, 0);
     entry.body[offset..end].copy_from_slice(bytes);
     entry.save(view);

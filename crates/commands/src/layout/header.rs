@@ -79,7 +79,10 @@ impl<'k> Entry<'k> {
         let (key, body, counted) = (stored_key(name), Body::new(), Totals::default());
         let mut entry =
             Self { name, key, kind: Kind::String, deadline: None, body, spilled: false, counted };
-        if !view.get(&entry.key, HEADER, &mut entry.body)? {
+        let exists = view.get(&entry.key, HEADER, &mut entry.body)?;
+        let len = entry.body.len();
+        entry.body.charge(len)?;
+        if !exists {
             entry.body.clear();
             return Ok(entry);
         }
@@ -168,9 +171,10 @@ impl<'k> Entry<'k> {
     pub(crate) fn copy_to(&self, view: &mut dyn View, mut target: Entry) -> Outcome {
         let members = self.members(view)?;
         target.reset(view, self.kind)?;
+        target.body.make_room(self.body.len())?;
         members.iter().for_each(|(field, value)| view.put(&target.key, field, value));
         (target.deadline, target.spilled) = (self.deadline, self.spilled);
-        target.body.clone_from(&self.body);
+        target.body.extend_from_slice(&self.body);
         target.save(view);
         Ok(())
     }

@@ -86,7 +86,7 @@ impl<'k> List<'k> {
         &mut self,
         view: &mut dyn View,
         places: Range<usize>,
-        new: impl ExactSizeIterator<Item = &'a [u8]>,
+        new: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
     ) -> Outcome {
         let (removed, added) = (places.len(), new.len());
         if removed == 0 && added == 0 {
@@ -96,6 +96,8 @@ impl<'k> List<'k> {
             return self.splice_members(view, places, new);
         }
         let body = &mut self.0.entry.body;
+        let least = body.len() + new.clone().map(<[u8]>::len).sum::<usize>();
+        body.charge(least)?;
         let [from, to] = [places.start, places.end].map(|place| {
             Packed::new(Kind::List, body).nth(place).map_or(body.len(), |row| row.place.start)
         });

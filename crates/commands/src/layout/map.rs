@@ -114,6 +114,8 @@ impl<'k> Map<'k> {
         let old = self.get(view, member)?;
         let Some(new) = change(old.as_deref())? else { return Ok(false) };
         let new = new.as_ref();
+        // The row may be copied into the header, on its way to the write set.
+        abreast_budget::admit(2 * (member.len() + new.len()))?;
         match old {
             None => {
                 self.add_absent(view, member, new);

@@ -2,17 +2,18 @@
 
 use std::ops::ControlFlow;
 
+use abreast_budget::Charge;
 use abreast_view::{Interrupted, Visitor};
 
-use crate::failure::{Outcome, TOO_LARGE};
-use crate::limits::MAX_LOADED_BYTES;
+use crate::failure::Outcome;
 
-/// Pairs of a member and a value, in two allocations of about [`MAX_LOADED_BYTES`] at most.
+/// Pairs of a member and a value, in two allocations that are charged to the request.
 #[derive(Default)]
 pub(crate) struct Rows {
     bytes: Vec<u8>,
     /// Where each member starts, its value starts, and its value ends.
     bounds: Vec<[u32; 3]>,
+    charge: Charge,
 }
 
 impl Rows {
@@ -29,14 +30,13 @@ impl Rows {
     }
 
     pub(crate) fn push(&mut self, member: &[u8], value: &[u8]) -> Outcome {
+        self.charge.reserve(&mut self.bytes, member.len() + value.len())?;
+        self.charge.reserve(&mut self.bounds, 1)?;
         let start = self.bytes.len();
         let bounds = [start, start + member.len(), start + member.len() + value.len()];
-        if bounds[2] + size_of_val(&self.bounds[..]) > MAX_LOADED_BYTES {
-            return Err(TOO_LARGE);
-        }
         self.bytes.extend_from_slice(member);
         self.bytes.extend_from_slice(value);
-        self.bounds.push(bounds.map(|bound| bound as u32));
+        self.bounds.push(bounds.map(|at| at.try_into().expect("no request may have 4 GiB")));
         Ok(())
     }
 
@@ -51,11 +51,13 @@ impl Rows {
 
     pub(crate) fn iter(
         &self,
-    ) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator {
+    ) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator + Clone {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    pub(crate) fn members(&self) -> impl DoubleEndedIterator<Item = &[u8]> + ExactSizeIterator {
+    pub(crate) fn members(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &[u8]> + ExactSizeIterator + Clone {
         self.iter().map(|(member, _)| member)
     }
 }

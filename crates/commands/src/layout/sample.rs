@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow::{Break, Continue};
 
+use abreast_budget::Charge;
 use abreast_view::View;
 use rand::seq::index;
 use rand::{Rng, rng};
@@ -26,10 +27,12 @@ impl Map<'_> {
     pub(crate) fn sample_distinct(&self, view: &mut dyn View, count: usize) -> Outcome<Rows> {
         if self.is_worth_seeking(count) {
             let (mut rows, mut seen) = (Rows::default(), HashSet::new());
+            let mut charge = Charge::default();
             // Members chosen for their close hashes can hide one another, so the attempts are bounded.
             for _ in 0..4 * count {
                 let (member, value) = self.draw(view)?;
                 if !seen.contains(&member) {
+                    charge.add(2 * size_of_val(&member) + member.len())?;
                     rows.push(&member, &value)?;
                     seen.insert(member);
                 }
@@ -41,6 +44,9 @@ impl Map<'_> {
         if count >= self.len() {
             return Rows::collect(|visit| self.each(view, visit));
         }
+        // At worst, choosing the indexes shuffles a list of them all.
+        let mut charge = Charge::default();
+        charge.add(if count == 0 { 0 } else { self.len() * size_of::<u32>() })?;
         self.pick(view, index::sample(&mut rng(), self.len(), count))
     }
 

@@ -13,6 +13,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use abreast_budget::{Charge, OverBudget};
 use abreast_engine::{Engine, FieldRange, Found, Lookup, RESERVED_HASH, Target};
 use abreast_log::Position;
 use abreast_view::{Direction, HEADER, Interrupted, Visitor};
@@ -31,6 +32,9 @@ use crate::txn::scope::Locks;
 const QUICK_BYTES: usize = 512 << 10;
 /// What a step counts as, besides its bytes.
 const STEP_BYTES: usize = 256;
+
+/// The memory that a key takes while keys are being listed, besides its bytes.
+const CANDIDATE_BYTES: usize = 96;
 
 /// What a read of the engine counts as.
 const FILL_BYTES: usize = 8 << 10;
@@ -114,6 +118,7 @@ impl<'a> Reader<'a> {
     }
 
     fn spend(&mut self, bytes: usize) -> Result<(), Interrupted> {
+        abreast_budget::check()?;
         self.bytes_read += STEP_BYTES + bytes;
         if self.allowance() > 0 { Ok(()) } else { Err(Interrupted) }
     }
@@ -128,8 +133,8 @@ impl<'a> Reader<'a> {
             let found = self.with_shard(key.shard(), |shard| {
                 let value = shard.get(key, field, self.position)?;
                 if let Some(value) = value.filter(|value| value.len() <= self.allowance()) {
-                    out.clear();
-                    out.extend_from_slice(value);
+                    // If this is refused, so is the spending below.
+                    _ = copy_out(value, out);
                 }
                 Ok(value.map(<[u8]>::len))
             })?;
@@ -197,14 +202,19 @@ impl<'a> Reader<'a> {
         let (cursor, count) = (cursor.hashes().start, count.max(1));
         // Whatever exists is unsaved or in the engine. Memory comes first, since a checkpoint may
         // move keys from there to the engine, but never the other way.
-        let mut candidates = BTreeSet::new();
+        let (mut candidates, mut charge) = (BTreeSet::new(), Charge::default());
+        let mut note = |candidates: &mut BTreeSet<_>, hash: u64, key: &[u8]| {
+            charge.add(CANDIDATE_BYTES + key.len())?;
+            candidates.insert((hash, key.to_vec()));
+            Ok::<_, OverBudget>(())
+        };
         let mut next_shard = shard_of(cursor);
         while next_shard < SHARDS && candidates.len() < count {
             self.with_shard(next_shard, |shard| {
-                let keys = shard.unsaved_keys().map(|key| self.key(key));
-                let keys = keys.filter(|key| key.hash >= cursor);
-                candidates.extend(keys.map(|key| (key.hash, key.bytes.to_vec())));
-            })?;
+                let mut keys =
+                    shard.unsaved_keys().map(|key| self.key(key)).filter(|key| key.hash >= cursor);
+                keys.try_for_each(|key| note(&mut candidates, key.hash, key.bytes))
+            })??;
             next_shard += 1;
         }
         let mut end = first_hash(next_shard).max(cursor);
@@ -217,10 +227,13 @@ impl<'a> Reader<'a> {
                     return ControlFlow::Break(());
                 }
                 (seen, last) = (seen + 1, Some(place));
-                candidates.insert((key.hash, key.bytes.to_vec()));
-                ControlFlow::Continue(())
+                match note(&mut candidates, key.hash, key.bytes) {
+                    Ok(()) => ControlFlow::Continue(()),
+                    Err(_) => ControlFlow::Break(()),
+                }
             })
         })?;
+        abreast_budget::check()?;
         self.check_not_overtaken()?;
         // A cursor cannot point between two keys that share one, so they go together.
         if let Some((last, _)) = candidates.iter().nth(count - 1) {
@@ -330,6 +343,15 @@ fn cache(shard: &mut Shard, key: Key<'_>, at: (Position, &Prefix), target: &Targ
         }
         (Target::Members { .. }, Found::Object(_)) => unreachable!("a scan finds members"),
     }
+}
+
+/// Replaces the contents of `out` with `value`, if the request's memory budget has room.
+#[inline]
+pub(crate) fn copy_out(value: &[u8], out: &mut Vec<u8>) -> Result<(), OverBudget> {
+    abreast_budget::admit(value.len())?;
+    out.clear();
+    out.extend_from_slice(value);
+    Ok(())
 }
 
 fn visit_rows<'r>(

@@ -19,7 +19,7 @@ use std::ops::ControlFlow;
 use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
 use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
-use crate::cache::reader::{Pace, Reader};
+use crate::cache::reader::{Pace, Reader, copy_out};
 use crate::key::Cursor;
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
@@ -88,6 +88,7 @@ impl<'a> Transaction<'a> {
 
     /// Logs the writes and returns their position or, if there are none, the position that was
     /// read. Either way, nothing may be told to a client until that position is committed.
+    /// A request that has gone over its memory budget is refused as [`Refusal::TooLarge`].
     ///
     /// # Panics
     ///
@@ -108,10 +109,12 @@ impl<'a> Transaction<'a> {
         let Reader { locks, prefix, valid_before_ms, .. } = &mut self.reader;
         let locks = locks.as_mut().expect("a rehearsal is not committed");
         assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
+        // A write that was over the memory budget has been dropped, so the others must be too.
+        abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
         if self.writes.is_empty() {
             return self.sequencer.observe(*valid_before_ms);
         }
-        self.writes.encode();
+        self.writes.encode()?;
         let mut change = self.change;
         if self.writes.wiped {
             let Totals { keys, expiring } = self.sequencer.end().totals;
@@ -155,11 +158,11 @@ impl View for Transaction<'_> {
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        abreast_budget::check()?;
         let key = self.reader.key(key);
         match self.writes.of(key).and_then(|writes| writes.get(field)) {
             Some(Some(value)) => {
-                out.clear();
-                out.extend_from_slice(value);
+                copy_out(value, out)?;
                 Ok(true)
             }
             None if !self.writes.wiped => self.reader.get(key, field, out),
@@ -174,6 +177,7 @@ impl View for Transaction<'_> {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
+        abreast_budget::check()?;
         let (key, window) = (self.reader.key(key), Window::of_members(range));
         if window.is_empty() {
             return Ok(());
@@ -225,17 +229,15 @@ impl View for Transaction<'_> {
     }
 
     fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
-        self.writes.of_mut(self.reader.key(key)).set(field, Some(value));
+        _ = self.writes.set(self.reader.key(key), field, Some(value));
     }
 
     fn delete(&mut self, key: &[u8], field: &[u8]) {
-        self.writes.of_mut(self.reader.key(key)).set(field, None);
+        _ = self.writes.set(self.reader.key(key), field, None);
     }
 
     fn clear_members(&mut self, key: &[u8]) {
-        let writes = self.writes.of_mut(self.reader.key(key));
-        writes.cleared = true;
-        writes.members.clear();
+        _ = self.writes.clear_members(self.reader.key(key));
     }
 
     fn clear_all(&mut self) {

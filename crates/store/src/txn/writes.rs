@@ -1,11 +1,13 @@
-//! What a transaction has written so far.
+//! What a transaction has written so far. It is charged to the request's memory budget as it grows.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use abreast_log::{Position, RecordBuilder, Write};
+use abreast_budget::{Charge, FREE_BYTES, OverBudget};
+use abreast_log::{MAX_RECORD_BYTES, Position, RecordBuilder, Refusal, Write};
 use abreast_view::HEADER;
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use smallvec::SmallVec;
 
 use crate::key::Key;
@@ -17,6 +19,11 @@ use crate::txn::scope::Locks;
 /// Buffers are kept for the next transaction unless this one had more keys, or a larger record.
 const KEEP_KEYS: usize = 16;
 const KEEP_BYTES: usize = 16 << 10;
+
+/// The memory that a key takes in the table of keys, and then in the order of installing.
+const KEY_BYTES: usize = 40;
+/// The memory of the node in which a key's first member is put.
+const NODE_BYTES: usize = 11 * size_of::<(Field, Value)>();
 
 /// A member's final value; `None` is a deletion.
 pub(crate) type Value = Option<SmallVec<[u8; 16]>>;
@@ -49,13 +56,29 @@ impl KeyWrites {
     }
 
     #[inline]
-    pub(crate) fn set(&mut self, field: &[u8], value: Option<&[u8]>) {
-        if field == HEADER {
-            self.has_header = Some(value.is_some());
-            value.unwrap_or_default().clone_into(&mut self.header_value);
-        } else {
-            self.members.insert(Field::from_slice(field), value.map(SmallVec::from_slice));
+    fn set_header(&mut self, value: Option<&[u8]>, charge: &mut Charge) -> Result<(), OverBudget> {
+        self.header_value.clear();
+        charge.reserve(&mut self.header_value, value.map_or(0, <[u8]>::len))?;
+        self.header_value.extend_from_slice(value.unwrap_or_default());
+        self.has_header = Some(value.is_some());
+        Ok(())
+    }
+
+    #[inline]
+    fn set_member(
+        &mut self,
+        field: &[u8],
+        value: Option<&[u8]>,
+        charge: &mut Charge,
+    ) -> Result<(), OverBudget> {
+        let node_bytes = if self.members.is_empty() { NODE_BYTES } else { 0 };
+        charge.add(node_bytes + member_bytes(field, value))?;
+        if let Some(old) =
+            self.members.insert(Field::from_slice(field), value.map(SmallVec::from_slice))
+        {
+            charge.release(member_bytes(field, old.as_deref()));
         }
+        Ok(())
     }
 
     /// Shows `visit` the writes as the log has them.
@@ -71,6 +94,17 @@ impl KeyWrites {
         for (field, value) in &self.members {
             visit(Write::Object { key, field, value: value.as_deref() });
         }
+    }
+
+    /// The size of the writes in a record, without their tags and lengths.
+    fn least_encoded_bytes(&self) -> usize {
+        let mut bytes = self.key.len();
+        self.each(|write| {
+            if let Write::Object { field, value, .. } = write {
+                bytes += field.len() + value.map_or(0, <[u8]>::len);
+            }
+        });
+        bytes
     }
 
     fn reset(&mut self, key: Key<'_>) {
@@ -91,6 +125,7 @@ pub(crate) struct Writes {
     keys: Vec<KeyWrites>,
     places: HashTable<usize>,
     pub(crate) record: RecordBuilder,
+    charge: Charge,
 }
 
 thread_local!(static SPARE: Cell<Option<Box<Writes>>> = const { Cell::new(None) });
@@ -108,6 +143,7 @@ impl Writes {
             && self.keys().iter().all(is_small)
         {
             self.wiped = false;
+            self.charge = Charge::default();
             self.places.clear();
             self.record.clear();
             SPARE.set(Some(self));
@@ -127,13 +163,20 @@ impl Writes {
     }
 
     /// Fills in `record`.
-    pub(crate) fn encode(&mut self) {
+    pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
+        if self.charge.bytes() > FREE_BYTES {
+            let least = self.keys().iter().map(KeyWrites::least_encoded_bytes).sum();
+            if least > MAX_RECORD_BYTES || abreast_budget::admit(least).is_err() {
+                return Err(Refusal::TooLarge);
+            }
+        }
         if self.wiped {
             self.record.push(Write::ClearAll);
         }
         for key in &self.keys[..self.places.len()] {
             key.each(|write| self.record.push(write));
         }
+        Ok(())
     }
 
     /// Applies the writes of the record at `position`, and unlocks every shard.
@@ -156,16 +199,50 @@ impl Writes {
         Some(&self.keys[*place])
     }
 
+    /// Sets an object, or with `None` deletes it.
     #[inline]
-    pub(crate) fn of_mut(&mut self, key: Key<'_>) -> &mut KeyWrites {
-        let Self { keys, places, .. } = self;
+    pub(crate) fn set(
+        &mut self,
+        key: Key<'_>,
+        field: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), OverBudget> {
+        let (writes, charge) = self.of_mut(key)?;
+        if field == HEADER {
+            writes.set_header(value, charge)
+        } else {
+            writes.set_member(field, value, charge)
+        }
+    }
+
+    pub(crate) fn clear_members(&mut self, key: Key<'_>) -> Result<(), OverBudget> {
+        let (writes, charge) = self.of_mut(key)?;
+        writes.cleared = true;
+        for (field, value) in std::mem::take(&mut writes.members) {
+            charge.release(member_bytes(&field, value.as_deref()));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn of_mut(&mut self, key: Key<'_>) -> Result<(&mut KeyWrites, &mut Charge), OverBudget> {
+        let Self { keys, places, charge, .. } = self;
         let next = places.len();
         let entry = places.entry(key.hash, |at| keys[*at].key == key.bytes, |at| keys[*at].hash);
-        let place = *entry.or_insert(next).get();
-        if place == next {
-            keys.resize_with(keys.len().max(next + 1), KeyWrites::default);
-            keys[place].reset(key);
+        if let Entry::Vacant(_) = entry {
+            charge.add(KEY_BYTES + key.bytes.len())?;
+            if next == keys.len() {
+                charge.reserve(keys, 1)?;
+                keys.push(KeyWrites::default());
+            }
+            keys[next].reset(key);
         }
-        &mut keys[place]
+        Ok((&mut keys[*entry.or_insert(next).get()], charge))
     }
+}
+
+/// The memory that a member's write takes. The tree's nodes may be little more than half full.
+#[inline]
+fn member_bytes(field: &[u8], value: Option<&[u8]>) -> usize {
+    size_of::<(Field, Value)>() * 7 / 4 + field.len() + value.map_or(0, <[u8]>::len)
 }

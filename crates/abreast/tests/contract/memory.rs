@@ -1,0 +1,157 @@
+//! The memory budget that requests, write sets and replies share.
+
+use crate::common::{Cluster, Connection, Value, eventually, wait_until};
+use crate::{after, noise, write};
+
+const MIB: usize = 1 << 20;
+const TOO_MUCH: &str = "-ERR too much data for one request: work on a part at a time";
+
+fn figure(node: &mut Connection, name: &str) -> usize {
+    node.ask("INFO memory").field(name).parse().unwrap()
+}
+
+/// Checks that the primary has kept near its budget, and that all of that has been given back.
+#[track_caller]
+fn assert_bounded(cluster: &Cluster) {
+    let mut primary = cluster.connect_primary();
+    let peak = cluster.peak_memory(cluster.primary()) as usize;
+    println!("peak: {} MiB", peak / MIB);
+    assert!(peak < 2 * figure(&mut primary, "maxmemory_clients"), "{} MiB", peak / MIB);
+    wait_until("the budget is unused", || figure(&mut primary, "mem_clients_normal") == 0);
+}
+
+/// The reply to the `EXEC` of these commands.
+fn block(node: &mut Connection, commands: impl IntoIterator<Item = String>) -> Value {
+    let requests: Vec<_> =
+        ["MULTI".into()].into_iter().chain(commands).chain(["EXEC".into()]).collect();
+    node.pipeline(&requests).list().last().unwrap().clone()
+}
+
+fn times(count: usize, request: &str) -> impl Iterator<Item = String> {
+    std::iter::repeat_n(request.to_owned(), count)
+}
+
+#[test]
+fn a_block_that_goes_over_the_budget_writes_nothing() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
+    let position = primary.ask("POSITION");
+    let greedy: [Vec<String>; 5] = [
+        times(1000, "GET pic").collect(),
+        (0..1000).map(|n| format!("COPY pic {n}")).collect(),
+        (0..20).map(|n| format!("SETRANGE {n} 60000000 x")).collect(),
+        (0..1000).flat_map(|n| [format!("COPY pic {n}"), format!("DEL {n}")]).collect(),
+        times(30_000, "COMMAND").collect(),
+    ];
+    for commands in greedy {
+        let first = commands[0].clone();
+        let reply = block(&mut primary, times(1, "INCR counter").chain(commands));
+        assert_eq!(reply, TOO_MUCH, "{first}");
+    }
+    assert_eq!(primary.pipeline(&["POSITION", "DBSIZE"]), format!("[{position} 1]"));
+
+    // What is overwritten is not counted again.
+    assert_eq!(block(&mut primary, times(1000, "APPEND pic x")).list().len(), 1000);
+    assert_bounded(&cluster);
+}
+
+#[test]
+fn a_command_that_goes_over_the_budget_writes_nothing() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
+    write(&mut primary, &[b"SADD", &b"wide"[..], &noise(2, MIB)]);
+    for _ in 0..30 {
+        write(&mut primary, &[vec!["RPUSH", "list"], vec!["x"; 100_000]].concat());
+    }
+    let greedy = [
+        "COPY list other".to_owned(),
+        "RENAME list other".into(),
+        "SRANDMEMBER wide -1000".into(),
+        format!("MGET{}", " pic".repeat(1000)),
+        format!("SUNIONSTORE other{}", " absent".repeat(1_000_000)),
+        format!("COMMAND INFO{}", " get".repeat(3_000_000)),
+    ];
+    for request in greedy {
+        let words: Vec<_> = request.split(' ').collect();
+        assert_eq!(write(&mut primary, &words), TOO_MUCH, "{request:.30}");
+    }
+    assert_eq!(primary.pipeline(&["LLEN list", "DBSIZE"]), "[3000000 3]");
+}
+
+#[test]
+fn the_largest_record_fits_a_small_node() {
+    let cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
+    let mut primary = cluster.connect_primary();
+    let [old, new] = [1, 2].map(|seed| noise(seed, 64 * MIB - 100));
+    primary.ask("MULTI");
+    assert_eq!(primary.queue_words(&[b"SET", &b"k"[..], &old]).receive(), "QUEUED");
+    assert_eq!(primary.ask("EXEC"), "[OK]");
+    assert!(write(&mut primary, &[b"GETSET", &b"k"[..], &new]).bytes() == old);
+
+    let mut backup = cluster.connect_backup();
+    assert!(after(&mut primary, &mut backup, "GET k").bytes() == new);
+    // Together these are over the budget, so each waits until those before it have been read.
+    backup.queue_raw("GET k\r\n".repeat(8));
+    (0..8).for_each(|_| assert!(backup.receive().bytes() == new));
+}
+
+#[test]
+fn many_requests_that_each_fit_do_not_add_up_to_more_than_the_budget() {
+    let cluster = Cluster::start(2);
+    write(&mut cluster.connect_primary(), &[b"SET", &b"pic"[..], &noise(1, MIB)]);
+    let mut clients = [(); 20].map(|()| cluster.connect_primary());
+    for client in &mut clients {
+        client.queue(&format!("MGET{}", " pic".repeat(100))).flush().unwrap();
+    }
+    let mut served = 0;
+    for mut client in clients {
+        // It is closed if it kept others waiting while this test was reading from those before it.
+        match client.try_receive() {
+            Ok(Value::List(values)) => served += usize::from(values.len() == 100),
+            Ok(refusal) => assert_eq!(refusal.code(), "TRYAGAIN"),
+            Err(_) => {}
+        }
+    }
+    assert!(served > 0);
+    assert_bounded(&cluster);
+}
+
+#[test]
+fn clients_that_hog_the_budget_starve_nobody() {
+    let cluster = Cluster::start(2);
+    let mut other = cluster.connect_primary();
+    let (part, large) = (vec![b'x'; 20 * MIB], noise(1, 50 * MIB));
+    write(&mut other, &[b"SET", &b"part"[..], &part]);
+    let ways: [&dyn Fn(&mut Connection) -> &mut Connection; 4] = [
+        &|hog| hog.queue_raw("*2\r\n$4\r\nECHO\r\n$25000000\r\n").queue_raw(&part),
+        &|hog| hog.queue("MULTI").queue_words(&[b"ECHO", &part[..]]),
+        &|hog| (0..400).fold(hog, |hog, n| hog.queue(&format!("WATCH {n:060000}"))),
+        &|hog| {
+            hog.queue("GET part").flush().unwrap();
+            // Until the reply has been made. If none is, the node is short already.
+            let _ = hog.socket().peek(&mut [0]);
+            hog
+        },
+    ];
+    for way in ways {
+        let shortages = figure(&mut other, "client_memory_shortages");
+        let mut hogs = Vec::new();
+        while figure(&mut other, "client_memory_shortages") == shortages {
+            assert!(hogs.len() < 100, "what they hold is not counted");
+            let mut hog = cluster.connect_primary();
+            // The last may be cut off before it has finished.
+            let _ = way(&mut hog).flush();
+            hogs.push(hog);
+        }
+        let modest = &large[..100_000];
+        assert_eq!(other.queue_words(&[b"ECHO", modest]).receive().bytes(), modest);
+        assert_eq!(other.ask("INCR counter").code(), "");
+        eventually("the hogs make way for a large request", || {
+            let reply = cluster.connect_primary().queue_words(&[b"ECHO", &large[..]]).try_receive();
+            reply.ok().filter(|reply| reply.code().is_empty())
+        });
+    }
+    assert_bounded(&cluster);
+}
