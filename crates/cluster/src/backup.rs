@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position, Writer};
-use abreast_replication::Name;
+use abreast_replication::{Config, Name};
 use abreast_store::Digest;
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
@@ -81,6 +81,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub(crate) fn new(
+        (mark, digest): (Mark, Digest),
+        confirmed_by: Vec<String>,
+        hash_secret: HashSecret,
+        files: Vec<(String, u64)>,
+    ) -> Self {
+        Self { format: FORMAT, mark, digest, confirmed_by, hash_secret, files }
+    }
+
     /// Reads the manifest of the backup in `dir`.
     pub fn read(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
         let path = dir.join(MANIFEST);
@@ -209,9 +218,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) =
                 confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
-            let hash_secret = shared.hash_secret;
-            let manifest =
-                Manifest { format: FORMAT, mark, digest, confirmed_by, hash_secret, files };
+            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, files);
             return Ok(Backup { manifest, vfs: Arc::clone(shared.folder.vfs()), links });
         }
     }
@@ -259,12 +266,26 @@ pub fn restore(
     url: Url,
     members: Vec<(String, String)>,
 ) -> Result<Manifest, BackupError> {
-    let (vfs, manifest) = (&storage.vfs, Manifest::read(storage, backup)?);
+    let manifest = Manifest::read(storage, backup)?;
     let mut config = coordination::first_config(members)?;
     // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
     (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
     config.epoch_ids.insert(manifest.mark.epoch, manifest.mark.epoch_id);
     coordination::ensure_vacant(&url)?;
+    let _folder = restore_folder(storage, (backup, &manifest), dir, &config)?;
+    // The cluster comes last, so that it never exists without its data.
+    coordination::create(url, config, manifest.hash_secret)?;
+    Ok(manifest)
+}
+
+/// Makes the empty `dir` the data folder of the first member, durably, and returns it locked.
+pub(crate) fn restore_folder(
+    storage: &Storage,
+    (backup, manifest): (&Path, &Manifest),
+    dir: &Path,
+    config: &Config,
+) -> Result<Folder, BackupError> {
+    let vfs = &storage.vfs;
     if vfs.exists(dir)? && !vfs.list(dir)?.iter().all(|name| is_debris(name)) {
         return Err(BackupError::NotEmpty);
     }
@@ -281,9 +302,7 @@ pub fn restore(
     let log =
         Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
     log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
-    // The cluster comes last, so that it never exists without its data.
-    coordination::create(url, config, manifest.hash_secret)?;
-    Ok(manifest)
+    Ok(folder)
 }
 
 /// What a new filesystem has in it, or a restore that was refused has left.

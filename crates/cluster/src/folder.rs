@@ -109,6 +109,12 @@ impl Folder {
         name: Name,
         hash_secret: HashSecret,
     ) -> Result<(), Error> {
+        // The last process may have died between a rename and its sync. If we built on that
+        // rename, a power loss could undo it and keep what we did.
+        if self.has(KEPT)? {
+            self.vfs.sync_dir(&self.dir.join(KEPT))?;
+        }
+        self.vfs.sync_dir(&self.dir)?;
         let path = self.dir.join(OWNER);
         match Label::read(&self.vfs, &path)? {
             None => {
@@ -244,11 +250,12 @@ impl Folder {
     fn keep(&self, entry: &str) -> io::Result<()> {
         let kept = self.dir.join(KEPT);
         self.vfs.ensure_dir(&kept)?;
-        let path = kept.join(format!("{entry}-{}", clock::wall_ms()));
+        // The time alone may repeat, and the rename would fail.
+        let path =
+            kept.join(format!("{entry}-{}-{:08x}", clock::wall_ms(), self.vfs.nonce() as u32));
         tracing::warn!(path = %path.display(), "keeping old data for inspection");
         self.vfs.rename(&self.dir.join(entry), &path)?;
-        self.vfs.sync_dir(&kept)?;
-        self.vfs.sync_dir(&self.dir)
+        self.vfs.sync_dir(&kept)
     }
 }
 

@@ -35,6 +35,8 @@ mod callers;
 mod chores;
 mod clock;
 mod coordination;
+#[cfg(test)]
+mod crash_tests;
 mod digests;
 mod disk;
 mod driver;

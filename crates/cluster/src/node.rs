@@ -16,13 +16,14 @@ use crate::driver::{self, Driver};
 use crate::folder::Folder;
 use crate::link::Identity;
 use crate::outlets::Outlets;
+use crate::recovery::Recovery;
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
 use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
 use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
-use crate::{callers, chores, clock, coordination, recovery, slow_disk, writing};
+use crate::{callers, chores, clock, coordination, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -53,7 +54,16 @@ impl Node {
         folder.claim(config.cluster, name, hash_secret)?;
 
         let outlets = Arc::<Outlets>::default();
-        let (store, writer) = recovery::open(&folder, &options, &config, hash_secret, &outlets)?;
+        let recovery = Recovery {
+            folder: &folder,
+            config: &config,
+            segment_bytes: options.tuning.segment_bytes,
+        };
+        let (store, writer) = recovery.run(|dir| {
+            let store = outlets.open_store(dir, &options, hash_secret)?;
+            let checkpoint = store.checkpointed();
+            Ok((store, checkpoint))
+        })?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),

@@ -1,5 +1,6 @@
 //! What a node's threads can report without the driver's lock.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use abreast_store::{Event, Store};
@@ -8,7 +9,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::digests::Digests;
-use crate::folder::Folder;
 use crate::service::Services;
 use crate::{Error, Options};
 
@@ -22,36 +22,22 @@ pub(crate) struct Outlets {
 }
 
 impl Outlets {
-    /// Opens the folder's store. A damaged one is set aside, and the node starts from nothing.
+    /// Opens the store in `dir`, with its events coming here.
     pub(crate) fn open_store(
         self: &Arc<Self>,
-        folder: &Folder,
+        dir: &Path,
         options: &Options,
         hash_secret: HashSecret,
-    ) -> Result<Arc<Store>, Error> {
-        let open = || {
-            // The service holds the store, which must not hold the service.
-            let outlets = Arc::downgrade(self);
-            let on_event = move |event| {
-                if let Some(outlets) = outlets.upgrade() {
-                    outlets.take(event);
-                }
-            };
-            Store::open_with(
-                &*options.storage.engine,
-                &folder.store(),
-                abreast_store::Options { memory: options.memory, hash_secret },
-                on_event,
-            )
-        };
-        if !folder.is_store_condemned()? {
-            match open() {
-                Err(error) if error.is_damage() => tracing::error!("{error}"),
-                opened => return Ok(opened?),
+    ) -> Result<Arc<Store>, abreast_store::Error> {
+        // The service holds the store, which must not hold the service.
+        let outlets = Arc::downgrade(self);
+        let on_event = move |event| {
+            if let Some(outlets) = outlets.upgrade() {
+                outlets.take(event);
             }
-        }
-        folder.give_up_store()?;
-        Ok(open()?)
+        };
+        let store_options = abreast_store::Options { memory: options.memory, hash_secret };
+        Store::open_with(&*options.storage.engine, dir, store_options, on_event)
     }
 
     fn take(&self, event: Event) {

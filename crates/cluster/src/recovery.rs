@@ -6,45 +6,49 @@
 //! the coordinator has the ids of this history. The check needs no other node, and comes before the
 //! node says a word.
 
-use std::sync::Arc;
+use std::path::Path;
 
 use abreast_log::{DiskError, Mark, Writer};
 use abreast_replication::{Config, LogId};
-use abreast_store::Store;
-use abreast_view::HashSecret;
 
+use crate::Error;
 use crate::folder::Folder;
-use crate::outlets::Outlets;
-use crate::{Error, Options};
 
-/// Returns a store, and a log that reaches its checkpoint.
-pub(crate) fn open(
-    folder: &Folder,
-    options: &Options,
-    config: &Config,
-    hash_secret: HashSecret,
-    outlets: &Arc<Outlets>,
-) -> Result<(Arc<Store>, Writer), Error> {
-    let recovery = Recovery { folder, options, config };
-    let mut store = outlets.open_store(folder, options, hash_secret)?;
-    let checkpoint = store.checkpointed();
-    if !recovery.is_own_checkpoint(checkpoint)? {
-        tracing::error!(?checkpoint, "the store is not from this cluster's history");
-        store.close();
-        folder.give_up_store()?;
-        store = outlets.open_store(folder, options, hash_secret)?;
-    }
-    let writer = recovery.open_log(store.checkpointed())?;
-    Ok((store, writer))
-}
-
-struct Recovery<'a> {
-    folder: &'a Folder,
-    options: &'a Options,
-    config: &'a Config,
+/// The start of a node on a folder that it has claimed.
+pub(crate) struct Recovery<'a> {
+    pub(crate) folder: &'a Folder,
+    pub(crate) config: &'a Config,
+    pub(crate) segment_bytes: u64,
 }
 
 impl Recovery<'_> {
+    /// Returns a store, and a log that reaches its checkpoint. A damaged or foreign store is set
+    /// aside for an empty one.
+    ///
+    /// `open_store` gives a store that closes when it is dropped, and its checkpoint. Crash tests
+    /// open only the engine there, which is quick enough for many thousands of starts.
+    pub(crate) fn run<S>(
+        &self,
+        open_store: impl Fn(&Path) -> Result<(S, Mark), abreast_store::Error>,
+    ) -> Result<(S, Writer), Error> {
+        let dir = self.folder.store();
+        if !self.folder.is_store_condemned()? {
+            match open_store(&dir) {
+                Ok((store, checkpoint)) if self.is_own_checkpoint(checkpoint)? => {
+                    return Ok((store, self.open_log(checkpoint)?));
+                }
+                Ok((_, checkpoint)) => {
+                    tracing::error!(?checkpoint, "the store is not from this cluster's history");
+                }
+                Err(error) if error.is_damage() => tracing::error!("{error}"),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.folder.give_up_store()?;
+        let (store, checkpoint) = open_store(&dir)?;
+        Ok((store, self.open_log(checkpoint)?))
+    }
+
     /// If the coordinator has no record of the checkpoint's epoch, the log must vouch for it.
     fn is_own_checkpoint(&self, checkpoint: Mark) -> Result<bool, Error> {
         if let Some(is_own) = self.config.has_written(checkpoint) {
@@ -93,12 +97,7 @@ impl Recovery<'_> {
     }
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
-        let segment_bytes = self.options.tuning.segment_bytes;
-        Writer::open_after(
-            self.folder.vfs(),
-            &self.folder.log(),
-            segment_bytes,
-            checkpoint.position,
-        )
+        let (vfs, dir) = (self.folder.vfs(), self.folder.log());
+        Writer::open_after(vfs, &dir, self.segment_bytes, checkpoint.position)
     }
 }

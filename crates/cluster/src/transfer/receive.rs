@@ -127,6 +127,7 @@ async fn save_file(
         shared.handle(Input::StreamProgress(stream));
         written += chunk.len() as u64;
         if written % SYNC_SIZE == 0 {
+            // Not crash-tested: it only spreads the writing over time.
             file.sync()?;
         }
     }
@@ -173,7 +174,8 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
     shared.outlets.digests.lock().forget_own();
-    let store = shared.outlets.open_store(&shared.folder, &shared.options, shared.hash_secret)?;
+    let store =
+        shared.outlets.open_store(&shared.folder.store(), &shared.options, shared.hash_secret)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
     writing::flush(shared, None);

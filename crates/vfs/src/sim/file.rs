@@ -66,7 +66,7 @@ impl File for SimFile {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.assert_aligned(bytes, offset);
-        let mut state = self.disk.0.lock();
+        let mut state = self.disk.enter(Access::Change);
         let admitted = state.admit(Access::Change, "write", &self.path);
         let attempted = match admitted {
             Ok(()) => bytes.len(),
@@ -98,7 +98,7 @@ impl File for SimFile {
         if is_skipped(Location::caller()) {
             return Ok(());
         }
-        let mut state = self.disk.0.lock();
+        let mut state = self.disk.enter(Access::Change);
         let admitted = state.admit(Access::Change, "sync", &self.path);
         if !state.has_crashed {
             let (contents, rng) = state.contents(self.inode);

@@ -51,12 +51,30 @@ pub enum Restart {
 
 /// A simulated disk, as one process sees it. Clones are handles of the same disk.
 #[derive(Clone)]
-pub struct SimDisk(Arc<Mutex<State>>);
+pub struct SimDisk {
+    state: Arc<Mutex<State>>,
+    observer: Option<Arc<Observer>>,
+}
+
+type Observer = dyn Fn(&SimDisk) + Send + Sync;
 
 impl SimDisk {
     /// An empty disk with a tebibyte of room. The seed decides all that is left to chance.
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(State::new(seed).into()))
+        Self::from_state(State::new(seed))
+    }
+
+    fn from_state(state: State) -> Self {
+        Self { state: Arc::new(state.into()), observer: None }
+    }
+
+    /// A handle that calls `observer` before each change, on the thread that makes it.
+    ///
+    /// This is for a workload with threads or sockets, which cannot be run once for each operation.
+    /// The observer keeps a [`restart`](Self::restart) of the disk with what has been confirmed so
+    /// far, and the test later hands each pair to [`crash_during_recovery`].
+    pub fn observed(&self, observer: impl Fn(&Self) + Send + Sync + 'static) -> Self {
+        Self { state: Arc::clone(&self.state), observer: Some(Arc::new(observer)) }
     }
 
     /// The handle for the code under test.
@@ -66,30 +84,37 @@ impl SimDisk {
 
     /// Sets how many bytes the files may take together.
     pub fn set_capacity(&self, bytes: u64) {
-        self.0.lock().capacity = bytes;
+        self.state.lock().capacity = bytes;
     }
 
     /// Lets so many operations pass, and has `fault` strike the next.
     pub fn inject(&self, fault: Fault, after: u64) {
-        self.0.lock().planned = Some((fault, after));
+        self.state.lock().planned = Some((fault, after));
     }
 
     /// The operation that the injected fault struck, if it has come to that.
     pub fn struck(&self) -> Option<String> {
-        self.0.lock().struck.clone()
+        self.state.lock().struck.clone()
     }
 
     /// What a new process would find after a restart at this moment: a disk of its own, with no
     /// faults, locks or limit on its room. This one goes on unchanged, so one crash can be followed
     /// up in many ways, and no thread of the old process can write to the new one's disk.
     pub fn restart(&self, how: Restart) -> Self {
-        Self(Arc::new(self.0.lock().restart(how).into()))
+        Self::from_state(self.state.lock().restart(how))
     }
 
     /// Begins an operation, unless a fault stops it.
     fn begin(&self, access: Access, verb: &str, path: &Path) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = self.0.lock();
+        let mut state = self.enter(access);
         state.admit(access, verb, path).map(|()| state)
+    }
+
+    fn enter(&self, access: Access) -> MutexGuard<'_, State> {
+        if let (Access::Change, Some(observer)) = (access, &self.observer) {
+            observer(self);
+        }
+        self.state.lock()
     }
 
     fn remove(&self, path: &Path, is_dir: bool) -> io::Result<()> {
@@ -103,11 +128,16 @@ impl SimDisk {
 
 impl Vfs for SimDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
-        let mut state = self.0.lock();
-        let found = state.names.find(path);
-        let creates = how == Open::CreateNew || (how != Open::Read && found.is_err());
-        state.admit(if creates { Access::Change } else { Access::Read }, "open", path)?;
-        match if creates { state.create(path, Inode::File)? } else { found? } {
+        let creates = |state: &State| {
+            how == Open::CreateNew || (how != Open::Read && state.names.find(path).is_err())
+        };
+        let access = if creates(&self.state.lock()) { Access::Change } else { Access::Read };
+        let mut state = self.begin(access, "open", path)?;
+        let inode = match creates(&state) {
+            true => state.create(path, Inode::File)?,
+            false => state.names.find(path)?,
+        };
+        match inode {
             Inode::Dir(_) => Err(ErrorKind::IsADirectory.into()),
             inode => Ok(Box::new(SimFile::new(self.clone(), inode, path, how))),
         }
@@ -159,7 +189,7 @@ impl Vfs for SimDisk {
 
     fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
         for path in self.list(dir)?.iter().map(|name| dir.join(name)) {
-            let is_dir = self.0.lock().names.find_dir(&path).is_ok();
+            let is_dir = self.state.lock().names.find_dir(&path).is_ok();
             if is_dir { self.remove_dir_all(&path)? } else { self.remove_file(&path)? }
         }
         self.remove(dir, true)
@@ -178,7 +208,7 @@ impl Vfs for SimDisk {
     }
 
     fn nonce(&self) -> u64 {
-        self.0.lock().rng.random()
+        self.state.lock().rng.random()
     }
 }
 

@@ -1,0 +1,69 @@
+//! An archive is saved, and a data folder is restored from it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use abreast_vfs::Vfs;
+use abreast_vfs::sim::{Outcome, SimDisk, crash_at_every_operation, for_each_seed};
+
+use super::{DIR, Member, checkpoint_files, mark, storage};
+use crate::backup::restore_folder;
+use crate::{BackupError, Manifest};
+
+const ARCHIVE: &str = "/archives/monday";
+
+/// What has been confirmed.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Done {
+    Nothing,
+    Saved,
+    Restored,
+}
+
+fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
+    let (storage, dir) = (storage(&SimDisk::new(0).vfs()), Path::new("/"));
+    for (name, bytes) in files {
+        storage.vfs.write_atomically(&dir.join(name), bytes).unwrap();
+    }
+    let found = abreast_store::inspect(&*storage.engine, dir).unwrap();
+    let sizes = files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
+    Manifest::new(found, Vec::new(), Member::first().hash_secret, sizes.collect())
+}
+
+#[test]
+fn an_archive_with_a_manifest_is_whole_and_a_restored_folder_has_its_data() {
+    let (member, files, archive) = (Member::first(), checkpoint_files(2), Path::new(ARCHIVE));
+    let manifest = manifest_of(&files);
+    let fetch = |name: &str, offset| {
+        let bytes = &files.iter().find(|file| file.0 == name).unwrap().1;
+        Ok::<_, BackupError>(bytes[offset as usize..].iter().copied().take(3000).collect())
+    };
+    let workload = |vfs: &Arc<dyn Vfs>, done: &mut Done| -> Outcome {
+        vfs.ensure_dir(archive.parent().unwrap())?;
+        vfs.create_dir(archive)?;
+        manifest.save(&storage(vfs), archive, fetch)?;
+        *done = Done::Saved;
+        restore_folder(&storage(vfs), (archive, &manifest), Path::new(DIR), &member.config)?;
+        *done = Done::Restored;
+        Ok(())
+    };
+    let recover = |vfs: &Arc<dyn Vfs>, done: &mut Done| -> Outcome {
+        match Manifest::read(&storage(vfs), archive) {
+            Err(BackupError::Unfinished) => assert!(*done < Done::Saved, "the archive is gone"),
+            found => assert_eq!(found?, manifest),
+        }
+        if vfs.exists(&archive.join("backup.json"))? {
+            for (name, bytes) in &files {
+                assert!(vfs.read(&archive.join(name))? == *bytes, "{name} is damaged");
+            }
+        }
+        // Until then there is no cluster, so no node can start.
+        if *done == Done::Restored {
+            let node = member.start(vfs)?;
+            assert_eq!((node.checkpoint, node.writer.end()), (mark(2), mark(2)));
+            assert!(!node.folder.has_loss()?);
+        }
+        Ok(())
+    };
+    for_each_seed(4, |seed| crash_at_every_operation(seed, &Done::Nothing, workload, recover));
+}

@@ -1,0 +1,140 @@
+//! The life of a data folder, one step after another on one thread, so that errors can strike too.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use abreast_log::{Point, Position, Writer};
+use abreast_replication::StoreHealth;
+use abreast_vfs::Vfs;
+use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+
+use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
+
+/// All that a start finds, and tells the state machine or an operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct State {
+    checkpoint: u64,
+    log_end: u64,
+    health: StoreHealth,
+    has_loss: bool,
+    kept_stores: usize,
+}
+
+/// The states that a start may find. Between steps there is one.
+type Model = Vec<State>;
+
+/// Starts the node, and holds it to what it has found.
+fn start(
+    member: &Member,
+    vfs: &Arc<dyn Vfs>,
+    model: &mut Model,
+) -> Result<Started, Box<dyn std::error::Error>> {
+    let node = member.start(vfs)?;
+    let kept = Path::new(DIR).join("kept");
+    let kept = if vfs.exists(&kept)? { vfs.list(&kept)? } else { Vec::new() };
+    let found = State {
+        checkpoint: node.checkpoint.position.0,
+        log_end: node.writer.end().position.0,
+        health: node.folder.health()?,
+        has_loss: node.folder.has_loss()?,
+        kept_stores: kept.iter().filter(|name| name.starts_with("store")).count(),
+    };
+    assert!(model.contains(&found), "{found:?} is none of {model:?}");
+    for after in found.checkpoint..found.log_end {
+        assert!(node.writer.log().read(Position(after))?[0] == batch(after + 1, Point::Plain));
+    }
+    *model = vec![found];
+    Ok(node)
+}
+
+/// Does `work`, which takes the folder to the state that `change` makes of the present one.
+fn step(
+    model: &mut Model,
+    change: impl FnOnce(State) -> State,
+    work: impl FnOnce() -> Outcome,
+) -> Outcome {
+    let next = change(model[0]);
+    model.push(next);
+    work()?;
+    *model = vec![next];
+    Ok(())
+}
+
+/// Makes `dir` hold the checkpoint at `position`.
+fn save_checkpoint(vfs: &Arc<dyn Vfs>, dir: &Path, position: u64) -> io::Result<()> {
+    type Files = Vec<(String, Vec<u8>)>;
+    static CHECKPOINTS: LazyLock<Vec<Files>> =
+        LazyLock::new(|| (1..=9).map(checkpoint_files).collect());
+    let mut files = CHECKPOINTS[position as usize - 1].iter();
+    files.try_for_each(|(name, bytes)| vfs.write_atomically(&dir.join(name), bytes))
+}
+
+/// Data with no owner is set aside, although its marks would pass for the cluster's own.
+fn find_data_with_no_owner(member: &Member, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
+    let state = |kept_stores, has_loss| State { kept_stores, has_loss, ..State::default() };
+    *model = (0..=2).flat_map(|kept| [state(kept, false), state(kept, true)]).collect();
+    for store in ["store", "store.new"].map(|name| Path::new(DIR).join(name)) {
+        vfs.ensure_dir(&store)?;
+        save_checkpoint(vfs, &store, 1)?;
+    }
+    let mut log =
+        Writer::open_after(vfs, &Path::new(DIR).join("log"), SEGMENT_BYTES, Position::ZERO)?;
+    log.append(&[batch(1, Point::Plain)])?;
+    *model = vec![state(2, true)];
+    let node = start(member, vfs, model)?;
+    step(model, |state| State { has_loss: false, ..state }, || Ok(node.folder.forget_loss()?))
+}
+
+fn take_copies(member: &Member, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
+    let Started { folder, mut writer, .. } = start(member, vfs, model)?;
+    for log_end in 1..=5 {
+        let append = || Ok(writer.append(&[batch(log_end, Point::Plain)])?);
+        step(model, |state| State { log_end, ..state }, append)?;
+    }
+    let checkpoint = || Ok(save_checkpoint(vfs, &folder.store(), 3)?);
+    step(model, |state| State { checkpoint: 3, ..state }, checkpoint)?;
+    writer.log().trim(Position(3), Position::MAX, u64::MAX)?;
+
+    // A copy that the log reaches takes the place of a sound store.
+    let swap = |position| -> Outcome {
+        let copy = folder.scratch()?;
+        save_checkpoint(vfs, copy.path(), position)?;
+        Ok(folder.swap_store(copy.path()).map(drop)?)
+    };
+    step(model, |state| State { checkpoint: 4, ..state }, || swap(4))?;
+
+    // One that is beyond the log takes the place of a wrong store, which is kept.
+    let health = StoreHealth::Wrong;
+    step(model, |state| State { health, ..state }, || Ok(folder.set_health(health)?))?;
+    let kept_stores = model[0].kept_stores + 1;
+    let installed = State { checkpoint: 9, log_end: 9, kept_stores, ..State::default() };
+    step(model, |_| State { has_loss: true, ..installed }, || swap(9))?;
+    step(model, |_| installed, || Ok(writer.reset(mark(9))?))?;
+
+    // Without its store, a trimmed log is of no use either.
+    let emptied = State { has_loss: true, kept_stores: kept_stores + 1, ..State::default() };
+    step(model, |_| emptied, || Ok(folder.condemn_store()?))
+}
+
+fn crash_test(workload: fn(&Member, &Arc<dyn Vfs>, &mut Model) -> Outcome) {
+    let member = Member::first();
+    for_each_seed(2, |seed| {
+        crash_at_every_operation(
+            seed,
+            &vec![State::default()],
+            |vfs, model| workload(&member, vfs, model),
+            |vfs, model| start(&member, vfs, model).map(drop),
+        )
+    });
+}
+
+#[test]
+fn data_with_no_owner_is_never_taken_for_the_nodes_own() {
+    crash_test(find_data_with_no_owner);
+}
+
+#[test]
+fn a_store_is_replaced_whole_and_a_loss_is_on_record() {
+    crash_test(take_copies);
+}
