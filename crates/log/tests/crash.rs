@@ -4,12 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_log::{Batch, Epoch, Mark, Point, Position, RecordBuilder, Write, Writer};
-use abreast_vfs::Vfs;
-use abreast_vfs::sim::{Outcome, crash_at_every_operation};
+use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+use abreast_vfs::{Open, Vfs};
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+const DIR: &str = "/data/log";
 const SEGMENT_BYTES: u64 = 16 << 10;
 
 /// Cuts make a tree of the batches that were ever written. A log is a stretch of one branch.
@@ -24,6 +25,10 @@ struct Model {
 }
 
 impl Model {
+    fn empty() -> Self {
+        Self { written: vec![], ends: vec![Mark::default()], trimmed: Position::ZERO }
+    }
+
     /// The marks from `end` back to the root of its tree.
     fn branch(&self, end: Mark) -> impl Iterator<Item = Mark> {
         std::iter::successors(Some(end), |mark| self.batch_to(*mark).map(|(before, _)| *before))
@@ -80,7 +85,7 @@ impl Model {
 
     /// Opens the log and checks all of it. A node goes on to report its end as durable.
     fn open(&mut self, vfs: &Arc<dyn Vfs>) -> Result<Writer, Box<dyn std::error::Error>> {
-        let writer = Writer::open_after(vfs, Path::new("/data/log"), SEGMENT_BYTES, self.trimmed)?;
+        let writer = Writer::open_after(vfs, Path::new(DIR), SEGMENT_BYTES, self.trimmed)?;
         let history = writer.log().history();
         assert!(
             self.ends.contains(&history.end),
@@ -100,24 +105,37 @@ impl Model {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Step {
+    Append,
+    Cut,
+    Trim,
+    Reset,
+    Reopen,
+}
+
+/// Every kind of step, in an order and with sizes that come from the seed.
 fn workload(seed: u64, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
     let rng = &mut SmallRng::seed_from_u64(seed);
+    let rare = [Step::Cut, Step::Cut, Step::Trim, Step::Trim, Step::Reset, Step::Reopen];
+    let mut steps = [&[Step::Append; 9][..], &rare].concat();
+    steps.shuffle(rng);
     let mut writer = model.open(vfs)?;
-    for epoch in (0..16).map(|step| Epoch(1 + step / 5)) {
+    for (step, epoch) in steps.into_iter().zip((5..).map(|index| Epoch(index / 5))) {
         let held = model.branch(writer.end()).take_while(|mark| mark.position >= model.trimmed);
         let mark = *held.collect::<Vec<_>>().choose(rng).expect("the end is held");
-        match rng.random_range(0..16) {
-            0..2 => model.cut(&mut writer, mark)?,
-            2..5 => model.trim(&writer, mark.position)?,
-            5 => {
-                let position = Position(rng.random_range(1..20));
-                model.reset(&mut writer, Mark { position, epoch, ..Mark::default() })?;
-            }
-            6 => writer = model.open(vfs)?,
-            _ => {
+        match step {
+            Step::Append => {
                 let sizes = [(); 3].map(|()| rng.random_range(0..9000));
                 model.append(&mut writer, &sizes[..rng.random_range(1..=3)], epoch)?;
             }
+            Step::Cut => model.cut(&mut writer, mark)?,
+            Step::Trim => model.trim(&writer, mark.position)?,
+            Step::Reset => {
+                let position = Position(rng.random_range(1..20));
+                model.reset(&mut writer, Mark { position, epoch, ..Mark::default() })?;
+            }
+            Step::Reopen => writer = model.open(vfs)?,
         }
     }
     Ok(())
@@ -130,8 +148,23 @@ fn recover(vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
 
 #[test]
 fn every_crash_leaves_a_prefix_with_all_that_was_confirmed() {
-    let model = Model { written: vec![], ends: vec![Mark::default()], trimmed: Position::ZERO };
-    abreast_vfs::sim::for_each_seed(4, |seed| {
-        crash_at_every_operation(seed, &model, |vfs, model| workload(seed, vfs, model), recover)
+    for_each_seed(4, |seed| {
+        let workload = |vfs: &_, model: &mut _| workload(seed, vfs, model);
+        crash_at_every_operation(seed, &Model::empty(), workload, recover)
     });
+}
+
+/// With enough spare files, a trim deletes segments instead of renaming them.
+#[test]
+fn a_crash_leaves_no_gap_where_segments_are_deleted() {
+    let workload = |vfs: &Arc<dyn Vfs>, model: &mut Model| {
+        vfs.ensure_dir(Path::new(DIR))?;
+        for spare in 0..30 {
+            vfs.open(&Path::new(DIR).join(format!("{spare}.spare")), Open::CreateNew)?;
+        }
+        let mut writer = model.open(vfs)?;
+        model.append(&mut writer, &[9000; 7], Epoch(1))?;
+        model.trim(&writer, Position(6))
+    };
+    for_each_seed(1, |seed| crash_at_every_operation(seed, &Model::empty(), workload, recover));
 }
