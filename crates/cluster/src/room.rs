@@ -29,23 +29,30 @@ pub(crate) struct Room {
     /// What the node may write with no more log coming: its next checkpoints, and a merge.
     owed: u64,
     margin: u64,
+    /// The log that is kept only for other members. It is given up as the disk fills, so it is no
+    /// reason to refuse writes.
+    kept: u64,
 }
 
 impl Room {
     pub(crate) fn new(free: u64, owed: u64, segment_bytes: u64) -> Self {
-        Self { free, owed, margin: MARGIN_SEGMENTS * segment_bytes }
+        Self { free, owed, margin: MARGIN_SEGMENTS * segment_bytes, kept: 0 }
+    }
+
+    pub(crate) fn keeping(self, kept: u64) -> Self {
+        Self { kept, ..self }
     }
 
     /// For a disk that is short, where `bytes` of the merge that is owed have been written. If they
     /// counted twice, making room would stop deletions and the log. It stays short meanwhile.
     pub(crate) fn merging(self, bytes: u64) -> Self {
-        let still_short = (self.free + 1).saturating_sub(2 * self.margin);
+        let still_short = (self.free + self.kept + 1).saturating_sub(2 * self.margin);
         Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
     pub(crate) fn lacks(self, bytes: u64) -> u64 {
-        (self.owed + 2 * self.margin + bytes).saturating_sub(self.free)
+        (self.owed + 2 * self.margin + bytes).saturating_sub(self.free + self.kept)
     }
 
     pub(crate) fn is_short(self) -> bool {
@@ -84,9 +91,9 @@ impl Room {
         })
     }
 
-    /// The most log to keep, of `log_bytes` so far. No other's need is worth filling this disk.
+    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed.
     pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
-        let spare = (log_bytes + self.free).saturating_sub(self.owed + 2 * self.margin);
+        let spare = (log_bytes + self.free).saturating_sub(self.owed);
         MAX_FOLLOWED_BYTES.min(spare / 2)
     }
 }

@@ -125,7 +125,11 @@ impl Shared {
         let unsaved = self.tail.log.bytes_after(store.checkpointed().position);
         let merge = store.largest_merge_bytes();
         let owed = unsaved.min(options.memory) + merge;
-        let mut room = Room::new(free, owed, options.tuning.segment_bytes);
+        let segment_bytes = options.tuning.segment_bytes;
+        // The last segment is never trimmed.
+        let kept =
+            self.tail.log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment_bytes);
+        let mut room = Room::new(free, owed, segment_bytes).keeping(kept);
         store.note_headroom(room.headroom(merge));
         if room.is_short() {
             // The folder may be gone, while another store takes this one's place.
