@@ -209,7 +209,7 @@ A test may be replaced only by one as strict. Somebody who wrote none of these c
 | The proxy asks the kernel who is calling (1) | **A little less strict.** It asks once, on accepting, so a node that called before its process id was noted got a link that no cut held. | The lookup now waits for a node that is being started. |
 | An address for each node (2) | As strict. A node that exits no longer ends the run, but still fails it. | |
 | Switching over before a rebuild of the primary (3) | As strict for the promises, but nothing checked the refusal any more. | `a_sound_primary_is_not_rebuilt` does. |
-| The switchover test has timeouts of 30 s | **Less strict.** A handover waits for its last writes as long as a sync may take, so one that stuck for 20 s would pass. The simulator and the contract's test kept the real timeouts, but with no real threads, or one write at a time. | It runs both ways. With the real timeouts, a failure is excused only if a bystander's sleep and sync took 250 ms meanwhile; with the long ones, never. |
+| The switchover test has timeouts of 30 s | **Less strict.** A handover waits for its last writes as long as a sync may take, so one that stuck for 20 s would pass. The simulator and the contract's test kept the real timeouts, but with no real threads, or one write at a time. | It ran both ways, but with the real timeouts a stall excused any failure. [That excuse is gone](strict-tests.md). |
 | The log's fuzzer aims at the used part of a file | Stricter on data, but it no longer touched the zeros far behind it. The earlier version was never committed, so only this one could be read. | The same 400 seeds also run unaimed. |
 | Four tests call `wait_acquainted` first | As strict on what is promised. No assertion changed, and the wait fails if it does not end. They no longer ask that a node knows of the others at the instant that it serves, which nothing promises. | |
 | `watch_notices_expiry` sleeps instead of polling | **Less strict.** Polling could now delete the key, so it had to go. But nothing showed that the key was gone, or that the sweeper had not come first, which leaves nothing to test. | It tries until it has watched a key that is both expired and not yet swept. |
@@ -251,7 +251,7 @@ That the first failures had this cause is inferred: their output was not kept.
 | The shipped allocator in the tests, since we suspected the system's | Wrong guess: 2 failures of 2, and threads started later still. |
 | A bystander that also starts threads | Not tried: it would excuse more. |
 | The test starts itself again as a child | 6 passes of 6 under the same crowding, and no thread of the child took 250 ms to start. But another test found its port taken, we infer by the child's copy of a socket. |
-| **A test program of its own** | Chosen. The story, its timeouts and the excuse are unchanged. The other stories no longer run beside it. |
+| **A test program of its own** | Chosen. The story, its timeouts and the excuse ([since removed](strict-tests.md)) were unchanged. The other stories no longer run beside it. |
 
 Two things are left. Other stories fail under that crowding too, such as `members_come_and_go` when a stall causes an election. And the bystander overwrites a byte, so it
 may miss a disk that is slow only to sync new files: with up to 0.9 s added to each of those, the test failed 3 times of 4, unexcused.

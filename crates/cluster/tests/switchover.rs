@@ -1,7 +1,7 @@
 //! A switchover leaves no write uncertain, unless something is taken for a failure meanwhile.
 //!
 //! This is a program of its own. In one process with the other stories' hundred nodes, starting a
-//! thread can wait seconds for the lock on the address space, which the bystander never takes.
+//! thread can wait seconds for the lock on the address space.
 
 #[path = "cluster/harness.rs"]
 #[expect(dead_code, reason = "nothing fails in these stories")]
@@ -9,10 +9,8 @@ mod harness;
 #[path = "cluster/slow_link.rs"]
 mod slow_link;
 
-use std::os::unix::fs::FileExt;
-use std::panic::resume_unwind;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use abreast_cluster::{Tuning, Unavailable};
 
@@ -45,22 +43,10 @@ fn however_the_machine_stalls() {
     switch_over_under_load(unsuspecting());
 }
 
-/// Long timeouts would hide a switchover that is itself slow. With the real ones, a failure is
-/// excused only if a bystander was also held up for half a lease.
+/// Long timeouts would hide a switchover that is itself slow. No failure is excused here.
 #[test]
 fn within_the_real_timeouts() {
-    let bystander = tempfile::tempfile().unwrap();
-    let story = thread::spawn(|| switch_over_under_load(small()));
-    let (mut last, mut longest_stall) = (Instant::now(), Duration::ZERO);
-    while !story.is_finished() {
-        thread::sleep(Duration::from_millis(10));
-        bystander.write_all_at(b"x", 0).and_then(|()| bystander.sync_data()).unwrap();
-        longest_stall = longest_stall.max(std::mem::replace(&mut last, Instant::now()).elapsed());
-    }
-    match story.join() {
-        Err(failure) if longest_stall < small().timing.lease / 2 => resume_unwind(failure),
-        _ => println!("the machine stalled for {longest_stall:?} at most"),
-    }
+    switch_over_under_load(small());
 }
 
 /// The links hold the write up for two seconds. A round in which it was saved before the handover

@@ -95,20 +95,16 @@ fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long(
     let (primary, backup) = (cluster.primary().0, cluster.backup());
     cluster.kill(backup);
     write_noise(&cluster, 8000);
-    // A copy takes four seconds, and there is room for about two seconds of log.
-    let store = &cluster.primary().1.store;
-    let squeeze = |cluster: &Cluster| {
-        let free = store.largest_merge_bytes() + (4 << 20);
-        (0..4).filter(|index| *index != backup).for_each(|i| cluster.set_free_bytes(i, free));
-    };
-    squeeze(&cluster);
+    // One copy takes four seconds, and there is room for about two of log.
+    (0..4)
+        .filter(|index| *index != backup)
+        .for_each(|index| cluster.set_free_bytes(index, 5 << 20));
     fs::remove_dir_all(cluster.dir(backup)).unwrap();
     eventually(|| (cluster.node(primary).status().log_bytes < 1 << 20).then_some(()));
     cluster.launch(backup);
     eventually(|| {
-        squeeze(&cluster);
         cluster.write(100);
-        std::thread::sleep(Duration::from_millis(70));
+        std::thread::sleep(Duration::from_millis(50));
         cluster.node(backup).service()
     });
     (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));

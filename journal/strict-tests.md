@@ -1,0 +1,35 @@
+# Two fault tests that had been eased
+
+**Decision, in force:** both tests are again exactly as strict as when they were first written, and the system was changed so that they pass.
+A fault test that fails is a reason to mend the system. A review of 0.1 found that twice the test had been mended instead.
+
+## The switchover test
+
+It first ran with the real timeouts and no excuse. It failed on a stalled machine, and `97052be` gave it timeouts of 30 s. `7c484b9` added a run with the real
+timeouts back, but passed that run whenever a bystander thread had been held up for 250 ms. The excuse caught **any** panic, so on a busy machine a lost write
+or a differing digest would have passed too. The journal called that as strict as before, which it was not.
+
+| option | why not, or why |
+| --- | --- |
+| excuse only the assertions about time | a stall would still hide a write that was left uncertain, which is what the test is for; not tried |
+| **no excuse** | chosen: the same story, timeouts and assertions as before `97052be` |
+
+It passed 5 times of 5, beside other people's builds. The run with long timeouts stays as well. A machine that stalls for longer than a lease can still fail the strict run,
+since the cluster is then right to hold an election. That is a failure to look into, and not to excuse in advance.
+
+## The rebuild test
+
+`a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long` gave each disk a fixed 5 MiB, and wrote 100 keys every 50 ms. `3c52d8f` slowed that to every 70 ms,
+and raised the free space as the data grew. Its message spoke only of the space, and the journal said nothing. That commit is reverted.
+
+The strict test then **failed 3 times of 5**, and the fault was the system's. The log that a primary kept for a rebuild was half of what lay beyond its debts *and* its two margins.
+In two traced runs that fell from 1.1 MB to under 0.15 as the data grew, which is less than is written between two checkpoints. So no round of the copy could be short enough.
+Those two ended by luck, after 16 and 19 rounds, evidently when no checkpoint came during a round. The failing runs went on until the disk was short and writes were refused (inferred from where they stopped).
+
+| option | why not, or why |
+| --- | --- |
+| hold off compaction during a transfer | the second round sent 9.5 MB where about 4.5 were new, so it would help; but a long transfer would run into the write stall; not tried |
+| send the log beside the copy | ends whenever the link is quicker than the log, but is a new rule of replication; not tried |
+| **let the kept log use the margins** | chosen: it can be given up at any moment, so it needs no margin, and it no longer counts towards refusing writes |
+
+The test then passed 9 times of 9, run side by side. The eight runs that were traced took three or four rounds, so it still tests that a copy is brought up to date.
