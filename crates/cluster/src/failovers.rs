@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use abreast_log::Epoch;
-use abreast_replication::{Role, Time};
+use abreast_replication::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::clock;
@@ -27,8 +27,6 @@ pub struct Failover {
 pub(crate) struct Failovers {
     last: Option<(Epoch, String)>,
     pub(crate) recent: VecDeque<Failover>,
-    /// When the last of them was seen.
-    pub(crate) last_at: Option<Time>,
 }
 
 impl Failovers {
@@ -44,7 +42,6 @@ impl Failovers {
             if self.recent.len() == FAILOVERS_REMEMBERED {
                 self.recent.pop_front();
             }
-            self.last_at = Some(clock::now());
             let (time_ms, to) = (clock::wall_ms(), name.to_string());
             self.recent.push_back(Failover { time_ms, epoch, from, to });
         }

@@ -37,7 +37,7 @@ pub(crate) struct Remarks {
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
-    pub(crate) usual_sync: Option<Duration>,
+    pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
     pub(crate) snag: Option<Snag>,
 }

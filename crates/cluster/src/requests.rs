@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
-use crate::{RequestError, chores, clock};
+use crate::{RequestError, chores, clock, slow_disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
@@ -30,6 +30,8 @@ pub(crate) enum Request {
     Verify,
     /// An operator's verdict on this node's store.
     Judge(StoreHealth),
+    /// Try out this node's disk. It is unfinished if the syncs take longer than this.
+    ProbeDisk(Duration),
 }
 
 /// With the position of the point, for [`Request::Verify`].
@@ -141,6 +143,10 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             let judged = tokio::task::spawn_blocking(judge).await;
             judged.map(|()| None).map_err(|_| CommandError::Unfinished)
         }
+        Request::ProbeDisk(limit) => match slow_disk::probe(&shared.folder) {
+            Ok(latency) if latency <= limit => Ok(None),
+            _ => Err(CommandError::Unfinished),
+        },
     }
 }
 

@@ -3,27 +3,39 @@
 //! Every write waits for the primary's sync, but only for the quickest backup's. So the same disk
 //! that slows the whole cluster under its primary costs nothing under a backup. The remedy is an
 //! ordinary switchover, so a wrong guess here loses no write.
+//!
+//! The log's syncs only raise a suspicion. A slow primary sends few batches, and a backup's disk
+//! that is just as short of operations syncs those quickly. So the successor must pass a probe.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_replication::{Command, Name, StoreHealth, Time};
+use abreast_vfs::{BLOCK, Open};
 
 use crate::clock;
 use crate::driver::Driver;
+use crate::folder::Folder;
 use crate::requests::{self, Request};
 use crate::shared::Shared;
+use crate::sync_times::SyncTimes;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Quicker syncs than this are not worth a switchover, however quick the others are.
 const SLOW: Duration = Duration::from_millis(20);
 /// How many times as long as a backup's a sync must take. Disks that share a load are all slow.
 const RATIO: u32 = 10;
-/// How long that must last without a break.
-const PERSISTENCE: Duration = Duration::from_secs(10);
-/// The least time since the last change of primary, or attempt at one. It may be the primary's
+/// How long that must last without a break. One stall shows for a second, and is not enough.
+const PERSISTENCE: Duration = Duration::from_secs(3);
+/// The least time between two handovers by one node, at first and at most. It may be the primary's
 /// own work that slows its disk, and then the role would go round and round.
-const HOLD_OFF: Duration = Duration::from_secs(600);
+const FIRST_BACKOFF: Duration = Duration::from_secs(60);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
+/// Long enough to use up the burst that a throttled disk allows.
+const PROBE_TIME: Duration = Duration::from_millis(300);
+/// The pause after any attempt to hand over.
+const PAUSE: Duration = Duration::from_secs(5);
 
 /// On a primary, the backups that could take over and have the room, best replayed first.
 fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
@@ -47,7 +59,7 @@ fn roomier_primary(shared: &Shared) -> Option<Name> {
     (roomy.len() >= 2).then(|| roomy[0])
 }
 
-/// The usual time of a sync, here and on each backup that could take over, best replayed first.
+/// The latency of syncs, here and on each backup that could take over, best replayed first.
 #[derive(Debug)]
 struct Syncs {
     own: Duration,
@@ -57,17 +69,36 @@ struct Syncs {
 impl Syncs {
     /// None unless this node is a primary that has been writing.
     fn gather(shared: &Shared) -> Option<Self> {
-        let own = shared.disk.syncs.lock().recent(clock::now())?;
+        let own = shared.disk.syncs.lock().latency(clock::now())?;
         let driver = shared.driver.lock();
-        let timed = |name| Some((name, driver.peers.remarks(name).usual_sync?));
+        let timed = |name| Some((name, driver.peers.remarks(name).sync_latency?));
         Some(Self { own, backups: successors(&driver)?.filter_map(timed).collect() })
     }
 
-    /// A backup under which writes would be far quicker. It needs a quick backup of its own.
-    fn better_primary(&self) -> Option<Name> {
-        let mut quick = self.backups.iter().filter(|(_, sync)| *sync * RATIO <= self.own);
-        let (best, _) = quick.next()?;
-        (self.own >= SLOW && quick.next().is_some()).then_some(*best)
+    /// The backups whose disks seem far quicker. If there is only one, writes will still wait for a
+    /// slow sync on its backups, but neither checkpoints nor reads will wait for this disk.
+    fn quicker(&self) -> impl Iterator<Item = Name> {
+        let is_quicker = |sync: Duration| self.own >= SLOW && sync * RATIO <= self.own;
+        self.backups.iter().filter(move |(_, sync)| is_quicker(*sync)).map(|(name, _)| *name)
+    }
+}
+
+/// The latency of syncs that follow each other without a break, as a busy primary's do.
+pub(crate) fn probe(folder: &Folder) -> io::Result<Duration> {
+    let scratch = folder.scratch()?;
+    let file = folder.vfs().open(&scratch.path().join("probe"), Open::CreateNew)?;
+    let sync = || file.write_all_at(&[0; BLOCK], 0).and_then(|()| file.sync());
+    // The first also saves the new file, as the log's syncs need not.
+    sync()?;
+    let (mut times, deadline) = (SyncTimes::default(), clock::now() + PROBE_TIME);
+    loop {
+        times.begin(clock::now());
+        sync()?;
+        let now = clock::now();
+        times.end(now);
+        if now >= deadline {
+            return Ok(times.latency(now).unwrap_or_default());
+        }
     }
 }
 
@@ -75,22 +106,23 @@ impl Syncs {
 struct Watch {
     slow_since: Option<Time>,
     not_before: Time,
+    /// Exponential backoff. It starts afresh once this node has long had no cause to hand over.
+    backoff: Duration,
 }
 
 impl Watch {
-    fn hold_off(&mut self, from: Time) {
-        self.not_before = self.not_before.max(from + HOLD_OFF);
+    /// Takes one look, and says whether it is time to hand over.
+    fn judge(&mut self, now: Time, syncs: Option<&Syncs>) -> bool {
+        let is_slow = syncs.is_some_and(|syncs| syncs.quicker().next().is_some());
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        self.slow_since.take_if(|since| now >= self.not_before.max(*since + PERSISTENCE)).is_some()
     }
 
-    /// Takes one look, and says whom to hand over to.
-    fn judge(&mut self, now: Time, syncs: Option<&Syncs>) -> Option<Name> {
-        let better = syncs.and_then(Syncs::better_primary);
-        self.slow_since = better.map(|_| self.slow_since.unwrap_or(now));
-        if now < self.not_before.max(self.slow_since? + PERSISTENCE) {
-            return None;
-        }
-        self.hold_off(now);
-        better
+    fn note_handover(&mut self, now: Time) {
+        let is_fresh_start = now >= self.not_before + LONGEST_BACKOFF;
+        let doubled = if is_fresh_start { Duration::ZERO } else { self.backoff * 2 };
+        self.backoff = doubled.clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+        self.not_before = now + self.backoff;
     }
 }
 
@@ -98,25 +130,38 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
     let mut watch = Watch::default();
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let changed_at = shared.driver.lock().failovers.last_at;
-        changed_at.into_iter().for_each(|time| watch.hold_off(time));
         if let Some(to) = roomier_primary(shared) {
             tracing::warn!(%to, "this disk is nearly full; handing over");
             hand_over(shared, to).await;
-            tokio::time::sleep(PERSISTENCE).await;
+            tokio::time::sleep(PAUSE).await;
         }
         let syncs = Syncs::gather(shared);
-        let Some(to) = watch.judge(clock::now(), syncs.as_ref()) else { continue };
-        tracing::warn!(%to, ?syncs, "this disk is far slower than the backups'; handing over");
-        hand_over(shared, to).await;
+        if watch.judge(clock::now(), syncs.as_ref())
+            && let Some(syncs) = syncs
+        {
+            if hand_over_to_quicker(shared, &syncs).await {
+                watch.note_handover(clock::now());
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 }
 
-async fn hand_over(shared: &Arc<Shared>, to: Name) {
-    let request = Request::Command(Command::Switchover { to: Some(to) });
-    if let Err(error) = requests::ask(shared, shared.name, request).await {
-        tracing::warn!("could not hand over: {error}");
+async fn hand_over_to_quicker(shared: &Arc<Shared>, syncs: &Syncs) -> bool {
+    for to in syncs.quicker() {
+        if requests::ask(shared, to, Request::ProbeDisk(syncs.own / RATIO)).await.is_ok() {
+            tracing::warn!(%to, ?syncs, "this disk is far slower than a backup's; handing over");
+            return hand_over(shared, to).await;
+        }
     }
+    false
+}
+
+/// Says whether it succeeded.
+async fn hand_over(shared: &Arc<Shared>, to: Name) -> bool {
+    let request = Request::Command(Command::Switchover { to: Some(to) });
+    let outcome = requests::ask(shared, shared.name, request).await;
+    outcome.inspect_err(|error| tracing::warn!("could not hand over: {error}")).is_ok()
 }
 
 #[cfg(test)]
@@ -132,22 +177,25 @@ mod tests {
     /// The seconds, of the first thousand, at which the primary would hand over.
     fn handovers(syncs_at: impl Fn(u64) -> Syncs) -> Vec<u64> {
         let mut watch = Watch::default();
-        let mut judge = |second| watch.judge(Duration::from_secs(second), Some(&syncs_at(second)));
-        (0..1000).filter(|second| judge(*second).is_some()).collect()
+        let hands_over = |second: &u64| {
+            let now = Duration::from_secs(*second);
+            watch.judge(now, Some(&syncs_at(*second))).then(|| watch.note_handover(now)).is_some()
+        };
+        (0..1000).filter(hands_over).collect()
     }
 
     #[test]
-    fn it_takes_a_slow_disk_and_two_that_are_far_quicker() {
-        assert_eq!(syncs(50, &[40, 1, 2]).better_primary(), Some("c".parse().unwrap()));
-        for no_gain in [syncs(50, &[40, 1, 40]), syncs(50, &[1]), syncs(15, &[1, 1, 1])] {
-            assert_eq!(no_gain.better_primary(), None);
+    fn it_takes_a_slow_disk_and_one_that_is_far_quicker() {
+        assert_eq!(syncs(50, &[40, 1, 40]).quicker().next(), Some("c".parse().unwrap()));
+        for no_gain in [syncs(50, &[40, 6, 40]), syncs(50, &[]), syncs(15, &[1, 1, 1])] {
+            assert_eq!(no_gain.quicker().next(), None);
         }
     }
 
     #[test]
-    fn only_lasting_slowness_counts_and_then_rarely() {
-        let fitful = |second| syncs(if second % 10 == 0 { 1 } else { 50 }, &[1, 1]);
+    fn only_lasting_slowness_counts_and_then_ever_more_rarely() {
+        let fitful = |second| syncs(if second % 3 == 0 { 1 } else { 50 }, &[1, 1]);
         assert!(handovers(fitful).is_empty());
-        assert_eq!(handovers(|_| syncs(50, &[1, 1])), [10, 610]);
+        assert_eq!(handovers(|_| syncs(50, &[1, 1])), [3, 63, 183, 423, 903]);
     }
 }

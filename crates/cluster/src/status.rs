@@ -81,7 +81,7 @@ impl Remarks {
             snag,
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
-            usual_sync: shared.disk.syncs.lock().recent(clock::now()),
+            sync_latency: shared.disk.syncs.lock().latency(clock::now()),
             congested: shared.driver.lock().store.is_congested(),
         }
     }

@@ -11,36 +11,45 @@ pub(crate) const NOTICEABLE: Duration = Duration::from_millis(3);
 const RATIO: u32 = 4;
 /// Each sync moves the usual time by this fraction, so that under load it takes a minute to double.
 const DRIFT: u32 = 1 << 14;
-/// A disk is compared with others by this many of its last syncs, as far as they are recent.
-const KEPT: usize = 15;
-const RECENT: Duration = Duration::from_secs(5);
+/// Disks are compared by their syncs during this time.
+const WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct SyncTimes {
-    /// When each of the last syncs ended, and how long it took.
+    /// When each sync in the last [`WINDOW`] ended, and how long it took.
     last: VecDeque<(Time, Duration)>,
+    /// When the sync that is under way began.
+    began: Option<Time>,
     /// It steps towards each sync's time, and so settles at their median.
     usual: Duration,
 }
 
 impl SyncTimes {
+    pub(crate) fn begin(&mut self, now: Time) {
+        self.began = Some(now);
+    }
+
     /// Says whether the sync stands out as slow for this disk.
-    pub(crate) fn note(&mut self, took: Duration, ended: Time) -> bool {
-        if self.last.len() == KEPT {
-            self.last.pop_front();
-        }
-        self.last.push_back((ended, took));
+    pub(crate) fn end(&mut self, now: Time) -> bool {
+        let took = now - self.began.take().expect("the sync was begun");
+        self.last.drain(..self.last.partition_point(|(ended, _)| *ended + WINDOW <= now));
+        self.last.push_back((now, took));
         let usual = self.usual.max(NOTICEABLE / RATIO);
         self.usual = if took > usual { usual + usual / DRIFT } else { usual - usual / DRIFT };
         took > usual * RATIO
     }
 
-    /// The median time of the recent syncs, if there were any.
-    pub(crate) fn recent(&self, now: Time) -> Option<Duration> {
-        let recent = self.last.iter().filter(|(ended, _)| now < *ended + RECENT);
-        let mut times: Vec<_> = recent.map(|(_, time)| *time).collect();
-        times.sort();
-        times.get(times.len() / 2).copied()
+    /// How long the sync takes that a write meets, if there were any of late.
+    ///
+    /// It is the mean weighted by duration, since more writes arrive during a long sync. A throttled
+    /// disk runs in bursts, with many quick syncs between long stalls, and a median would miss that.
+    /// The sync under way counts too, so that a stall shows before it is over.
+    pub(crate) fn latency(&self, now: Time) -> Option<Duration> {
+        let ended = self.last.iter().filter(|(ended, _)| now < *ended + WINDOW);
+        let unfinished = self.began.map(|began| now.saturating_sub(began));
+        let times = ended.map(|(_, took)| *took).chain(unfinished).map(|took| took.as_secs_f64());
+        let (sum, squares) = times.fold((0.0, 0.0), |(sum, squares), t| (sum + t, squares + t * t));
+        (sum > 0.0).then(|| Duration::from_secs_f64(squares / sum))
     }
 }
 
@@ -48,12 +57,44 @@ impl SyncTimes {
 mod tests {
     use super::*;
 
+    /// Syncs one after another.
+    #[derive(Default)]
+    struct Disk {
+        times: SyncTimes,
+        now: Time,
+    }
+
+    impl Disk {
+        fn sync(&mut self, ms: u64) -> bool {
+            self.times.begin(self.now);
+            self.now += Duration::from_millis(ms);
+            self.times.end(self.now)
+        }
+
+        fn latency_ms(&self) -> Option<u128> {
+            self.times.latency(self.now).map(|latency| latency.as_millis())
+        }
+    }
+
     #[test]
     fn only_a_sync_that_is_slow_for_this_disk_stands_out() {
-        let mut times = SyncTimes::default();
-        let mut stands_out = |ms| times.note(Duration::from_millis(ms), Time::ZERO);
+        let mut disk = Disk::default();
+        let mut stands_out = |ms| disk.sync(ms);
         assert!(!stands_out(2) && stands_out(10));
         (0..4 * DRIFT).for_each(|_| _ = stands_out(10));
         assert!(!stands_out(30) && stands_out(50));
+    }
+
+    #[test]
+    fn a_stall_is_not_hidden_by_quick_syncs_or_by_being_unfinished() {
+        let mut disk = Disk::default();
+        disk.sync(900);
+        (0..100).for_each(|_| _ = disk.sync(1));
+        assert_eq!(disk.latency_ms(), Some(810));
+        disk.now += WINDOW;
+        assert_eq!(disk.latency_ms(), None);
+        disk.times.begin(disk.now);
+        disk.now += Duration::from_secs(2);
+        assert_eq!(disk.latency_ms(), Some(2000));
     }
 }

@@ -21,12 +21,13 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
     let outcome: Result<(), DiskError> = jobs.into_iter().try_for_each(|job| {
         match job {
             Job::Append(batches) => {
-                let began = clock::now();
+                shared.disk.syncs.lock().begin(clock::now());
                 writer.append(&batches)?;
-                let (ended, end) = (clock::now(), writer.end().position);
+                let stands_out = shared.disk.syncs.lock().end(clock::now());
+                let end = writer.end().position;
                 replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
                 shared.tail.synced(end);
-                if shared.disk.syncs.lock().note(ended - began, ended) {
+                if stands_out {
                     shared.driver.lock().store.make_way_for_log();
                 }
             }
