@@ -52,6 +52,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is behind", see: A backup lags }
 
+      - alert: AbreastClockSkew
+        expr: abs(abreast_clock_skew_seconds) > 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.instance }} differs from the cluster's", see: A clock is wrong }
+
       - alert: AbreastNotCompared
         expr: >
           rate(abreast_readable_position[10m]) > 1

@@ -13,6 +13,8 @@ use crate::target::Target;
 
 /// Under load some batch is always being replayed. Only a slow one is worth a line.
 const NOTABLE_HOLDUP_MS: u64 = 100;
+/// How long the cluster may take to carry out an order.
+const ORDER_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -44,6 +46,10 @@ pub(crate) enum Command {
         /// The member.
         name: String,
     },
+    /// Takes the cluster's clock back to the nodes' clocks, after most of those were ahead.
+    ///
+    /// No expired key comes back, and every other keeps the time that it has left to live.
+    ResetClock(Target),
     /// Goes on without nodes that will not come back, though they may hold acknowledged writes.
     AcceptLoss {
         #[command(flatten)]
@@ -94,7 +100,7 @@ impl Target {
 
     /// Has the cluster do something, and says `done`.
     fn order(&self, words: &[&str], done: &str) -> anyhow::Result<()> {
-        self.ask::<()>(words, Some(Duration::from_secs(120)))?;
+        self.ask::<()>(words, Some(ORDER_LIMIT))?;
         println!("{done}");
         Ok(())
     }
@@ -121,6 +127,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             node.order(&["MEMBER-REMOVE", &name], "Removed.")?;
         }
         Command::Rebuild { node, name } => node.order(&["REBUILD", &name], "Rebuilding.")?,
+        Command::ResetClock(node) => match node.ask(&["RESET-CLOCK"], Some(ORDER_LIMIT))? {
+            true => println!("The cluster's clock is back with the nodes' clocks."),
+            false => println!("Nothing was done: the cluster's clock is not ahead of most nodes'."),
+        },
         Command::AcceptLoss { node, yes } => {
             print_report(&node.report()?);
             println!(
@@ -138,7 +148,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn print_report(Report { cluster, store }: &Report) {
     let heading =
-        ["NODE", "ADDRESS", "ROLE", "EPOCH", "DURABLE", "COMMITTED", "READABLE", "LAG", ""];
+        ["NODE", "ADDRESS", "ROLE", "EPOCH", "DURABLE", "COMMITTED", "READABLE", "LAG", "SKEW", ""];
     let rows: Vec<_> =
         [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row)).collect();
     for row in &rows {
@@ -173,7 +183,7 @@ fn holdup(member: &MemberStatus) -> Option<String> {
     ))
 }
 
-fn row(member: &MemberStatus) -> [String; 9] {
+fn row(member: &MemberStatus) -> [String; 10] {
     let notes = [
         (!member.reachable, "unreachable"),
         (!member.in_sync_set, "outside the sync set"),
@@ -192,6 +202,7 @@ fn row(member: &MemberStatus) -> [String; 9] {
         member.committed.to_string(),
         member.readable.to_string(),
         or_dash(member.lag_ms.map(|lag| format!("{lag} ms"))),
+        or_dash(member.clock_skew_ms.map(|skew| format!("{skew} ms"))),
         notes.join(", "),
     ]
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, Epoch, EpochId, Mark, Position};
+use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
     CommandError, Envelope, Input, LogId, Name, Output, StoreHealth, StreamId, Time, Timing,
 };
@@ -22,7 +22,7 @@ use crate::relay::routes::Routes;
 use crate::room::RoomFor;
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{clock, shipping, transfer};
+use crate::{Service, clock, shipping, transfer};
 
 /// Ticks between two looks at the whole cluster.
 const TICKS_PER_REVIEW: u64 = 5;
@@ -198,7 +198,9 @@ impl Driver {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
         let end = Mark { epoch_id, ..self.end };
-        self.leadership = Some(Leadership::begin(end, epoch, shared.options.tuning));
+        self.update_clock(shared);
+        self.leadership =
+            Some(Leadership::begin(end, epoch, shared.options.tuning, Arc::clone(&shared.clock)));
         shared.disk.wake_sealer();
     }
 
@@ -210,8 +212,31 @@ impl Driver {
         assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");
         tracing::info!(epoch = %self.end.epoch, "serving as primary");
         let (services, room) = (&shared.outlets.services, self.room(shared));
-        let service = services.lead(&self.store, &leadership.sequencer, until, room);
+        let service = services.lead(&self.store, &shared.clock, &leadership.sequencer, until, room);
         self.leadership.as_mut().expect("it is still the leader").service = Some(service);
+    }
+
+    /// Logs a clock offset that takes up the cluster clock's lead, if it has one, and says where.
+    pub(crate) fn reset_clock(
+        &mut self,
+        shared: &Shared,
+    ) -> Result<(Arc<Service>, Option<Position>), CommandError> {
+        let leadership = self.leadership.as_ref().ok_or(CommandError::NotPrimary)?;
+        let service = leadership.service.clone().filter(|service| service.may_read().is_ok());
+        let service = service.ok_or(CommandError::NotPrimary)?;
+        let Some(excess_ms) = shared.clock.excess_ms() else { return Ok((service, None)) };
+        let draft =
+            Draft::set_clock_offset(shared.clock.now_ms(), self.end.clock_offset_ms + excess_ms);
+        let slot = leadership.sequencer.append(draft).map_err(|_| CommandError::NotPrimary)?;
+        tracing::warn!(excess_ms, position = %slot.position, "taking the time of day back");
+        self.seal_and_log(shared);
+        self.update_clock(shared);
+        Ok((service, Some(slot.position)))
+    }
+
+    fn update_clock(&self, shared: &Shared) {
+        let is_primary = self.leadership.as_ref().is_some_and(|l| l.service.is_some());
+        shared.clock.note_log(self.end, is_primary);
     }
 
     /// A write needs room here and on a backup.
@@ -236,7 +261,7 @@ impl Driver {
         let is_primary = self.leadership.as_ref().is_some_and(|l| l.service.is_some());
         match fresh {
             Some(_) if is_primary => {}
-            Some(time) => shared.outlets.services.follow(&self.store, time),
+            Some(time) => shared.outlets.services.follow(&self.store, &shared.clock, time),
             None => shared.outlets.services.withdraw(),
         }
     }
@@ -256,6 +281,7 @@ impl Driver {
     }
 
     fn tick(&mut self, shared: &Arc<Shared>) {
+        self.update_clock(shared);
         let readable = Input::Readable(self.store.readable().position);
         let failure = shared.has_failed().then_some(Input::DiskFailed);
         for input in failure.into_iter().chain([readable, Input::Tick]) {

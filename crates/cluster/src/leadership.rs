@@ -8,7 +8,7 @@ use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Seque
 use abreast_replication::Time;
 
 use crate::room::RoomFor;
-use crate::{Service, Tuning, clock};
+use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while any key has a deadline.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
@@ -29,6 +29,7 @@ pub(crate) struct Leadership {
     pub(crate) sequencer: Arc<Sequencer>,
     /// From the first lease on. Before that, commits are replayed as on a backup.
     pub(crate) service: Option<Arc<Service>>,
+    cluster_clock: Arc<ClusterClock>,
     closed: bool,
     /// Batches sealed since the first lease and not yet committed, and their size.
     uncommitted: VecDeque<BatchHeader>,
@@ -52,12 +53,20 @@ pub(crate) struct Leadership {
 
 impl Leadership {
     /// Appends the epoch's first record. It is a checkpoint, since nobody knows how overdue one is.
-    pub(crate) fn begin(end: Mark, epoch: Epoch, tuning: Tuning) -> Self {
+    pub(crate) fn begin(
+        end: Mark,
+        epoch: Epoch,
+        tuning: Tuning,
+        cluster_clock: Arc<ClusterClock>,
+    ) -> Self {
         let sequencer = Arc::new(Sequencer::new(end, epoch));
-        sequencer.append(Draft::tick(clock::wall_ms())).expect("a new sequencer takes a tick");
+        sequencer
+            .append(Draft::tick(cluster_clock.now_ms()))
+            .expect("a new sequencer takes a tick");
         Self {
             sequencer,
             service: None,
+            cluster_clock,
             closed: false,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -126,7 +135,9 @@ impl Leadership {
             let wanted =
                 self.due != Point::Plain || idle && self.sequencer.end().totals.expiring > 0;
             if wanted && !self.has_unsealed() {
-                self.sequencer.append(Draft::tick(clock::wall_ms())).expect("it is open");
+                self.sequencer
+                    .append(Draft::tick(self.cluster_clock.now_ms()))
+                    .expect("it is open");
             }
         }
         let batches = self.sequencer.seal(self.due);
@@ -221,7 +232,15 @@ mod tests {
 
     #[test]
     fn a_batch_that_is_being_packed_reaches_the_log_once_and_in_its_own_epoch() {
-        let begin = |epoch| Leadership::begin(Mark::default(), Epoch(epoch), Tuning::default());
+        let cluster_clock = Arc::new(ClusterClock::new(Mark::default()));
+        let begin = |epoch| {
+            Leadership::begin(
+                Mark::default(),
+                Epoch(epoch),
+                Tuning::default(),
+                cluster_clock.clone(),
+            )
+        };
         let (mut leadership, mut next) = (begin(1), begin(2));
         let with_sealer = leadership.seal(clock::now());
         leadership.sequencer.append(Draft::tick(0)).unwrap();

@@ -71,7 +71,7 @@ mod writing;
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use backup::{Backup, BackupError, Manifest, restore};
-pub use clock::wall_ms;
+pub use clock::{ClusterClock, wall_ms};
 pub use coordination::init;
 pub use digests::DigestCheck;
 pub use error::{Error, RequestError};

@@ -22,7 +22,9 @@ use crate::requests::{self, Request};
 use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
-use crate::{CommandError, Error, Options, RequestError, Secret, Service, Status, Verification};
+use crate::{
+    ClusterClock, CommandError, Error, Options, RequestError, Secret, Service, Status, Verification,
+};
 use crate::{callers, chores, clock, coordination, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
@@ -90,6 +92,7 @@ impl Node {
             },
             hash_secret,
             folder,
+            clock: Arc::new(ClusterClock::new(writer.end())),
             launcher: Launcher::start(Arc::clone(&outlets)),
             replayer: Replayer::new(
                 Arc::clone(&tail),
@@ -134,6 +137,11 @@ impl Node {
         self.shared.outlets.services.changes.subscribe()
     }
 
+    /// The time that keys expire by.
+    pub fn clock(&self) -> &ClusterClock {
+        &self.shared.clock
+    }
+
     /// The cluster as this node sees it. It does no I/O.
     pub fn status(&self) -> Status {
         Status::gather(&self.shared)
@@ -173,6 +181,12 @@ impl Node {
     pub async fn accept_loss(&self) -> Result<(), RequestError> {
         let request = Request::Command(Command::AcceptLoss);
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
+    }
+
+    /// Takes the cluster's time of day back to that of most nodes' clocks, if it is ahead of them,
+    /// and says whether it was. Every key keeps the time that it has left to live.
+    pub async fn reset_clock(&self) -> Result<bool, RequestError> {
+        Ok(requests::ask_primary(&self.shared, Request::ResetClock).await?.is_some())
     }
 
     /// Declares a member's data wrong, so that it is replaced by a copy of the primary's. Its old

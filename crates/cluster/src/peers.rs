@@ -13,6 +13,7 @@ use abreast_replication::{Config, Envelope, Input, Name};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use crate::clock::Reading;
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::room::Room;
@@ -24,7 +25,10 @@ use crate::worker::Worker;
 const OUTBOX_SIZE: usize = 1024;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
-/// What travels on a control connection.
+/// What travels on a control connection. Leases and freshness are granted by notes, so a node that
+/// gets either has just checked its cluster clock against another node's.
+pub(crate) type Stamped = (Reading, Note);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     Protocol(Envelope),
@@ -115,7 +119,7 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
         let error = match to.call(shared, Purpose::Control).await {
             Ok(link) => {
                 last_error = None;
-                send_notes(link, &mut notes).await
+                send_notes(shared, link, &mut notes).await
             }
             Err(error) => error,
         };
@@ -128,10 +132,14 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
     }
 }
 
-async fn send_notes(mut link: Link, notes: &mut mpsc::Receiver<Note>) -> io::Error {
+async fn send_notes(
+    shared: &Shared,
+    mut link: Link,
+    notes: &mut mpsc::Receiver<Note>,
+) -> io::Error {
     loop {
         let outcome = tokio::select! {
-            Some(note) = notes.recv() => link.sender.send(&note).await,
+            Some(note) = notes.recv() => link.sender.send(&(shared.clock.reading(), note)).await,
             // Nothing comes back. Listening shows at once that the peer has died.
             closed = link.receiver.receive::<()>() => closed,
         };
@@ -147,7 +155,9 @@ pub(crate) async fn receive_notes(
     mut link: Link,
 ) -> io::Result<()> {
     loop {
-        match link.receiver.receive().await? {
+        let (reading, note): Stamped = link.receiver.receive().await?;
+        shared.clock.hear(from, reading);
+        match note {
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::Bulletin { remarks, digests } => {
                 if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {

@@ -32,9 +32,11 @@ pub(crate) enum Request {
     Judge(StoreHealth),
     /// Try out this node's disk. It is unfinished if the syncs take longer than this.
     ProbeDisk(Duration),
+    /// To the primary: raise the log's clock offset by the cluster clock's lead.
+    ResetClock,
 }
 
-/// With the position of the point, for [`Request::Verify`].
+/// With the position of the record, if the request logged one.
 type Reply = Result<Option<Position>, CommandError>;
 
 /// Every member's digest of its whole state at one position.
@@ -134,6 +136,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             shared.outlets.digests.lock().expect_whole(driver.end.position);
             Ok(Some(driver.end.position))
         }),
+        Request::ResetClock => reset_clock(shared).await,
         Request::Judge(health) => {
             let shared = Arc::clone(shared);
             let judge = move || {
@@ -147,6 +150,18 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             Ok(latency) if latency <= limit => Ok(None),
             _ => Err(CommandError::Unfinished),
         },
+    }
+}
+
+/// Answers once the new offset is committed, since until then a failover could undo it.
+async fn reset_clock(shared: &Arc<Shared>) -> Reply {
+    let (service, position) = shared.drive(|driver| driver.reset_clock(shared))?;
+    let Some(position) = position else { return Ok(None) };
+    let mut progress = service.progress();
+    let settled = progress.wait_for(|progress| progress.readable >= position || progress.ended);
+    match tokio::time::timeout(shared.options.tuning.timing.patience, settled).await {
+        Ok(Ok(progress)) if progress.readable >= position => Ok(Some(position)),
+        _ => Err(CommandError::Unfinished),
     }
 }
 

@@ -11,8 +11,8 @@ use abreast_store::Store;
 use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
-use crate::clock;
 use crate::room::RoomFor;
+use crate::{ClusterClock, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
@@ -54,6 +54,8 @@ pub struct Progress {
 pub struct Service {
     /// The data.
     pub store: Arc<Store>,
+    /// The time that keys expire by.
+    pub clock: Arc<ClusterClock>,
     /// Where writes go, on the primary.
     pub sequencer: Option<Arc<Sequencer>>,
     /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
@@ -173,18 +175,19 @@ impl Services {
     pub(crate) fn lead(
         &self,
         store: &Arc<Store>,
+        clock: &Arc<ClusterClock>,
         sequencer: &Arc<Sequencer>,
         until: Time,
         room: RoomFor,
     ) -> Arc<Service> {
-        self.begin(store, Some(Arc::clone(sequencer)), until, room)
+        self.begin(store, clock, Some(Arc::clone(sequencer)), until, room)
     }
 
     /// Serves as a backup that was up to date at `fresh`, going on with that service if it has one.
-    pub(crate) fn follow(&self, store: &Arc<Store>, fresh: Time) {
+    pub(crate) fn follow(&self, store: &Arc<Store>, clock: &Arc<ClusterClock>, fresh: Time) {
         match &*self.current.load() {
             Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
-            _ => drop(self.begin(store, None, fresh + MAX_LAG, RoomFor::Nothing)),
+            _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, RoomFor::Nothing)),
         }
     }
 
@@ -202,6 +205,7 @@ impl Services {
     fn begin(
         &self,
         store: &Arc<Store>,
+        clock: &Arc<ClusterClock>,
         sequencer: Option<Arc<Sequencer>>,
         until: Time,
         room: RoomFor,
@@ -209,6 +213,7 @@ impl Services {
         let progress = Progress { readable: store.readable().position, ended: false };
         let service = Arc::new(Service {
             store: Arc::clone(store),
+            clock: Arc::clone(clock),
             read_only: sequencer.is_none().into(),
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),

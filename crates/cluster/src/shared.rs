@@ -19,7 +19,7 @@ use crate::room::Room;
 use crate::tail::Tail;
 use crate::transfer::Snag;
 use crate::worker::{Launcher, Worker};
-use crate::{Error, Options, clock};
+use crate::{ClusterClock, Error, Options, clock};
 
 pub(crate) struct Shared {
     pub(crate) name: Name,
@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     pub(crate) identity: Identity,
     pub(crate) hash_secret: HashSecret,
     pub(crate) folder: Folder,
+    pub(crate) clock: Arc<ClusterClock>,
     pub(crate) outlets: Arc<Outlets>,
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,

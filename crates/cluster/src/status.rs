@@ -60,6 +60,8 @@ pub struct MemberStatus {
     pub readable: Position,
     /// How long ago it was last known to be up to date. None if it is loading or unreachable.
     pub lag_ms: Option<u64>,
+    /// How far its wall clock is ahead of the cluster clock. None unless it is in touch with others.
+    pub clock_skew_ms: Option<i64>,
     /// The batch that its readable position is waiting for.
     pub holdup: Option<Holdup>,
     /// Whether its checkpoints are so far behind that replay, or writing, waits for them.
@@ -99,14 +101,19 @@ impl Status {
         let driver = shared.driver.lock();
         let seen = driver.machine.status();
         let members = seen.config.iter().flat_map(|config| &config.members);
+        let members: Vec<_> =
+            members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
+        let skews: Vec<_> =
+            members.iter().filter_map(|m| Some((&*m.name, m.clock_skew_ms?))).collect();
+        let troubles = [troubles(&driver, &seen, &own), clock::troubles(&skews)].concat();
         Self {
             name: shared.name.to_string(),
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
             primary: seen.primary.map(|name| name.to_string()),
             leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
-            members: members.map(|member| describe(shared, &driver, &seen, member, &own)).collect(),
+            members,
             failovers: driver.failovers.recent.iter().cloned().collect(),
-            troubles: troubles(&driver, &seen, &own),
+            troubles,
             throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
             log_bytes,
         }
@@ -154,6 +161,7 @@ fn describe(
         committed: report.map(|r| r.committed).unwrap_or_default(),
         readable: readable.unwrap_or_default(),
         lag_ms: report.and_then(|r| r.lag).filter(|_| reachable).map(|lag| lag.as_millis() as u64),
+        clock_skew_ms: shared.clock.skew_ms(Some(name).filter(|name| *name != shared.name)),
         holdup: remarks.holdup.filter(|_| reachable),
         congested: remarks.congested && reachable,
         rebuilding: report.is_some_and(|r| r.rebuilding),

@@ -235,7 +235,7 @@ const CONNECTION: &[Command] = &[
     server("select", 2, "Chooses database 0, the only one."),
     server("sentinel", -2, "Finds the primary and the backups, as Redis Sentinel does."),
     server("subscribe", -2, "Listens for Sentinel's news of a failover."),
-    server("time", 1, "Gives the node's time."),
+    server("time", 1, "Gives the time of day by the cluster clock."),
     server("unsubscribe", -1, "Stops listening."),
 ];
 

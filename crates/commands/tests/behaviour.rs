@@ -54,6 +54,17 @@ fn deadlines_are_set_kept_and_dropped() {
 }
 
 #[test]
+fn a_clock_offset_moves_times_of_day_and_not_times_to_live() {
+    let mut local = Local::default();
+    local.map.now_ms = 1_000_000;
+    check(&mut local, &[("set old v px 500", "OK")]);
+    local.map.clock_offset_ms = 900_000;
+    check(&mut local, &[("pttl old", "500"), ("pexpiretime old", "100500")]);
+    check(&mut local, &[("set new v exat 103", "OK"), ("ttl new", "3"), ("expiretime new", "103")]);
+    check(&mut local, &[("pexpireat new 100000", "1"), ("exists new", "0")]);
+}
+
+#[test]
 fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
     let mut local = collections(100);
     for key in ["h", "s", "z", "l"] {

@@ -10,7 +10,7 @@
 //! | 4 | length of the body when it is unpacked |
 //! | 4 | number of records |
 //! | 3 × 2 | the [`Point`], and the start and end of its [`Slice`] |
-//! | 6 × 8 + 2 | the end's [`Mark`] |
+//! | 7 × 8 + 2 | the end's [`Mark`] |
 //! | the body | each record after its length; if it is shorter than that, as Zstandard frames |
 
 use std::cell::RefCell;
@@ -95,7 +95,7 @@ pub struct BatchHeader {
 
 impl BatchHeader {
     /// The encoded size in bytes.
-    pub const SIZE: usize = 80;
+    pub const SIZE: usize = 88;
 
     /// Reads and checks the header at the front of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, BatchError> {

@@ -23,5 +23,5 @@ pub use disk::{DiskError, History, Log, Writer};
 pub use packing::{Packer, pack, unpack};
 pub use position::{Epoch, EpochId, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};
-pub use sequencer::{Draft, Refusal, Sequencer, Slot};
+pub use sequencer::{ClockOffset, Draft, Refusal, Sequencer, Slot};
 pub use slice::Slice;

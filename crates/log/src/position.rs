@@ -90,7 +90,7 @@ impl Add for Totals {
 pub struct Mark {
     /// The last record.
     pub position: Position,
-    /// The log's time, in milliseconds since 1970. It never goes back.
+    /// The log's time, in milliseconds, which deadlines are stored in. It never goes back.
     pub time_ms: u64,
     /// The store's counts after that record.
     pub totals: Totals,
@@ -98,6 +98,9 @@ pub struct Mark {
     pub epoch: Epoch,
     /// Which history that epoch belongs to.
     pub epoch_id: EpochId,
+    /// The log's time less the time since 1970. It is 0 unless an operator has had to take the time
+    /// of day back, which cannot be done to the log's time without reviving expired keys.
+    pub clock_offset_ms: u64,
     /// Where the next [`Slice`](crate::Slice) of the scrub begins. Being in the log and in every
     /// checkpoint, the scrub keeps its place across elections and restarts.
     pub scrub_cursor: u16,
@@ -112,6 +115,7 @@ impl Mark {
         out.put_i64_le(self.totals.expiring);
         out.put_u64_le(self.epoch.0);
         out.put_u64_le(self.epoch_id.0);
+        out.put_u64_le(self.clock_offset_ms);
         out.put_u16_le(self.scrub_cursor);
     }
 
@@ -122,6 +126,7 @@ impl Mark {
             totals: Totals { keys: bytes.get_i64_le(), expiring: bytes.get_i64_le() },
             epoch: Epoch(bytes.get_u64_le()),
             epoch_id: EpochId(bytes.get_u64_le()),
+            clock_offset_ms: bytes.get_u64_le(),
             scrub_cursor: bytes.get_u16_le(),
         }
     }

@@ -30,13 +30,38 @@ pub struct Draft<'a> {
     pub time_ms: u64,
     /// The earliest deadline that it took to lie in the future.
     pub valid_before_ms: u64,
+    /// What it has to do with [`Mark::clock_offset_ms`].
+    pub clock_offset: ClockOffset,
+}
+
+/// How a record stands to the log's clock offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockOffset {
+    /// It is valid under any.
+    Any,
+    /// It converted times of day with this one, and is outdated under another.
+    Assumed(u64),
+    /// It changes the offset to this.
+    Set(u64),
 }
 
 impl Draft<'_> {
     /// A record with no writes, which only moves the log's time on.
     pub fn tick(time_ms: u64) -> Self {
         let (record, change) = Default::default();
-        Self { record, change, time_ms, valid_before_ms: u64::MAX }
+        Self { record, change, time_ms, valid_before_ms: u64::MAX, clock_offset: ClockOffset::Any }
+    }
+
+    /// A tick that also changes the log's clock offset.
+    pub fn set_clock_offset(time_ms: u64, offset_ms: u64) -> Self {
+        Self { clock_offset: ClockOffset::Set(offset_ms), ..Self::tick(time_ms) }
+    }
+
+    /// Whether what it assumed about time is no longer true in a log that ends at `end`.
+    #[inline]
+    fn is_outdated(&self, end: &Mark) -> bool {
+        end.time_ms >= self.valid_before_ms
+            || matches!(self.clock_offset, ClockOffset::Assumed(ms) if ms != end.clock_offset_ms)
     }
 }
 
@@ -58,7 +83,8 @@ pub enum Refusal {
     /// The record is over [`MAX_RECORD_BYTES`].
     #[error("a transaction may write at most 64 MiB")]
     TooLarge,
-    /// A key that the transaction saw alive has expired by the log's time. Run it again.
+    /// A key that the transaction saw alive has expired by the log's time, or the clock offset has
+    /// changed. Run it again.
     #[error("a key expired while the transaction ran")]
     Outdated,
 }
@@ -158,9 +184,9 @@ impl Sequencer {
     }
 
     /// The position that a transaction which wrote nothing has read at.
-    pub fn observe(&self, valid_before_ms: u64) -> Result<Position, Refusal> {
+    pub fn observe(&self, draft: Draft<'_>) -> Result<Position, Refusal> {
         let end = self.end();
-        if end.time_ms < valid_before_ms { Ok(end.position) } else { Err(Refusal::Outdated) }
+        if draft.is_outdated(&end) { Err(Refusal::Outdated) } else { Ok(end.position) }
     }
 
     /// The last position given out, whether or not it is sealed.
@@ -216,7 +242,7 @@ impl Sequencer {
 impl Head {
     #[inline]
     fn advance(&mut self, draft: &Draft<'_>) -> Result<Slot, Refusal> {
-        if self.end.time_ms >= draft.valid_before_ms {
+        if draft.is_outdated(&self.end) {
             return Err(Refusal::Outdated);
         }
         if BatchHeader::SIZE + self.open_bytes as usize >= Batch::FULL_SIZE {
@@ -226,6 +252,9 @@ impl Head {
         end.position = end.position.next();
         end.time_ms = end.time_ms.max(draft.time_ms);
         end.totals = end.totals + draft.change;
+        if let ClockOffset::Set(offset_ms) = draft.clock_offset {
+            end.clock_offset_ms = offset_ms;
+        }
         let batch_first = Position(end.position.0 - u64::from(*open_records));
         *open_records += 1;
         *open_bytes += (varint::MAX_SIZE + draft.record.size()) as u32;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use abreast_log::{Batch, Draft, Epoch, Mark, Point, RecordBuilder, Sequencer, Totals, Write};
+use abreast_log::{
+    Batch, ClockOffset, Draft, Epoch, Mark, Point, RecordBuilder, Refusal, Sequencer, Totals, Write,
+};
 
 /// More than there are trays.
 const THREADS: u64 = 40;
@@ -45,4 +47,18 @@ fn every_record_is_sealed_at_the_slot_that_it_was_given() {
     }
     assert_eq!(end.position.0, THREADS * RECORDS_EACH);
     assert!(sealed == given);
+}
+
+#[test]
+fn the_clock_offset_changes_at_one_position_and_outdates_what_assumed_another() {
+    let sequencer = Sequencer::new(Mark::default(), Epoch(1));
+    let assuming = |ms| Draft { clock_offset: ClockOffset::Assumed(ms), ..Draft::tick(0) };
+    let sealed_offset = || sequencer.seal(Point::Plain)[0].end().clock_offset_ms;
+    sequencer.append(assuming(0)).unwrap();
+    assert_eq!(sealed_offset(), 0);
+    sequencer.append(Draft::set_clock_offset(0, 7)).unwrap();
+    assert_eq!(sequencer.append(assuming(0)), Err(Refusal::Outdated));
+    assert_eq!(sequencer.observe(assuming(0)), Err(Refusal::Outdated));
+    sequencer.append(assuming(7)).unwrap();
+    assert_eq!(sealed_offset(), 7);
 }

@@ -59,6 +59,10 @@ impl Scrape {
         if let Some(lag) = own.lag_ms {
             out.seconds("lag_seconds", "Since this node was last known to be up to date", lag)?;
         }
+        if let Some(skew_ms) = own.clock_skew_ms {
+            let help = "How far this node's clock is ahead of the cluster's";
+            out.add("clock_skew_seconds", help, ConstGauge::new(skew_ms as f64 / 1000.0))?;
+        }
         let held = own.holdup.map_or(0, |holdup| holdup.waiting_ms);
         out.seconds("replay_holdup_seconds", "The age of the oldest batch in replay", held)?;
         out.flag("rebuilding", "Whether it is copying another node's data", own.rebuilding)?;

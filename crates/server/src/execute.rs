@@ -5,7 +5,7 @@
 //! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
 
 use abreast_budget::OverBudget;
-use abreast_cluster::{Service, Unavailable, wall_ms};
+use abreast_cluster::{Service, Unavailable};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Pace, Scope, Store, Transaction, Versioned};
@@ -17,7 +17,7 @@ use crate::errors;
 /// it. If that happens this often, it will go on happening.
 const PATIENT_ATTEMPTS: usize = 4;
 
-/// A read is refused rather than show a key that expired longer ago than this, by this node's clock.
+/// A read is refused rather than show a key that expired longer ago than this, by the cluster clock.
 const MAX_OVERDUE_MS: u64 = 2000;
 
 /// Something atomic to do with the data. It may be run more than once.
@@ -70,7 +70,7 @@ pub(crate) fn execute(
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Outcome {
-    let start = reply.mark();
+    let (start, now_ms) = (reply.mark(), || service.clock.now_ms());
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
         match admit(job, service) {
@@ -80,9 +80,9 @@ pub(crate) fn execute(
         }
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
-                transact(job, &service.store, sequencer, pace, reply)
+                transact(job, &service.store, sequencer, now_ms, pace, reply)
             }
-            sequencer => read(job, &service.store, sequencer.as_deref(), pace, reply),
+            sequencer => read(job, &service.store, sequencer.as_deref(), now_ms, pace, reply),
         };
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
@@ -114,23 +114,24 @@ fn read(
     job: &mut impl Job,
     store: &Store,
     sequencer: Option<&Sequencer>,
+    now_ms: impl Fn() -> u64 + Copy,
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome, Interrupted> {
     let (start, mut snapshot) = (reply.mark(), store.snapshot(pace));
     // A slow read is judged by when it began.
-    let began_ms = (pace == Pace::Patient).then(wall_ms);
+    let began_ms = (pace == Pace::Patient).then(now_ms);
     job.run(&mut snapshot, reply)?;
     if let Some(sequencer) = sequencer
-        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= wall_ms())
+        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
         && !job.scope(store).is_everything()
     {
         drop(snapshot);
         reply.rewind(start);
-        return transact(job, store, sequencer, pace, reply);
+        return transact(job, store, sequencer, now_ms, pace, reply);
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
-    let overdue_ms = |deadline| began_ms.unwrap_or_else(wall_ms).saturating_sub(deadline);
+    let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
@@ -141,6 +142,7 @@ fn transact<J: Job>(
     job: &mut J,
     store: &Store,
     sequencer: &Sequencer,
+    now_ms: impl Fn() -> u64,
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome, Interrupted> {
@@ -151,12 +153,12 @@ fn transact<J: Job>(
     let start = reply.mark();
     let rehearse = |job: &mut J, reply: &mut Reply<'_>| {
         reply.rewind(start);
-        job.run(&mut store.rehearse(sequencer, wall_ms(), pace)?, reply)
+        job.run(&mut store.rehearse(sequencer, now_ms(), pace)?, reply)
     };
     let attempt = |job: &mut J, reply: &mut Reply<'_>, in_stages: bool| {
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
-        let mut transaction = store.begin(sequencer, scope, wall_ms(), pace)?;
+        let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
         job.run_in_stages(&mut transaction, reply).map(|()| transaction.commit())
     };
     let committed = match pace {
@@ -200,7 +202,7 @@ mod tests {
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
         // The fault tests allow a key to be seen for 3 s after its deadline.
-        let (mut set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), wall_ms() - 3001);
+        let (mut set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
         let mut transaction =
             store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
         set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
@@ -210,7 +212,9 @@ mod tests {
         let get = |key: &[u8], sequencer| {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-            match read(&mut single(&args), &store, sequencer, Pace::Patient, reply).unwrap() {
+            match read(&mut single(&args), &store, sequencer, || then + 3002, Pace::Patient, reply)
+                .unwrap()
+            {
                 Outcome::Refused(error) => error.to_owned(),
                 _ => String::from_utf8(out).unwrap(),
             }

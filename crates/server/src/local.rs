@@ -1,7 +1,7 @@
 //! Commands that are about the connection or the node, and not the data. They work whatever state
 //! the node is in, since clients send them to find out.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use abreast_commands::{Command, describe, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
@@ -31,7 +31,7 @@ impl Client {
                 Some(_) => reply.error("ERR DB index is out of range"),
                 None => reply.error(errors::NOT_AN_INTEGER),
             },
-            ("time", _) => time(reply),
+            ("time", _) => time(self.server.node.clock().time_of_day(), reply),
             ("wait" | "waitaof", numbers) => self.wait(numbers, reply),
             ("auth", words) => self.auth(words, reply),
             ("hello", options) => self.hello(options, reply),
@@ -111,8 +111,8 @@ impl Client {
     }
 }
 
-fn time(reply: &mut Reply<'_>) {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+/// `TIME` goes by the cluster clock, so that a deadline worked out from it means what it should.
+fn time(now: Duration, reply: &mut Reply<'_>) {
     reply.array(2);
     reply.bulk(now.as_secs().to_string());
     reply.bulk(now.subsec_micros().to_string());

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use abreast_budget::{Account, Budget};
-use abreast_cluster::{Service, wall_ms};
+use abreast_cluster::Service;
 use abreast_commands::{Access, Command};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Cold, Pace};
@@ -123,7 +123,7 @@ fn rehearse(
         if command.access == Access::Read {
             _ = command.run(&mut store.snapshot(pace), args, reply);
         } else if let Some(sequencer) = &service.sequencer
-            && let Ok(mut rehearsal) = store.rehearse(sequencer, wall_ms(), pace)
+            && let Ok(mut rehearsal) = store.rehearse(sequencer, service.clock.now_ms(), pace)
         {
             _ = command.run(&mut rehearsal, args, reply);
         }

@@ -57,8 +57,11 @@ pub trait View {
     /// What members are hashed with. It is the same on every node, and never changes.
     fn hash_secret(&self) -> &HashSecret;
 
-    /// The time, in milliseconds since 1970. It stands still for the life of the view.
+    /// The log's time, in milliseconds. It stands still for the life of the view.
     fn now_ms(&self) -> u64;
+
+    /// What to add to a time since 1970 to get the log's time. It is usually 0.
+    fn clock_offset_ms(&self) -> u64;
 
     /// Whether `deadline_ms <= now_ms()`. Judge a stored key's expiry only by this: a transaction
     /// notes the answer, and is run again if it is no longer true when it takes its position.

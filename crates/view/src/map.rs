@@ -14,6 +14,8 @@ pub struct MapView {
     pub objects: BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>>,
     /// What [`View::now_ms`] answers.
     pub now_ms: u64,
+    /// What [`View::clock_offset_ms`] answers.
+    pub clock_offset_ms: u64,
     /// What [`View::totals`] answers.
     pub totals: Totals,
 }
@@ -53,6 +55,10 @@ impl View for MapView {
 
     fn now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.clock_offset_ms
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {

@@ -4,6 +4,7 @@
 mod common;
 
 mod client_list;
+mod clocks;
 mod cold;
 mod connections;
 mod damage;

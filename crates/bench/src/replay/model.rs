@@ -77,6 +77,10 @@ impl View for Model {
         0
     }
 
+    fn clock_offset_ms(&self) -> u64 {
+        0
+    }
+
     fn has_passed(&mut self, _: u64) -> bool {
         false
     }

@@ -1,4 +1,4 @@
-//! Deadlines. They are stored as absolute times, whichever way they were given.
+//! Deadlines. They are stored in the log's time, whichever way they were given.
 
 use abreast_resp::Reply;
 use abreast_view::View;
@@ -21,7 +21,7 @@ impl Clock {
     pub(super) const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
     pub(super) const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
 
-    /// A `time` of at least `min` on this clock, in milliseconds since 1970.
+    /// A `time` of at least `min` on this clock, in the log's time.
     pub(super) fn deadline(
         self,
         view: &dyn View,
@@ -37,7 +37,7 @@ impl Clock {
     }
 
     fn origin_ms(self, view: &dyn View) -> i64 {
-        if self.from_now { view.now_ms() as i64 } else { 0 }
+        (if self.from_now { view.now_ms() } else { view.clock_offset_ms() }) as i64
     }
 
     fn set(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {

@@ -227,7 +227,7 @@ impl<'k> Entry<'k> {
     }
 }
 
-/// A key's stored deadline in milliseconds since 1970, even if it has passed.
+/// A key's stored deadline in the log's time, even if it has passed.
 pub fn deadline(view: &mut dyn View, key: &[u8]) -> Result<Option<u64>, Interrupted> {
     Ok(Entry::load_even_if_expired(view, key)?.deadline)
 }

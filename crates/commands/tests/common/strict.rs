@@ -68,6 +68,10 @@ impl View for StrictView<'_> {
         self.map.now_ms
     }
 
+    fn clock_offset_ms(&self) -> u64 {
+        self.map.clock_offset_ms
+    }
+
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
         self.map.has_passed(deadline_ms)
     }

@@ -46,6 +46,10 @@ impl View for Snapshot<'_> {
         self.end().time_ms
     }
 
+    fn clock_offset_ms(&self) -> u64 {
+        self.end().clock_offset_ms
+    }
+
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
         self.reader.has_passed(deadline_ms, self.now_ms())
     }

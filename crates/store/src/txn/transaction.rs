@@ -16,7 +16,7 @@
 
 use std::ops::ControlFlow;
 
-use abreast_log::{Draft, Position, Refusal, Sequencer, Totals};
+use abreast_log::{ClockOffset, Draft, Mark, Position, Refusal, Sequencer, Totals};
 use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
 use crate::cache::reader::{Pace, Reader, copy_out};
@@ -35,6 +35,7 @@ pub struct Transaction<'a> {
     /// What the writes do to the totals or, after a wipe, the totals themselves.
     change: Totals,
     now_ms: u64,
+    clock_offset_ms: u64,
 }
 
 impl<'a> Transaction<'a> {
@@ -53,13 +54,13 @@ impl<'a> Transaction<'a> {
             return Err(Interrupted);
         }
         let reader = Reader::new(store, locks, pace);
-        let log_time_ms = match pace {
-            Pace::Quick | Pace::Ahead => reader.prefix.end.time_ms,
-            Pace::Patient => sequencer.end().time_ms,
+        let Mark { time_ms, clock_offset_ms, .. } = match pace {
+            Pace::Quick | Pace::Ahead => reader.prefix.end,
+            Pace::Patient => sequencer.end(),
         };
         let (writes, change) = (Writes::take_spare(), Totals::default());
-        let now_ms = now_ms.max(log_time_ms);
-        Ok(Self { reader, sequencer, writes, change, now_ms })
+        let now_ms = now_ms.max(time_ms);
+        Ok(Self { reader, sequencer, writes, change, now_ms, clock_offset_ms })
     }
 
     /// Whether it has locked all its keys, as it has from the start unless it is
@@ -111,8 +112,11 @@ impl<'a> Transaction<'a> {
         assert!(locks.holds_all(), "a transaction locks all its keys before it commits");
         // A write that was over the memory budget has been dropped, so the others must be too.
         abreast_budget::check().map_err(|_| Refusal::TooLarge)?;
+        let clock_offset = ClockOffset::Assumed(self.clock_offset_ms);
+        let draft =
+            Draft { valid_before_ms: *valid_before_ms, clock_offset, ..Draft::tick(self.now_ms) };
         if self.writes.is_empty() {
-            return self.sequencer.observe(*valid_before_ms);
+            return self.sequencer.observe(draft);
         }
         self.writes.encode()?;
         let mut change = self.change;
@@ -120,9 +124,8 @@ impl<'a> Transaction<'a> {
             let Totals { keys, expiring } = self.sequencer.end().totals;
             change = change + Totals { keys: -keys, expiring: -expiring };
         }
-        let (record, time_ms) = (self.writes.record.record(), self.now_ms);
-        let draft = Draft { record, change, time_ms, valid_before_ms: *valid_before_ms };
-        let slot = self.sequencer.append(draft)?;
+        let record = self.writes.record.record();
+        let slot = self.sequencer.append(Draft { record, change, ..draft })?;
 
         // The record may be committed before this is done, but its readers wait for the locks.
         let position = slot.position;
@@ -151,6 +154,10 @@ impl View for Transaction<'_> {
 
     fn now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    fn clock_offset_ms(&self) -> u64 {
+        self.clock_offset_ms
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {

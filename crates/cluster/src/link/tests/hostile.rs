@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use tokio::net::TcpStream;
 
 use super::*;
-use crate::peers::Note;
+use crate::peers::Stamped;
 use crate::requests::Request;
 
 /// A certificate for 127.0.0.1 that signs itself, and trust in nothing else.
@@ -93,7 +93,7 @@ async fn no_frame_with_a_good_checksum_can_crash_a_decoder() {
         let mut receiver =
             Receiver { stream: Box::new(tokio::io::empty()), buffer, blocks: Blocks::default() };
         understood += u32::from(match rng.random_range(0..5) {
-            0 => receiver.receive::<Note>().await.is_ok(),
+            0 => receiver.receive::<Stamped>().await.is_ok(),
             1 => receiver.receive::<Envelope>().await.is_ok(),
             2 => receiver.receive::<Request>().await.is_ok(),
             3 => receiver.receive::<StreamId>().await.is_ok(),

@@ -1,9 +1,16 @@
-//! The two clocks.
+//! The machine's two clocks, and the cluster clock that keys expire by.
+
+mod agreement;
+mod cluster_clock;
 
 use std::time::{Duration, SystemTime};
 
 use abreast_replication::Time;
 use rustix::time::{ClockId, clock_gettime};
+
+pub(crate) use self::agreement::Reading;
+pub use self::cluster_clock::ClusterClock;
+pub(crate) use self::cluster_clock::troubles;
 
 /// For leases, freshness and timeouts. It counts suspension, so a machine that sleeps loses its lease.
 pub(crate) fn now() -> Time {
@@ -11,7 +18,7 @@ pub(crate) fn now() -> Time {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-/// Milliseconds since 1970, for expiry and for people. No promise depends on it.
+/// Milliseconds since 1970, by this machine. It is for people: expiry goes by [`ClusterClock`].
 pub fn wall_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -1,0 +1,221 @@
+//! Expiry on nodes whose wall clocks are wrong.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde_json::Value as Json;
+
+use crate::after;
+use crate::common::{Cluster, eventually, run, wait_until};
+
+const HOUR: i64 = 3600;
+const DAY: i64 = 24 * HOUR;
+/// Far more than any test takes, and far less than any clock is wrong by.
+const SLACK: i64 = 600;
+
+/// A cluster in which each node's wall clock can be set.
+struct Skewed(Cluster);
+
+impl Skewed {
+    /// Starts a node for each error, which is in seconds.
+    fn start(errors: &[i64]) -> Self {
+        let mut this = Self(Cluster::create(errors.len()));
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/contract/wrong_clock.c");
+        run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(this.path("shim.so")))
+            .success();
+        for (node, error) in errors.iter().enumerate() {
+            this.set(node, *error);
+            this.start_node(node);
+        }
+        this.0.wait_ready();
+        this
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.dir().join(name)
+    }
+
+    fn start_node(&mut self, node: usize) {
+        let variables = [("LD_PRELOAD", "shim.so"), ("CLOCK_ERROR", &format!("error{node}"))];
+        let variables =
+            variables.map(|(name, file)| (name.into(), self.path(file).display().to_string()));
+        self.0.environment = variables.into();
+        self.0.start_node(node);
+        self.0.environment.clear();
+    }
+
+    fn restart_all(&mut self) {
+        let nodes = self.0.running();
+        nodes.iter().for_each(|&node| self.0.kill(node));
+        nodes.iter().for_each(|&node| self.start_node(node));
+        self.0.wait_ready();
+    }
+
+    fn set(&self, node: usize, error: i64) {
+        std::os::unix::fs::symlink(error.to_string(), self.path("error.new")).unwrap();
+        std::fs::rename(self.path("error.new"), self.path(&format!("error{node}"))).unwrap();
+    }
+
+    /// Waits until `abreast status` shows these skews, in seconds.
+    #[track_caller]
+    fn await_skews(&self, expected: &[i64]) {
+        wait_until(&format!("the skews are {expected:?}"), || {
+            let status = self.0.admin("status", &["--json"]).success();
+            let status: Json = serde_json::from_str(&status).unwrap();
+            expected.iter().enumerate().all(|(node, expected)| {
+                let skew = status["members"][node]["clock_skew_ms"].as_i64();
+                skew.is_some_and(|skew| (skew - expected * 1000).abs() < 1000)
+            })
+        });
+    }
+
+    fn switch_to(&self, node: usize) {
+        self.0.wait_acquainted();
+        self.0.admin("switchover", &["--to", &format!("n{node}")]).success();
+        self.0.wait_ready();
+    }
+
+    /// On every node, a lock expires and a deadline an hour from now is an hour away.
+    #[track_caller]
+    fn check_expiry(&self) {
+        let (mut primary, deadline) = (self.0.connect_primary(), true_time() + HOUR);
+        crate::write(&mut primary, &["SET", "lock", "v", "PX", "200"]);
+        crate::write(&mut primary, &["SET", "login", "v", "EXAT", &deadline.to_string()]);
+        for node in self.0.running() {
+            let node = &mut self.0.connect(node);
+            assert_near(after(&mut primary, node, "TTL login").int(), HOUR);
+            assert_eq!(after(&mut primary, node, "EXPIRETIME login").int(), deadline);
+            assert_near(node.ask("TIME").list()[0].int(), true_time());
+            wait_until("the lock expires", || node.ask("EXISTS lock") == "0");
+        }
+    }
+
+    fn on_every_node(&self, request: &str) -> Vec<i64> {
+        let ask = |node| {
+            let mut node = self.0.connect(node);
+            eventually("it answers", || Some(node.ask(request)).filter(|r| r.code().is_empty()))
+        };
+        self.0.running().into_iter().map(|node| ask(node).int()).collect()
+    }
+}
+
+fn true_time() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs() as i64
+}
+
+#[track_caller]
+fn assert_near(seconds: i64, expected: i64) {
+    assert!((seconds - expected).abs() < SLACK, "{seconds} and not about {expected}");
+}
+
+/// The first node's clock steps while it is primary, and stays wrong through an election.
+fn survives_one_wrong_clock(size: usize, error: i64) {
+    let cluster = Skewed::start(&vec![0; size]);
+    let wrong = cluster.0.primary();
+    assert_eq!(cluster.0.connect(wrong).ask(&format!("SET session v EX {HOUR}")), "OK");
+    cluster.set(wrong, error);
+    let skews: Vec<i64> = (0..size).map(|node| if node == wrong { error } else { 0 }).collect();
+    cluster.await_skews(&skews);
+    assert!(
+        cluster.0.admin("status", &[]).success().contains(&format!("the clock of n{wrong} is"))
+    );
+    assert!(cluster.0.admin("reset-clock", &[]).success().starts_with("Nothing was done"));
+    cluster.check_expiry();
+
+    cluster.switch_to((wrong + 1) % size);
+    cluster.check_expiry();
+
+    let mut cluster = cluster;
+    cluster.0.kill(wrong);
+    cluster.start_node(wrong);
+    cluster.0.wait_ready();
+    if cluster.0.primary() != wrong {
+        cluster.switch_to(wrong);
+    }
+    cluster.check_expiry();
+
+    cluster.set(wrong, 0);
+    cluster.await_skews(&vec![0; size]);
+    cluster.check_expiry();
+    cluster.on_every_node("TTL session").into_iter().for_each(|ttl| assert_near(ttl, HOUR));
+}
+
+#[test]
+fn one_clock_of_three_is_ahead() {
+    survives_one_wrong_clock(3, DAY);
+}
+
+#[test]
+fn one_clock_of_three_is_behind() {
+    survives_one_wrong_clock(3, -DAY);
+}
+
+#[test]
+fn one_clock_of_two_is_ahead() {
+    survives_one_wrong_clock(2, DAY);
+}
+
+#[test]
+fn one_clock_of_two_is_behind() {
+    survives_one_wrong_clock(2, -DAY);
+}
+
+#[test]
+fn a_cluster_starts_with_a_wrong_clock_on_its_first_primary() {
+    for (errors, size) in [([DAY, 0, 0], 2), ([DAY, 0, 0], 3), ([-DAY, 0, 0], 3)] {
+        let mut cluster = Skewed::start(&errors[..size]);
+        cluster.await_skews(&errors[..size]);
+        cluster.check_expiry();
+        cluster.restart_all();
+        cluster.check_expiry();
+    }
+}
+
+#[test]
+fn a_key_expires_while_every_node_is_down() {
+    let mut cluster = Skewed::start(&[0, DAY]);
+    assert_eq!(cluster.0.connect_primary().ask("SET lock v PX 3000"), "OK");
+    (0..2).for_each(|node| cluster.0.kill(node));
+    sleep(Duration::from_secs(3));
+    (0..2).for_each(|node| cluster.start_node(node));
+    assert_eq!(cluster.0.connect_primary().ask("EXISTS lock"), "0");
+}
+
+#[test]
+fn after_every_clock_was_ahead_a_reset_revives_no_key() {
+    let mut cluster = Skewed::start(&[0, 0, 0]);
+    let mut primary = cluster.0.connect_primary();
+    // The sweeper deletes 500 keys at a step, so some are still stored after the reset.
+    let keys: Vec<String> = (0..100_000).map(|key| format!("k{key}")).collect();
+    for keys in keys.chunks(1000) {
+        primary.pipeline(&keys.iter().map(|k| format!("SET {k} v EX {HOUR}")).collect::<Vec<_>>());
+    }
+    assert_eq!(primary.ask(&format!("SET week v EX {}", 7 * DAY)), "OK");
+    (0..3).for_each(|node| cluster.set(node, DAY));
+    wait_until("the cluster follows", || primary.ask("TTL week").int() <= 6 * DAY);
+    (0..3).for_each(|node| cluster.set(node, 0));
+    cluster.await_skews(&[-DAY; 3]);
+    assert!(cluster.0.admin("status", &[]).success().contains("abreast reset-clock"));
+    assert_eq!(primary.ask("SET lock v PX 200"), "OK");
+    wait_until("expiry goes on", || primary.ask("EXISTS lock") == "0");
+
+    assert!(cluster.0.admin("reset-clock", &[]).success().contains("is back"));
+    let exists = format!("EXISTS {}", keys.join(" "));
+    let check = |cluster: &Skewed| {
+        cluster.check_expiry();
+        assert!(cluster.on_every_node(&exists).iter().all(|count| *count == 0));
+        cluster.on_every_node("TTL week").into_iter().for_each(|ttl| assert_near(ttl, 6 * DAY));
+    };
+    check(&cluster);
+    cluster.await_skews(&[0; 3]);
+    let old = cluster.0.primary();
+    cluster.0.kill(old);
+    check(&cluster);
+    cluster.start_node(old);
+    cluster.0.wait_ready();
+    cluster.0.admin("verify", &[]).success();
+    cluster.restart_all();
+    check(&cluster);
+}

@@ -1,0 +1,113 @@
+//! The cluster clock of a running node: [`Agreement`] on the real clocks, shared between threads.
+
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use abreast_log::Mark;
+use abreast_replication::Name;
+use parking_lot::Mutex;
+
+use super::agreement::{
+    Agreement, LocalClocks, LogState, MAX_SKEW, MAX_STRIDE, MILLISECOND, Micros, Reading,
+};
+
+/// The time that keys expire by. No single node's wall clock can move it or stop it.
+#[derive(Debug)]
+pub struct ClusterClock {
+    /// No other lock is taken while this is held.
+    agreement: Mutex<Agreement>,
+    /// The time less the monotonic clock, as of the last update. Requests read only this and `limit`.
+    origin: AtomicI64,
+    /// The time stops here unless there is another update.
+    limit: AtomicI64,
+}
+
+impl ClusterClock {
+    /// For a node whose log ends at `end`.
+    pub(crate) fn new(end: Mark) -> Self {
+        let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
+        let clock = Self { agreement, origin: 0.into(), limit: 0.into() };
+        clock.change(Agreement::update);
+        clock
+    }
+
+    /// What the log's time should be now, in milliseconds.
+    #[inline]
+    pub fn now_ms(&self) -> u64 {
+        let time = monotonic() + self.origin.load(Ordering::Acquire);
+        (time.min(self.limit.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
+    }
+
+    /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
+    pub fn time_of_day(&self) -> Duration {
+        let time = self.reading().time_of_day().unwrap_or_else(|| local_clocks().wall);
+        Duration::from_micros(time.max(0) as u64)
+    }
+
+    pub(crate) fn reading(&self) -> Reading {
+        self.change(Agreement::update)
+    }
+
+    pub(crate) fn hear(&self, from: Name, reading: Reading) {
+        self.change(|agreement, local| agreement.hear(local, from, reading));
+    }
+
+    /// Call it at every tick, and when the node's role or the log's clock offset changes.
+    pub(crate) fn note_log(&self, end: Mark, is_primary: bool) {
+        self.change(|agreement, local| agreement.note_log(local, log_state(end, is_primary)));
+    }
+
+    /// How many milliseconds the wall clock of `peer`, or else of this node, is ahead of this clock.
+    pub(crate) fn skew_ms(&self, peer: Option<Name>) -> Option<i64> {
+        let agreement = self.agreement.lock();
+        let reading = peer.map_or(Some(agreement.reading()), |peer| agreement.reading_of(peer));
+        Some(reading?.skew()? / MILLISECOND)
+    }
+
+    /// How many milliseconds this clock is ahead of most wall clocks, unless that is only a little.
+    pub(crate) fn excess_ms(&self) -> Option<u64> {
+        self.agreement.lock().excess().map(|excess| (excess / MILLISECOND) as u64)
+    }
+
+    /// The clocks are read under the lock, so that the agreement gets their readings in order.
+    fn change(&self, change: impl FnOnce(&mut Agreement, LocalClocks)) -> Reading {
+        let mut agreement = self.agreement.lock();
+        let local = local_clocks();
+        change(&mut agreement, local);
+        self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
+        self.limit.store(agreement.time() + MAX_STRIDE, Ordering::Release);
+        agreement.reading()
+    }
+}
+
+/// What to tell an operator, given each member's skew in milliseconds.
+pub(crate) fn troubles(skews: &[(&str, i64)]) -> Vec<String> {
+    let max_ms = MAX_SKEW / MILLISECOND;
+    let behind = skews.iter().filter(|(_, skew)| *skew < -max_ms).count();
+    let lead = (behind >= 2 && behind > skews.len() / 2).then(|| {
+        "the cluster's clock is ahead of most nodes' clocks, so deadlines given as times of day \
+         come early: if the nodes' clocks are right, run `abreast reset-clock`"
+            .to_owned()
+    });
+    let skewed = skews.iter().filter(|(_, skew)| skew.abs() > max_ms).map(|(name, skew)| {
+        let (seconds, side) = (skew.abs() / 1000, if *skew > 0 { "ahead of" } else { "behind" });
+        format!("the clock of {name} is {seconds} s {side} the cluster's: check every node's clock")
+    });
+    lead.into_iter().chain(skewed).collect()
+}
+
+fn log_state(end: Mark, is_primary: bool) -> LogState {
+    let [time, offset] = [end.time_ms, end.clock_offset_ms].map(|ms| ms as Micros * MILLISECOND);
+    LogState { time, offset, is_primary }
+}
+
+#[inline]
+fn monotonic() -> Micros {
+    super::now().as_micros() as Micros
+}
+
+/// The wall clock is read first, so that a pause between the two makes it seem behind, not ahead.
+fn local_clocks() -> LocalClocks {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
+    LocalClocks { wall, monotonic: monotonic() }
+}
