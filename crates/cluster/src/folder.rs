@@ -220,8 +220,7 @@ impl Folder {
     /// Sets the store aside and leaves an empty folder.
     pub(crate) fn give_up_store(&self) -> io::Result<()> {
         self.keep(STORE)?;
-        self.vfs.create_dir(&self.store())?;
-        self.vfs.sync_dir(&self.dir)
+        self.vfs.ensure_dir(&self.store())
     }
 
     /// Sets the log aside and leaves an empty one. The folder has a loss on record from now on,

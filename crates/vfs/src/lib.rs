@@ -8,7 +8,8 @@
 //! - **A file's contents and size are durable once the file is synced.** Until then, each
 //!   [`BLOCK`] that a write touched may be left holding anything. Other blocks are unharmed.
 //! - **A name is durable once its folder is synced.** Until then, its creation, renaming or removal
-//!   may be undone. Changes to different names reach the disk in any order, even in one folder.
+//!   may be undone. Changes to one name reach the disk in order, and changes to different names
+//!   in any order, even in one folder.
 //! - **A rename is atomic.** If it moves between folders, the new folder is the one to sync.
 //! - **A failed sync may have dropped the data,** and a second attempt may then report success.
 //!

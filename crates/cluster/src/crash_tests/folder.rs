@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use abreast_log::{Point, Position, Writer};
 use abreast_replication::StoreHealth;
 use abreast_vfs::Vfs;
-use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 
@@ -137,4 +137,14 @@ fn data_with_no_owner_is_never_taken_for_the_nodes_own() {
 #[test]
 fn a_store_is_replaced_whole_and_a_loss_is_on_record() {
     crash_test(take_copies);
+}
+
+/// A start could finish the swap again, but it should not have to deal with a half-deleted store.
+#[test]
+fn a_swap_is_durable_before_the_old_store_is_deleted() {
+    let disk = SimDisk::new(0);
+    let folder = Member::first().start(&disk.vfs()).unwrap().folder;
+    let _waste = folder.swap_store(folder.scratch().unwrap().path()).unwrap();
+    let found = disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs();
+    assert!(!found.exists(&Path::new(DIR).join("store.new")).unwrap());
 }

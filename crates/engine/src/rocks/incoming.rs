@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::{fs, io};
 
+use abreast_vfs::{Open, real};
 use rocksdb::{IngestExternalFileOptions, SstFileWriter};
 use rustix::fs::{Advice, fadvise};
 
@@ -41,7 +42,8 @@ impl Rocks {
 
     fn raise_flag(&self) -> io::Result<()> {
         self.sync_folder()?;
-        fs::File::create(self.dir.join(FLAG))?.sync_all()?;
+        // Not crash-tested: RocksDB cannot run on the simulated disk.
+        real().open(&self.dir.join(FLAG), Open::Write)?.sync()?;
         self.sync_folder()
     }
 
@@ -86,7 +88,8 @@ impl Rocks {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        fs::File::open(&self.dir)?.sync_all()
+        // Not crash-tested: RocksDB cannot run on the simulated disk.
+        real().sync_dir(&self.dir)
     }
 }
 
@@ -175,7 +178,8 @@ impl Writer for File<'_> {
         let size = self.writer.file_size();
         if size >= self.synced + SYNC_STEP {
             self.synced = size;
-            fs::File::open(self.path())?.sync_data()?;
+            // Not crash-tested: it only spreads the writing over time.
+            real().open(&self.path(), Open::Read)?.sync()?;
             self.ingest.engine.right_of_way.stand_aside();
         }
         Ok(())
