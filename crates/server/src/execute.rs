@@ -212,7 +212,7 @@ mod tests {
         let get = |key: &[u8], sequencer| {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-            match read(&mut single(&args), &store, sequencer, || then + 3002, Pace::Patient, reply)
+            match read(&mut single(&args), &store, sequencer, || then + 3001, Pace::Patient, reply)
                 .unwrap()
             {
                 Outcome::Refused(error) => error.to_owned(),
