@@ -33,3 +33,13 @@ Those two ended by luck, after 16 and 19 rounds, evidently when no checkpoint ca
 | **let the kept log use the margins** | chosen: it can be given up at any moment, so it needs no margin, and it no longer counts towards refusing writes |
 
 The test then passed 9 times of 9, run side by side. The eight runs that were traced took three or four rounds, so it still tests that a copy is brought up to date.
+
+## The independent review
+
+Somebody who wrote none of this compared both tests with their history. The rebuild test's body is again that of `4ce0482`, and the switchover's story, timeouts and assertions
+are those before `97052be`, though it now runs in a program of its own. Nothing catches a panic: with one acknowledged write dropped on purpose in the store, both runs under load failed and named the key.
+`1963282` changes the system and not the test, but it had a fault. With less than two margins to spare, the log that was kept for an absent member could leave a backup
+*out* of room, so that it took no more log and never gave that log up. Such a node now keeps none. This was found by reading, and shown by a unit test only.
+
+No other commit from 0.1 to `e5c4651` eased the checker, the simulator or a fault test of the cluster. The protocol's fuzzer leaves out the new `PSUBSCRIBE` and `PUNSUBSCRIBE`, as it does `SUBSCRIBE`.
+Two checks of "too much data" moved from the commands' fixed limit to a test of the memory budget, and `b8b73a8` replaced two unit tests of the slow-disk rule together with that rule.

@@ -91,10 +91,11 @@ impl Room {
         })
     }
 
-    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed.
+    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed. If the
+    /// other half would be less than a margin it keeps none, since the node would then be out.
     pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
         let spare = (log_bytes + self.free).saturating_sub(self.owed);
-        MAX_FOLLOWED_BYTES.min(spare / 2)
+        if spare < 2 * self.margin { 0 } else { MAX_FOLLOWED_BYTES.min(spare / 2) }
     }
 }
 
@@ -114,6 +115,15 @@ mod tests {
         assert_eq!(room(6599).allows(), RoomFor::Nothing);
         assert!(!room(6400).is_out() && room(6399).is_out());
         assert_eq!(room(6400).headroom(5000).spare, 5000, "a node that is not out can merge");
+    }
+
+    /// A backup that is out takes no log, not even the deletions that would make room.
+    #[test]
+    fn log_kept_for_others_never_leaves_a_node_out_of_room() {
+        for free_without_log in 6400..8000 {
+            let kept = room(free_without_log).for_log(0);
+            assert!(!room(free_without_log - kept).is_out(), "{kept} of {free_without_log}");
+        }
     }
 
     #[test]
