@@ -66,6 +66,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has compared no digest", see: A backup lags }
 
+      - alert: AbreastNotScrubbed
+        expr: changes(abreast_scrub_pass_ratio[2d]) == 0 unless changes(abreast_scrub_finished_seconds[2d]) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "The scrub of {{ $labels.instance }} stands still", see: A backup lags }
+
       - alert: AbreastElections
         expr: max by (job) (changes(abreast_epoch[30m])) > 4
         labels: { severity: ticket }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use abreast_cluster::{MemberStatus, Status, StoreHealth, Verification};
+use abreast_cluster::{MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms};
 use abreast_server::Report;
 use anyhow::bail;
 use bytesize::ByteSize;
@@ -50,6 +50,14 @@ pub(crate) enum Command {
     ///
     /// No expired key comes back, and every other keeps the time that it has left to live.
     ResetClock(Target),
+    /// Settles whose data is right when nodes differ. The nodes that differ from it are rebuilt,
+    /// the primary too if need be. Their old data is kept beside the new.
+    Trust {
+        #[command(flatten)]
+        node: Target,
+        /// A member whose data is right.
+        name: String,
+    },
     /// Goes on without nodes that will not come back, though they may hold acknowledged writes.
     AcceptLoss {
         #[command(flatten)]
@@ -131,6 +139,14 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             true => println!("The cluster's clock is back with the nodes' clocks."),
             false => println!("Nothing was done: the cluster's clock is not ahead of most nodes'."),
         },
+        Command::Trust { node, name } => {
+            let rebuilt: Vec<String> = node.ask(&["TRUST", &name], Some(ORDER_LIMIT))?;
+            match rebuilt.is_empty() {
+                true => println!("No node is known to differ from {name}."),
+                false => println!("Rebuilding {}.", rebuilt.join(", ")),
+            }
+            println!("Run `abreast verify` once every member is back.");
+        }
         Command::AcceptLoss { node, yes } => {
             print_report(&node.report()?);
             println!(
@@ -147,8 +163,19 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn print_report(Report { cluster, store }: &Report) {
-    let heading =
-        ["NODE", "ADDRESS", "ROLE", "EPOCH", "DURABLE", "COMMITTED", "READABLE", "LAG", "SKEW", ""];
+    let heading = [
+        "NODE",
+        "ADDRESS",
+        "ROLE",
+        "EPOCH",
+        "DURABLE",
+        "COMMITTED",
+        "READABLE",
+        "LAG",
+        "SKEW",
+        "SCRUBBED",
+        "",
+    ];
     let rows: Vec<_> =
         [heading.map(str::to_owned)].into_iter().chain(cluster.members.iter().map(row)).collect();
     for row in &rows {
@@ -167,6 +194,9 @@ fn print_report(Report { cluster, store }: &Report) {
         hot.for_each(|(key, share)| println!("Hot: {key}, in {:.0}% of writes", share * 100.0));
     }
     cluster.members.iter().filter_map(holdup).for_each(|line| println!("{line}"));
+    if cluster.members.iter().any(|member| member.store != StoreHealth::Sound) {
+        cluster.members.iter().for_each(|member| println!("{}", origin(member)));
+    }
     cluster.throttled.iter().for_each(|why| println!("Refusing some writes: {why}"));
     cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
 }
@@ -183,7 +213,30 @@ fn holdup(member: &MemberStatus) -> Option<String> {
     ))
 }
 
-fn row(member: &MemberStatus) -> [String; 10] {
+/// A copy shares its source's faults, which whoever settles a disagreement must know.
+fn origin(member: &MemberStatus) -> String {
+    match &member.copied_from {
+        Some((source, at)) => format!("{} was copied from {source} at position {at}.", member.name),
+        None => format!("{} is not known to be a copy of another member.", member.name),
+    }
+}
+
+/// When the last whole pass ended, and how far the next has come.
+fn scrubbed(progress: &ScrubProgress) -> String {
+    let percent = (progress.ratio() * 100.0).floor();
+    let Some(pass) = progress.last_pass else { return format!("{percent}%, never all") };
+    let ago = match wall_ms().saturating_sub(pass.finished_ms) / 1000 {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ ..7200 => format!("{} min", seconds / 60),
+        seconds => format!("{} h", seconds / 3600),
+    };
+    match progress.matched_buckets {
+        0 => format!("all, {ago} ago"),
+        _ => format!("all, {ago} ago; {percent}% since"),
+    }
+}
+
+fn row(member: &MemberStatus) -> [String; 11] {
     let notes = [
         (!member.reachable, "unreachable"),
         (!member.in_sync_set, "outside the sync set"),
@@ -203,6 +256,7 @@ fn row(member: &MemberStatus) -> [String; 10] {
         member.readable.to_string(),
         or_dash(member.lag_ms.map(|lag| format!("{lag} ms"))),
         or_dash(member.clock_skew_ms.map(|skew| format!("{skew} ms"))),
+        scrubbed(&member.scrub),
         notes.join(", "),
     ]
 }

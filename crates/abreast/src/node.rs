@@ -20,7 +20,6 @@ use crate::{allocator, machine, repair};
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 /// With this many, the threads that serve clients already wait for a hot key a quarter of the time.
 const MOST_DEFAULT_THREADS: usize = 16;
-const HOUR: Duration = Duration::from_secs(3600);
 /// How long a client may be silent before its machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 
@@ -77,9 +76,9 @@ pub(crate) struct Args {
     /// Refuse a connection's requests once this far behind with them, unless it sets CLIENT MAX-DELAY. 0 is never.
     #[arg(long, value_name = "MS", default_value_t = 0, env = "ABREAST_MAX_DELAY_MS")]
     max_delay_ms: u64,
-    /// How often, as primary, to have every node digest all its data, as `verify` does.
-    #[arg(long, value_name = "N", default_value = "6", env = "ABREAST_SCRUB_HOURS")]
-    scrub_hours: std::num::NonZeroU16,
+    /// How much of their data, as primary, to have the nodes compare each minute.
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "ABREAST_SCRUB_SLICE")]
+    scrub_slice: ByteSize,
     /// How much a second, as primary, to send to a node that is being rebuilt.
     #[arg(long, value_name = "SIZE", default_value = "64MiB", env = "ABREAST_REBUILD_RATE")]
     rebuild_rate: ByteSize,
@@ -143,7 +142,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         free_bytes: None,
         tuning: Tuning {
             rebuild_rate: args.rebuild_rate.as_u64(),
-            scrub_interval: HOUR * args.scrub_hours.get().into(),
+            scrub_bytes: args.scrub_slice.as_u64(),
             ..Tuning::default()
         },
     })?;

@@ -8,6 +8,8 @@ use std::time::Duration;
 use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 
+use crate::clock;
+use crate::digests::Jury;
 use crate::peers::{Note, Remarks};
 use crate::shared::Shared;
 
@@ -69,23 +71,30 @@ fn announce(shared: &Shared) {
 }
 
 fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
-    let health = |name| report_of(status, name).map(|report| report.store);
-    let is_sound = |primary: &Name| health(*primary) == Some(StoreHealth::Sound);
-    let Some(primary) = status.primary.filter(is_sound) else { return Ok(()) };
-    let verdict = shared.outlets.digests.lock().judge(primary);
-    let verdict = match verdict {
-        // A node that keeps going wrong would be rebuilt for ever, and fill its disk.
-        StoreHealth::Wrong if shared.folder.has_kept_store()? => StoreHealth::Suspect,
-        verdict => verdict,
+    let health_of = |name| report_of(status, name).map(|report| report.store);
+    let Some(health) = health_of(shared.name) else { return Ok(()) };
+    let members = status.members.iter().map(|member| member.name);
+    let jury = Jury {
+        others: members.filter(|name| *name != shared.name).collect(),
+        primary: status.primary.filter(|name| health_of(*name) == Some(StoreHealth::Sound)),
     };
-    match (health(shared.name), verdict) {
-        (Some(StoreHealth::Sound), StoreHealth::Suspect | StoreHealth::Wrong)
-        | (Some(StoreHealth::Suspect), StoreHealth::Wrong) => {
-            tracing::error!(?verdict, "this node's data differs from the primary's");
-            set_health(shared, verdict)
-        }
-        _ => Ok(()),
+    let mut verdict = shared.outlets.digests.lock().judge(health, &jury);
+    // A node that keeps going wrong would be rebuilt for ever, and fill its disk.
+    if verdict == StoreHealth::Wrong && health != verdict && shared.folder.has_kept_store()? {
+        verdict = StoreHealth::Suspect;
     }
+    if verdict != health {
+        match verdict {
+            StoreHealth::Sound => tracing::warn!("other nodes have confirmed this node's data"),
+            _ => tracing::error!(?verdict, "this node's data differs from the others'"),
+        }
+        set_health(shared, verdict)?;
+    }
+    let coverage = shared.outlets.digests.lock().update_coverage(&jury, clock::wall_ms());
+    if let Some(Err(error)) = coverage.map(|coverage| shared.folder.set_coverage(&coverage)) {
+        tracing::warn!("the scrub's progress could not be saved: {error}");
+    }
+    Ok(())
 }
 
 /// The caller holds `swapping`, so that the verdict stays with the store that it is about.

@@ -199,8 +199,9 @@ impl Driver {
         tracing::info!(%epoch, position = %after.position, "elected");
         let end = Mark { epoch_id, ..self.end };
         self.update_clock(shared);
+        let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));
         self.leadership =
-            Some(Leadership::begin(end, epoch, shared.options.tuning, Arc::clone(&shared.clock)));
+            Some(Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock));
         shared.disk.wake_sealer();
     }
 

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::digests::{Coverage, Lineage};
 use crate::{Error, clock, format};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged.
@@ -21,8 +22,10 @@ const DAMAGED_LOG: &str = "log.damaged";
 const STORE: &str = "store";
 /// A whole checkpoint that is taking the store's place.
 const NEW_STORE: &str = "store.new";
-/// Inside the store, so that one rename replaces both.
+/// Inside the store, so that one rename replaces them all.
 const HEALTH: &str = "health.json";
+const LINEAGE: &str = "lineage.json";
+const COVERAGE: &str = "scrub.json";
 /// Inside the store too. Damage was found in it while it was open.
 const CONDEMNED: &str = "condemned";
 /// What is of no use after a restart.
@@ -186,6 +189,37 @@ impl Folder {
 
     pub(crate) fn set_health(&self, health: StoreHealth) -> io::Result<()> {
         write_json(&self.vfs, &self.store().join(HEALTH), &health)
+    }
+
+    /// Where the store came from. A store with no record of that begins a lineage of its own.
+    pub(crate) fn lineage(&self, member: Name) -> Result<Lineage, Error> {
+        if let Some(lineage) = self.read_note(LINEAGE)? {
+            return Ok(lineage);
+        }
+        let lineage = Lineage::root(member);
+        self.set_lineage(&self.store(), &lineage)?;
+        Ok(lineage)
+    }
+
+    /// Records the lineage of the store in `dir`, which may be a checkpoint yet to be installed.
+    pub(crate) fn set_lineage(&self, dir: &Path, lineage: &Lineage) -> io::Result<()> {
+        write_json(&self.vfs, &dir.join(LINEAGE), lineage)
+    }
+
+    pub(crate) fn coverage(&self) -> Result<Coverage, Error> {
+        Ok(self.read_note(COVERAGE)?.unwrap_or_default())
+    }
+
+    pub(crate) fn set_coverage(&self, coverage: &Coverage) -> io::Result<()> {
+        write_json(&self.vfs, &self.store().join(COVERAGE), coverage)
+    }
+
+    /// Reads a file about the store that the node can do without. None if it is missing or damaged.
+    fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match read_json(&self.vfs, &self.store().join(name)) {
+            Err(Error::Format(_)) => Ok(None),
+            read => read,
+        }
     }
 
     /// Puts a synced checkpoint in the place of the store, which must be closed. After the first

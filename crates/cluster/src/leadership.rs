@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer};
+use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
 use abreast_replication::Time;
 
 use crate::room::RoomFor;
@@ -52,10 +52,12 @@ pub(crate) struct Leadership {
 }
 
 impl Leadership {
-    /// Appends the epoch's first record. It is a checkpoint, since nobody knows how overdue one is.
+    /// Appends the epoch's first record. It ends in a checkpoint and a slice of the scrub, since
+    /// nobody knows how overdue those are. `store_bytes` is the size of the store on disk.
     pub(crate) fn begin(
         end: Mark,
         epoch: Epoch,
+        store_bytes: u64,
         tuning: Tuning,
         cluster_clock: Arc<ClusterClock>,
     ) -> Self {
@@ -73,7 +75,7 @@ impl Leadership {
             sealed: end.position,
             unlogged: VecDeque::new(),
             sealed_at: clock::now(),
-            due: Point::Checkpoint,
+            due: Point::Scrub(Slice::at(end.scrub_cursor, tuning.scrub_bytes, store_bytes)),
             tuning,
             scrubbed_at: clock::now(),
             unchecked_since: clock::now(),
@@ -128,8 +130,10 @@ impl Leadership {
             if self.is_checkpoint_due(service, now) {
                 self.due = self.due.max(Point::Checkpoint);
             }
-            if now >= self.scrubbed_at + self.tuning.scrub_interval {
-                (self.due, self.scrubbed_at) = (Point::Verify, now);
+            if self.due != Point::Verify && self.is_scrub_due(service, now) {
+                let (cursor, store) = (self.sequencer.end().scrub_cursor, &service.store);
+                let slice = Slice::at(cursor, self.tuning.scrub_bytes, store.disk_bytes());
+                (self.due, self.scrubbed_at) = (Point::Scrub(slice), now);
             }
             let idle = now >= self.sealed_at + IDLE_TICK;
             let wanted =
@@ -167,6 +171,15 @@ impl Leadership {
             || age >= FULL_CHECKPOINT_INTERVAL && service.is_full();
         self.unchecked_bytes >= service.store.checkpoint_bytes()
             || self.unchecked_bytes > 0 && is_old && !service.store.is_congested()
+    }
+
+    /// A slice that takes long, as one huge collection does, delays the next and is not overtaken.
+    /// A nearly full disk has none, since a scan keeps files from being deleted.
+    fn is_scrub_due(&self, service: &Service, now: Time) -> bool {
+        now >= self.scrubbed_at + self.tuning.scrub_interval
+            && !service.store.is_scrubbing()
+            && !service.store.is_congested()
+            && !service.is_full()
     }
 
     /// Makes committed writes readable, which acknowledges them. False if replay has to.
@@ -237,6 +250,7 @@ mod tests {
             Leadership::begin(
                 Mark::default(),
                 Epoch(epoch),
+                0,
                 Tuning::default(),
                 cluster_clock.clone(),
             )

@@ -66,6 +66,7 @@ impl Node {
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
         })?;
+        outlets.begin_digests(&folder, name)?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),
@@ -193,6 +194,13 @@ impl Node {
     /// data is kept. Returns when the rebuild has been ordered.
     pub async fn rebuild(&self, name: String) -> Result<(), RequestError> {
         requests::rebuild(&self.shared, parse(name)?).await
+    }
+
+    /// Declares a member's data right, where the nodes disagree. Those on other sides are rebuilt
+    /// and keep their old data. Returns their names, when that has been ordered.
+    pub async fn trust(&self, name: String) -> Result<Vec<String>, RequestError> {
+        let rebuilt = requests::trust(&self.shared, parse(name)?).await?;
+        Ok(rebuilt.iter().map(Name::to_string).collect())
     }
 
     /// Resolves on a fatal error. The node no longer serves, and the process should exit.

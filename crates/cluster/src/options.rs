@@ -73,8 +73,10 @@ pub struct Tuning {
     pub hubs: NonZeroUsize,
     /// The longest that a write waits for a checkpoint, and so for a comparison of digests.
     pub checkpoint_interval: Duration,
-    /// How often all nodes digest and compare their whole state, which finds what rots at rest.
+    /// How often the nodes compare the next slice of their state, on an idle cluster too.
     pub scrub_interval: Duration,
+    /// About how much of the store on disk one slice holds.
+    pub scrub_bytes: u64,
 }
 
 impl Default for Tuning {
@@ -86,7 +88,8 @@ impl Default for Tuning {
             rebuild_rate: 64 << 20,
             hubs: NonZeroUsize::new(3).expect("it is not 0"),
             checkpoint_interval: Duration::from_secs(60),
-            scrub_interval: Duration::from_secs(6 * 60 * 60),
+            scrub_interval: Duration::from_secs(60),
+            scrub_bytes: 256 << 20,
         }
     }
 }

@@ -3,12 +3,15 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use abreast_log::Slice;
+use abreast_replication::Name;
 use abreast_store::{Event, Store};
 use abreast_view::HashSecret;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::digests::Digests;
+use crate::folder::Folder;
 use crate::service::Services;
 use crate::{Error, Options};
 
@@ -40,13 +43,25 @@ impl Outlets {
         Store::open_with(&*options.storage.engine, dir, store_options, on_event)
     }
 
+    /// Forgets the digests of any earlier store, and takes up the records of the one just opened.
+    pub(crate) fn begin_digests(&self, folder: &Folder, name: Name) -> Result<(), Error> {
+        let (lineage, coverage) = (folder.lineage(name)?, folder.coverage()?);
+        self.digests.lock().begin(lineage, coverage);
+        Ok(())
+    }
+
     fn take(&self, event: Event) {
         match event {
             Event::Readable(mark) => self.services.advance(mark.position),
             Event::Checkpointed { mark, digest } => {
                 self.digests.lock().checkpointed(mark.into(), digest)
             }
-            Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
+            Event::Verified { mark, digest } => {
+                self.digests.lock().scanned(mark.into(), Slice::ALL, digest)
+            }
+            Event::Scrubbed { mark, slice, digest } => {
+                self.digests.lock().scanned(mark.into(), slice, digest)
+            }
             Event::Failed(error) => self.fail(error.into()),
         }
     }

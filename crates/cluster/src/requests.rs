@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
-use crate::{RequestError, chores, clock, slow_disk};
+use crate::{DigestCheck, RequestError, chores, clock, slow_disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
@@ -141,6 +141,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             let shared = Arc::clone(shared);
             let judge = move || {
                 let _swapping = shared.swapping.lock();
+                shared.outlets.digests.lock().overrule();
                 chores::set_health(&shared, health).unwrap_or_else(|e| shared.fail(e.into()));
             };
             let judged = tokio::task::spawn_blocking(judge).await;
@@ -165,32 +166,64 @@ async fn reset_clock(shared: &Arc<Shared>) -> Reply {
     }
 }
 
-/// Marks a member's store as wrong. If that is the primary's, and every backup is under suspicion
-/// only for differing from it, they are cleared: otherwise nobody could take over.
+/// Marks a member's store as wrong. The primary's can be only while every backup is suspect, and
+/// that is then the same as trusting them.
 pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), RequestError> {
     let status = shared.driver.lock().machine.status();
-    let (named, others): (Vec<_>, Vec<_>) = status.members.iter().partition(|m| m.name == name);
-    if named.is_empty() {
-        return Err(CommandError::NotMember(name).into());
-    }
-    let with = |health| {
-        let present = others.iter().filter(|member| member.reachable);
-        present.filter(|m| m.report.is_some_and(|r| r.store == health)).map(|m| m.name).collect()
+    status.members.iter().find(|m| m.name == name).ok_or(CommandError::NotMember(name))?;
+    let another = |wanted| {
+        healths(&status.members).find(|(other, health)| *other != name && *health == wanted)
     };
-    let (sound, suspects): (Vec<Name>, Vec<Name>) =
-        (with(StoreHealth::Sound), with(StoreHealth::Suspect));
     let leads = status.config.as_ref().is_some_and(|config| config.leader == Some(name));
-    match (leads, sound.is_empty()) {
-        (false, false) => {}
-        (true, false) => return Err(CommandError::IsPrimary(name).into()),
-        (true, true) if !suspects.is_empty() => {}
-        (_, true) => return Err(CommandError::NoBackup.into()),
+    match (leads, another(StoreHealth::Sound), another(StoreHealth::Suspect)) {
+        (false, Some(_), _) => {
+            ask(shared, name, Request::Judge(StoreHealth::Wrong)).await.map(drop)
+        }
+        (true, Some(_), _) => Err(CommandError::IsPrimary(name).into()),
+        (true, None, Some((suspect, _))) => trust(shared, suspect).await.map(drop),
+        (_, None, _) => Err(CommandError::NoBackup.into()),
     }
-    ask(shared, name, Request::Judge(StoreHealth::Wrong)).await?;
-    for suspect in suspects.into_iter().filter(|_| leads) {
-        ask(shared, suspect, Request::Judge(StoreHealth::Sound)).await?;
+}
+
+/// Settles a disagreement in favour of the store of `trusted`. The members on its side are cleared,
+/// and the others that can be reached are marked as wrong. Returns the names of those.
+pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
+    let status = shared.driver.lock().machine.status();
+    status.members.iter().find(|m| m.name == trusted).ok_or(CommandError::NotMember(trusted))?;
+    let unheard = |name: Name| {
+        let reason = "it has not been heard from lately".to_owned();
+        RequestError::Unreachable { name: name.to_string(), reason }
+    };
+    let standing = healths(&status.members).find(|(name, _)| *name == trusted);
+    let (_, standing) = standing.ok_or_else(|| unheard(trusted))?;
+    // A member that only this node does not hear would go on serving the other side's data. One that
+    // is really gone soon leaves the sync set, unless nobody leads.
+    let mut reports = status.members.iter().filter(|m| m.reachable).filter_map(|m| m.report);
+    if reports.any(|report| !report.leaderless)
+        && let Some(missing) = status.members.iter().find(|m| m.in_sync_set && !m.reachable)
+    {
+        return Err(unheard(missing.name));
     }
-    Ok(())
+    // A restart forgets the digests that differed, but not which side served and which did not.
+    let is_on_its_side = |&(name, health): &(Name, StoreHealth)| {
+        let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
+        health == standing && !matches!(check, DigestCheck::Differs(_))
+    };
+    let (right, mut wrong): (Vec<_>, Vec<_>) = healths(&status.members).partition(is_on_its_side);
+    // The primary goes last, so that no other wrong store takes over from it.
+    wrong.sort_by_key(|(name, _)| Some(*name) == status.primary);
+    for (name, _) in &wrong {
+        ask(shared, *name, Request::Judge(StoreHealth::Wrong)).await?;
+    }
+    for (name, _) in right.into_iter().filter(|(_, health)| *health != StoreHealth::Sound) {
+        ask(shared, name, Request::Judge(StoreHealth::Sound)).await?;
+    }
+    Ok(wrong.into_iter().map(|(name, _)| name).collect())
+}
+
+/// The members that can be reached, and what each says of its store.
+fn healths(members: &[MemberStatus]) -> impl Iterator<Item = (Name, StoreHealth)> {
+    members.iter().filter(|m| m.reachable).filter_map(|m| Some((m.name, m.report?.store)))
 }
 
 pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<Position, RequestError> {

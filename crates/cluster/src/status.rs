@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::driver::Driver;
 use crate::peers::Remarks;
 use crate::shared::Shared;
-use crate::{DigestCheck, Failover, clock};
+use crate::{DigestCheck, Failover, ScrubProgress, clock};
 
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,10 @@ pub struct MemberStatus {
     pub store: StoreHealth,
     /// How its last digests compare with the primary's.
     pub digests: DigestCheck,
+    /// How much of its store has been compared with another node's.
+    pub scrub: ScrubProgress,
+    /// The member whose store its own is a copy of, and the position of that copy.
+    pub copied_from: Option<(String, Position)>,
 }
 
 impl Remarks {
@@ -147,7 +151,10 @@ fn describe(
         true => (own.clone(), Some(driver.store.readable().position)),
         false => (driver.peers.remarks(name), report.map(|r| r.readable)),
     };
-    let check = |primary| shared.outlets.digests.lock().check(name, primary, shared.name);
+    let digests = shared.outlets.digests.lock();
+    let bulletin = digests.of(name, shared.name);
+    let source = bulletin.and_then(|bulletin| bulletin.lineage.source());
+    let check = |primary| digests.check(name, primary, shared.name);
     MemberStatus {
         name: name.to_string(),
         peer_address: member.peer_address.clone(),
@@ -167,5 +174,7 @@ fn describe(
         rebuilding: report.is_some_and(|r| r.rebuilding),
         store: report.map(|r| r.store).unwrap_or_default(),
         digests: seen.primary.map_or(DigestCheck::Unknown, check),
+        scrub: bulletin.map(|bulletin| bulletin.scrub).unwrap_or_default(),
+        copied_from: source.map(|(member, position)| (member.to_string(), position)),
     }
 }

@@ -87,8 +87,15 @@ function showDigests({ primary, members }) {
   if (differing.length) {
     figure("digest", "Differs", "bad", `On ${differing.map((member) => member.name).join(", ")}`);
   } else if (agreed.length) {
-    const at = count(Math.min(...agreed.map((member) => member.digests.agrees)));
-    figure("digest", "Identical", agreed.length < backups.length ? "warn" : "good", `${agreed.length} of ${backups.length} backups, at ${at}`);
+    // A match covers the latest writes and slices. Only a whole pass speaks for all the data.
+    const tone = agreed.length < backups.length ? "warn" : "good";
+    const who = `${agreed.length} of ${backups.length} backups`;
+    if (agreed.every((member) => member.scrub.last_pass)) {
+      const finished = Math.min(...agreed.map((member) => member.scrub.last_pass.finished_ms));
+      figure("digest", "Identical", tone, `${who}; a whole pass ended ${new Date(finished).toLocaleString()}`);
+    } else {
+      figure("digest", "Same so far", tone, `${who}; no whole pass yet`);
+    }
   } else {
     figure("digest", "Not compared", "faint", "No checkpoint in common yet");
   }

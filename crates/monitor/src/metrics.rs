@@ -3,7 +3,7 @@
 use std::fmt;
 
 use abreast_budget::Budget;
-use abreast_cluster::{DigestCheck, MemberStatus, StoreHealth};
+use abreast_cluster::{DigestCheck, MemberStatus, Pass, StoreHealth};
 use abreast_server::Report;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -67,9 +67,15 @@ impl Scrape {
         out.seconds("replay_holdup_seconds", "The age of the oldest batch in replay", held)?;
         out.flag("rebuilding", "Whether it is copying another node's data", own.rebuilding)?;
         let diverged = own.store != StoreHealth::Sound;
-        out.flag("diverged", "Whether its data differs from the primary's", diverged)?;
+        out.flag("diverged", "Whether its data differs from another node's", diverged)?;
         if let DigestCheck::Agrees(at) = own.digests {
             out.gauge("digest_position", "Where its digest last matched the primary's", at.0)?;
+        }
+        let ratio = ConstGauge::new(own.scrub.ratio());
+        out.add("scrub_pass_ratio", "The share of its data compared in the present pass", ratio)?;
+        if let Some(Pass { began_ms, finished_ms }) = own.scrub.last_pass {
+            out.seconds("scrub_began_seconds", "When its last whole pass began", began_ms)?;
+            out.seconds("scrub_finished_seconds", "When that pass finished", finished_ms)?;
         }
         Ok(())
     }

@@ -40,8 +40,8 @@ pub enum StoreHealth {
     /// As far as anyone knows.
     #[default]
     Sound,
-    /// Its digest differs from the primary's. It serves no reads, never leads and gives no
-    /// checkpoint to others.
+    /// Its digest differs from another node's, and it is not known which is wrong. It serves no
+    /// reads, never leads and gives no checkpoint to others.
     Suspect,
     /// It is known to be the wrong one. The same, and it is rebuilt from the primary's checkpoint.
     Wrong,
@@ -152,8 +152,8 @@ pub enum Trouble {
     NoCoordinator,
     /// A digest differed.
     #[error(
-        "the data on {0} differs from the primary's, so it serves no reads: find out which of the \
-         two is wrong, and rebuild that one"
+        "the data on {0} differs from another node's, so it serves no reads: find out whose data is \
+         right, and name that node to `abreast trust`"
     )]
     Diverged(Name),
     /// A disk is full, hung or very slow.

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::Server;
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name, ACCEPT-LOSS, RESET-CLOCK, BACKUP or BACKUP-READ file offset";
+    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS, RESET-CLOCK, BACKUP or \
+    BACKUP-READ file offset";
 
 /// The arguments are copied outside the memory budget, so they must be few and short.
 const MAX_WORDS: usize = 16;
@@ -57,6 +58,7 @@ pub(crate) fn errand(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> Erra
             ("member-add", [name, at]) => json(node.add_member(name.clone(), at.clone()).await),
             ("member-remove", [name]) => json(node.remove_member(name.clone()).await),
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
+            ("trust", [name]) => json(node.trust(name.clone()).await),
             ("accept-loss", []) => json(node.accept_loss().await),
             ("reset-clock", []) => json(node.reset_clock().await),
             ("backup", []) if held.get().is_some() => Err("ERR one backup a connection".into()),

@@ -98,11 +98,15 @@ struct Shared {
     checkpointed: Mutex<Mark>,
     ingesting: Mutex<()>,
     checkpoints_due: AtomicUsize,
+    /// Slices that the log has asked for, and that are neither digested nor skipped yet.
+    scrubs_due: AtomicUsize,
     /// Somebody waits until the engine holds this position.
     last_to_verify: AtomicU64,
     /// The size of the batches published since the start, and of those that the engine has.
     published_bytes: AtomicU64,
     saved_bytes: AtomicU64,
+    /// The size of the engine's files just after the last checkpoint.
+    disk_bytes: AtomicU64,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
     fills: CachePadded<AtomicU64>,
@@ -141,9 +145,11 @@ impl Store {
             checkpointed: mark.into(),
             ingesting: Mutex::default(),
             checkpoints_due: 0.into(),
+            scrubs_due: 0.into(),
             last_to_verify: 0.into(),
             published_bytes: 0.into(),
             saved_bytes: 0.into(),
+            disk_bytes: engine.stats().disk_bytes.into(),
             overfull: false.into(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
@@ -168,7 +174,10 @@ impl Store {
             checkpoint::reclaim::run(&*tables, &reports);
             Ok(())
         })?;
-        store.spawn("checkpoint", move |shared| checkpoint::run(shared, &*engine, &requests))?;
+        store.spawn("checkpoint", move |shared| {
+            checkpoint::run(shared, &*engine, &requests);
+            Ok(())
+        })?;
         Ok(Arc::new(store))
     }
 
@@ -284,6 +293,9 @@ impl Store {
         if batch.point == Point::Verify {
             self.shared.last_to_verify.store(batch.end.position.0, Ordering::Relaxed);
         }
+        if let Point::Scrub(_) = batch.point {
+            self.shared.scrubs_due.fetch_add(1, Ordering::Relaxed);
+        }
         if batch.point != Point::Plain
             && let Some(checkpoints) = &*self.checkpoints.lock()
         {
@@ -316,6 +328,16 @@ impl Store {
     /// Whether checkpoints are waiting for one another, and so need all that the disk can spare.
     pub fn is_piled_up(&self) -> bool {
         self.shared.is_piled_up()
+    }
+
+    /// Whether a slice of the scrub is under way or waiting.
+    pub fn is_scrubbing(&self) -> bool {
+        self.shared.scrubs_due.load(Ordering::Relaxed) > 0
+    }
+
+    /// The size of the engine's files just after the last checkpoint. It does not ask the engine.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.disk_bytes.load(Ordering::Relaxed)
     }
 
     /// How many bytes of log a primary with this store should put between checkpoints. Larger ones

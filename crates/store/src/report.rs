@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use abreast_log::Mark;
+use abreast_log::{Mark, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -59,6 +59,15 @@ pub enum Event {
         /// Where.
         mark: Mark,
         /// Covers every live object.
+        digest: Digest,
+    },
+    /// One slice was digested, as a [`Point::Scrub`](abreast_log::Point::Scrub) asked.
+    Scrubbed {
+        /// Where.
+        mark: Mark,
+        /// Which.
+        slice: Slice,
+        /// Covers every live object in it.
         digest: Digest,
     },
     /// The disk failed, or holds damaged data. The node must stop serving from this store.

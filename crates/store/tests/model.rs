@@ -30,7 +30,7 @@ impl Node {
                 let _ = sender.send(digest);
             }
             Event::Failed(error) => panic!("{error}"),
-            Event::Readable(_) => {}
+            Event::Readable(_) | Event::Scrubbed { .. } => {}
         };
         Self {
             store: Store::open(dir, Options::with_public_secret(memory), on_event).unwrap(),

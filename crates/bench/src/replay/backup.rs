@@ -49,6 +49,7 @@ impl Backup {
                             .filter(|new| state.verified.is_none_or(|old| old.0 < new.0))
                             .or(state.verified);
                     }
+                    Event::Scrubbed { .. } => {}
                     Event::Failed(error) => state.failure = Some(error.to_string()),
                 }
                 changed.notify_all();

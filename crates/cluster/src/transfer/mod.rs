@@ -14,6 +14,8 @@ use abreast_log::{Mark, Position};
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
+use crate::digests::Lineage;
+
 const CHUNK_SIZE: u64 = 1 << 20;
 /// After a failure, whose cause is seldom gone at once.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -30,8 +32,8 @@ enum Part {
     File { name: String, size: u64 },
     /// The files now make up this checkpoint.
     End(Mark),
-    /// There will be no further round.
-    Install,
+    /// There will be no further round. It has the lineage of the sender's store.
+    Install(Lineage),
 }
 
 /// The receiver's answer to the stream's id, and to the last three parts. If it no longer wants the

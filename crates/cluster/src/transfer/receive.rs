@@ -87,7 +87,11 @@ async fn take_rounds(
                 whole = Some(mark);
                 link.sender.send(&Receipt::Done).await?;
             }
-            (Part::Install, whole) => return whole.ok_or(io::Error::other("it ended too soon")),
+            (Part::Install(source), whole) => {
+                let mark = whole.ok_or(io::Error::other("it ended too soon"))?;
+                shared.folder.set_lineage(dir, &source.copied_to(shared.name, mark.position))?;
+                return Ok(mark);
+            }
         }
         shared.handle(Input::StreamProgress(stream));
     }
@@ -173,9 +177,9 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     *shared.snag.lock() = None;
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
-    shared.outlets.digests.lock().forget_own();
     let store =
         shared.outlets.open_store(&shared.folder.store(), &shared.options, shared.hash_secret)?;
+    shared.outlets.begin_digests(&shared.folder, shared.name)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
     writing::flush(shared, None);

@@ -81,7 +81,8 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
         }
         tracing::info!(peer = %to.name, "the log is outrunning the copy; sending what is new");
     }
-    link.sender.send(&Part::Install).await?;
+    let lineage = shared.outlets.digests.lock().own.lineage.clone();
+    link.sender.send(&Part::Install(lineage)).await?;
     // Until the receiver has taken it, a broken link must still be reported from this end.
     link.receiver.receive::<Receipt>().await.map(drop)
 }

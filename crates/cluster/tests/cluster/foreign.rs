@@ -4,17 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use abreast_cluster::Tuning;
-
-use crate::harness::{Cluster, eventually, get, put, small};
-
-/// No idle records, so that a test knows which of two logs is the longer.
-fn start() -> Cluster {
-    Cluster::start_with(
-        Tuning { checkpoint_interval: Tuning::default().checkpoint_interval, ..small() },
-        None,
-    )
-}
+use crate::harness::{Cluster, eventually, get, put};
 
 fn replace(to: &Path, from: &Path) {
     drop(fs::remove_dir_all(to));
@@ -45,7 +35,7 @@ fn restart_and_check(cluster: &mut Cluster) {
 
 #[test]
 fn the_store_of_another_cluster_is_set_aside() {
-    let (mut cluster, mut other) = (start(), start());
+    let (mut cluster, mut other) = (Cluster::start(), Cluster::start());
     finish_with_balance(&mut cluster, b"right", 1);
     finish_with_balance(&mut other, b"wrong", 1);
     replace(&cluster.dir(1).join("store"), &other.dir(1).join("store"));
@@ -56,7 +46,7 @@ fn the_store_of_another_cluster_is_set_aside() {
 /// The fork has the cluster's id, its early epochs and the longer log, so it would win the election.
 #[test]
 fn the_whole_folder_of_a_fork_is_set_aside() {
-    let mut cluster = start();
+    let mut cluster = Cluster::start();
     finish_with_balance(&mut cluster, b"shared", 1);
     let [at_fork, of_fork] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let root = cluster.coordinator_dir().parent().unwrap().to_owned();
@@ -65,11 +55,12 @@ fn the_whole_folder_of_a_fork_is_set_aside() {
     (0..4).for_each(|index| cluster.launch(index));
     finish_with_balance(&mut cluster, b"wrong", 50);
     replace(of_fork.path(), &cluster.dir(1));
-    let fork_epoch = cluster.epoch();
+    let epoch = |cluster: &Cluster| cluster.stored()["config"]["epoch"].as_u64().unwrap();
+    let fork_epoch = epoch(&cluster);
 
     replace(&root, at_fork.path());
     // A busy machine may have cost the fork more than one election.
-    while cluster.epoch() < fork_epoch {
+    while epoch(&cluster) < fork_epoch {
         (0..4).for_each(|index| cluster.launch(index));
         finish_with_balance(&mut cluster, b"right", 1);
     }

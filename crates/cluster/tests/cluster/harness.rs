@@ -98,7 +98,7 @@ pub(crate) fn noise(seed: u64, size: usize) -> Vec<u8> {
 }
 
 /// Worth packing, and then takes half a kibibyte.
-fn value(key: u64) -> Vec<u8> {
+pub(crate) fn value(key: u64) -> Vec<u8> {
     [noise(key, 512), vec![0; 128]].concat()
 }
 
@@ -145,12 +145,11 @@ impl Cluster {
         self.dir.path().join("coordinator")
     }
 
-    /// The epoch that the coordinator has.
-    pub(crate) fn epoch(&self) -> u64 {
+    /// The coordinator's value.
+    pub(crate) fn stored(&self) -> serde_json::Value {
         let coordinator = Coordinator::new(Url::File(self.coordinator_dir()));
         let found = eventually(|| self.runtime.block_on(coordinator.read()).ok()?);
-        let value: serde_json::Value = serde_json::from_slice(&found.value).unwrap();
-        value["config"]["epoch"].as_u64().unwrap()
+        serde_json::from_slice(&found.value).unwrap()
     }
 
     pub(crate) fn options(&self, index: usize) -> Options {

@@ -3,6 +3,7 @@
 mod foreign;
 mod harness;
 mod room;
+mod scrub;
 mod slow_link;
 mod strain;
 

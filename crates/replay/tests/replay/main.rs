@@ -38,6 +38,7 @@ impl Backup {
             Event::Verified { mark, digest } => {
                 verified.send((mark.position, digest)).unwrap_or(())
             }
+            Event::Scrubbed { .. } => {}
             Event::Failed(error) => panic!("{error}"),
         };
         let store =

@@ -14,9 +14,10 @@ pub(crate) mod metadata;
 mod output;
 pub(crate) mod reclaim;
 mod schedule;
+mod scrub;
 pub(crate) mod thrift;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -49,42 +50,63 @@ pub(crate) struct Request {
     pub(crate) published_bytes: u64,
 }
 
-/// Takes checkpoints until the store closes.
-pub(crate) fn run(
+/// Takes checkpoints until the store closes, and has them digested where the log asks for that.
+pub(crate) fn run(store: &Shared, engine: &dyn Engine, requests: &Receiver<Request>) {
+    std::thread::scope(|scope| {
+        let (scrubs, jobs) = crossbeam_channel::bounded(scrub::MAX_WAITING);
+        scope.spawn(move || scrub::run(store, &jobs));
+        let scan = |point, mark| match point {
+            Point::Plain | Point::Checkpoint => {}
+            Point::Scrub(slice) => {
+                let job = scrub::Job { mark, slice, snapshot: engine.snapshot() };
+                if scrubs.try_send(job).is_err() {
+                    store.scrubs_due.fetch_sub(1, Ordering::Relaxed);
+                }
+            }
+            Point::Verify => {
+                let snapshot = engine.snapshot();
+                scope.spawn(move || verify(store, &*snapshot, mark));
+            }
+        };
+        // A failure must be known at once, and not only when the scans have ended.
+        take_all(store, engine, requests, scan).unwrap_or_else(|error| store.report(error));
+    });
+}
+
+/// Calls `scan` after each set, while the engine holds exactly the state at its end.
+fn take_all(
     store: &Shared,
     engine: &dyn Engine,
     requests: &Receiver<Request>,
+    scan: impl Fn(Point, Mark),
 ) -> Result<(), Error> {
-    std::thread::scope(|scope| {
-        let (mut last_made, mut thrift) = (Instant::now(), Thrift::default());
-        for first in requests {
-            engine.set_thrifty(thrift.wait_for_company(store)?)?;
-            let group = gather(store, first, requests);
-            let Request { point, made, .. } = group[group.len() - 1];
-            let interval = made - std::mem::replace(&mut last_made, made);
-            let set = Set::new(store, &group, interval);
-            let ingest = engine.begin(Metadata { mark: set.end }.encode())?;
-            let digests = set.write(&*ingest, engine.partitions())?;
-            engine.pace_compaction(ingest.bytes(), interval);
-            thrift.note_ingestion(take(store, engine, ingest, group)?);
-            for (&mark, digest) in set.ends.iter().zip(digests) {
-                (store.on_event)(Event::Checkpointed { mark, digest });
-            }
-            if point == Point::Verify {
-                let snapshot = engine.snapshot();
-                scope.spawn(move || verify(store, &*snapshot, set.end));
-            }
+    let (mut last_made, mut thrift) = (Instant::now(), Thrift::default());
+    for first in requests {
+        engine.set_thrifty(thrift.wait_for_company(store)?)?;
+        let group = gather(store, first, requests);
+        let Request { point, made, .. } = group[group.len() - 1];
+        let interval = made - std::mem::replace(&mut last_made, made);
+        let set = Set::new(store, &group, interval);
+        let ingest = engine.begin(Metadata { mark: set.end }.encode())?;
+        let digests = set.write(&*ingest, engine.partitions())?;
+        engine.pace_compaction(ingest.bytes(), interval);
+        thrift.note_ingestion(take(store, engine, ingest, group)?);
+        store.disk_bytes.store(engine.stats().disk_bytes, Ordering::Relaxed);
+        for (&mark, digest) in set.ends.iter().zip(digests) {
+            (store.on_event)(Event::Checkpointed { mark, digest });
         }
-        Ok(())
-    })
+        scan(point, set.end);
+    }
+    Ok(())
 }
 
 /// The requests that go into one set of files. The engine must come to hold exactly a state that is
-/// to be verified, so nothing follows that one. The newest is left, since memory is rid of a set's
+/// to be digested, so nothing follows that one. The newest is left, since memory is rid of a set's
 /// deletions only by the next.
 fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Request> {
     let enough = store.saved_bytes.load(Ordering::Relaxed) + WORTHWHILE_BYTES;
-    let has_room = |last: &Request| last.point != Point::Verify && last.published_bytes < enough;
+    let has_room =
+        |last: &Request| last.point == Point::Checkpoint && last.published_bytes < enough;
     let next =
         |last: &Request| (has_room(last) && waiting.len() > 1).then(|| waiting.try_recv().ok())?;
     std::iter::successors(Some(first), next).collect()
@@ -248,17 +270,25 @@ fn digest_all(
     snapshot: &dyn Snapshot,
     go_on: &(impl Fn() -> Result<(), Error> + Sync),
 ) -> Result<Digest, Error> {
-    let digest_share = |share| {
-        let mut digest = Digest::default();
-        snapshot.scan(hashes_of(share, VERIFY_THREADS), &mut |key, field, value| {
-            digest.add_object(key, field, Some(value));
-            if go_on().is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        go_on().map(|()| digest)
-    };
+    let digest_share = |share| digest_range(snapshot, hashes_of(share, VERIFY_THREADS), go_on);
     std::thread::scope(|scope| {
         let spawn = |share| scope.spawn(move || digest_share(share));
         let workers: Vec<_> = (0..VERIFY_THREADS).map(spawn).collect();
         workers.into_iter().map(|worker| worker.join().expect("a digest thread panicked")).sum()
     })
+}
+
+/// Digests the objects whose keys hash into `hashes`, and asks `go_on` after each.
+fn digest_range(
+    snapshot: &dyn Snapshot,
+    hashes: Range<u64>,
+    mut go_on: impl FnMut() -> Result<(), Error>,
+) -> Result<Digest, Error> {
+    let (mut digest, mut outcome) = (Digest::default(), Ok(()));
+    snapshot.scan(hashes, &mut |key, field, value| {
+        digest.add_object(key, field, Some(value));
+        outcome = go_on();
+        if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    outcome.map(|()| digest)
 }

@@ -1,0 +1,124 @@
+//! What a node tells the others about its store.
+
+use std::collections::VecDeque;
+
+use abreast_log::{Position, Slice};
+use abreast_replication::LogId;
+use abreast_store::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::{Lineage, ScrubProgress};
+
+/// How many digests of each kind a node tells the others, and compares. One set of files may
+/// end nearly 50 checkpoints at once.
+const ANNOUNCED: usize = 64;
+/// How many it remembers of each node. One that is further behind than that cannot compare.
+const REMEMBERED: usize = 4096;
+
+/// Stands for one store in one process. Its digests say nothing about the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Series(u64);
+
+impl Default for Series {
+    fn default() -> Self {
+        Self(rand::random())
+    }
+}
+
+/// A node's last digests, and what they are worth as evidence.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    series: Series,
+    /// Of what changed before each checkpoint.
+    pub(super) changes: List,
+    /// Of the state: the scrub's slices, and all of it for `abreast verify`.
+    pub(super) states: List,
+    /// The last position at which it has begun to digest the whole state.
+    pub(crate) verifying: Position,
+    /// Whether its `states` count in a vote. They do not once anything but a vote has faulted it.
+    pub(super) is_witness: bool,
+    pub(crate) lineage: Lineage,
+    pub(crate) scrub: ScrubProgress,
+}
+
+impl Bulletin {
+    /// Begins a new series, with no digests.
+    pub(super) fn new(lineage: Lineage, scrub: ScrubProgress) -> Self {
+        Self { lineage, scrub, ..Self::default() }
+    }
+
+    pub(crate) fn whole_at(&self, position: Position) -> Option<Digest> {
+        self.states.at(position).filter(|entry| entry.slice == Slice::ALL).map(|entry| entry.digest)
+    }
+
+    /// As much as is announced.
+    pub(crate) fn latest(&self) -> Self {
+        let latest = |list: &List| List(list.latest().collect());
+        let (changes, states) = (latest(&self.changes), latest(&self.states));
+        Self { changes, states, lineage: self.lineage.clone(), ..*self }
+    }
+
+    /// Takes in the same member's next bulletin.
+    pub(super) fn update(&mut self, later: Self) {
+        let earlier = std::mem::replace(self, later);
+        if earlier.series == self.series {
+            let lists = [(&mut self.changes, earlier.changes), (&mut self.states, earlier.states)];
+            for (list, known) in lists {
+                let news = std::mem::replace(list, known);
+                news.0.into_iter().for_each(|entry| list.remember(entry));
+            }
+        }
+    }
+
+    /// Each of the last digests that both have, of either kind, and whether they agree on it.
+    pub(super) fn compare(&self, other: &Self) -> impl Iterator<Item = (Entry, bool)> {
+        self.changes.compare(&other.changes).chain(self.states.compare(&other.states))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// It names the epoch too, because after a loss has been accepted a position may be used again.
+    pub(super) at: LogId,
+    pub(super) slice: Slice,
+    pub(super) digest: Digest,
+}
+
+/// Digests of one kind, in the order of their positions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct List(VecDeque<Entry>);
+
+impl List {
+    pub(super) fn remember(&mut self, entry: Entry) {
+        if let Err(index) = self.search(entry.at.position) {
+            self.0.insert(index, entry);
+        }
+        if self.0.len() > REMEMBERED {
+            self.0.pop_front();
+        }
+    }
+
+    pub(super) fn latest(&self) -> impl Iterator<Item = Entry> {
+        self.0.range(self.0.len().saturating_sub(ANNOUNCED)..).copied()
+    }
+
+    pub(super) fn find(&self, at: LogId) -> Option<Digest> {
+        self.at(at.position).filter(|entry| entry.at == at).map(|entry| entry.digest)
+    }
+
+    /// Each of the last entries that `other` has too, and whether its digest is the same.
+    pub(super) fn compare(&self, other: &Self) -> impl Iterator<Item = (Entry, bool)> {
+        let reached = other.0.back().map(|entry| entry.at.position);
+        let shared = self.0.partition_point(|entry| Some(entry.at.position) <= reached);
+        let entries = self.0.range(shared.saturating_sub(ANNOUNCED)..shared);
+        entries.filter_map(|entry| Some((*entry, other.find(entry.at)? == entry.digest)))
+    }
+
+    fn at(&self, position: Position) -> Option<&Entry> {
+        self.0.get(self.search(position).ok()?)
+    }
+
+    fn search(&self, position: Position) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&position, |entry| entry.at.position)
+    }
+}

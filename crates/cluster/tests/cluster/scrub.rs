@@ -1,0 +1,195 @@
+//! One wrong value in a store that is otherwise right, of this history, and never written again.
+//! Only a comparison of the state can find it.
+
+use std::fs;
+use std::time::Duration;
+
+use abreast_cluster::{MemberStatus, StoreHealth, Timing, Tuning};
+use abreast_log::{Batch, Mark, Point, Record, Slice, Write};
+use abreast_store::{Options, Store};
+use abreast_view::HEADER;
+
+use crate::harness::{Cluster, eventually, get, name, unsuspecting, value};
+
+const KEYS: u64 = 2000;
+const WRONG_KEY: [u8; 8] = 7_u64.to_be_bytes();
+const NEVER: Duration = Duration::from_secs(3600);
+
+/// An idle cluster, whose scrub takes a slice of about `scrub_bytes` each `scrub_interval`.
+fn start(scrub_interval: Duration, scrub_bytes: u64) -> Cluster {
+    let mut tuning = Tuning { scrub_interval, scrub_bytes, ..unsuspecting() };
+    // It also spaces a node's rebuilds.
+    tuning.timing.poll = Timing::default().poll;
+    let mut cluster = Cluster::start_with(tuning, None);
+    cluster.write(KEYS);
+    cluster.check();
+    cluster
+}
+
+/// The store has about 1.1 MB, so a pass takes some ten slices.
+fn start_scrubbing() -> Cluster {
+    start(Duration::from_millis(100), 128 << 10)
+}
+
+/// Slices are so few and small that only `verify` will find the wrong value.
+fn start_without_scrubbing() -> Cluster {
+    start(NEVER, 0)
+}
+
+/// Restarts a backup on a store that has its mark, and its data but for one bit.
+fn plant(cluster: &mut Cluster, index: usize) {
+    let dir = cluster.dir(index).join("store");
+    let hash_secret = serde_json::from_value(cluster.stored()["hash_secret"].take()).unwrap();
+    let open = || Store::open(&dir, Options { memory: 32 << 20, hash_secret }, |_| {}).unwrap();
+    cluster.kill(index);
+    let mark = open().checkpointed();
+    fs::remove_dir_all(&dir).unwrap();
+
+    let store = open();
+    let records = vec![Record::default(); mark.position.0 as usize];
+    let batch = Batch::new(records, mark, Point::Checkpoint);
+    for (key, mut value) in (0..KEYS).map(|key| (key.to_be_bytes(), value(key))) {
+        value[0] ^= u8::from(key == WRONG_KEY);
+        let write = Write::Object { key: &key, field: HEADER, value: Some(&value) };
+        store.install(batch.header(), &[store.change(mark.position, write)]);
+    }
+    store.publish(batch.header());
+    eventually(|| (store.checkpointed() == mark).then_some(()));
+    store.close();
+    cluster.launch(index);
+}
+
+fn own_status(cluster: &Cluster, index: usize) -> MemberStatus {
+    eventually(|| cluster.node(index).status().member(&name(index)).cloned())
+}
+
+/// Waits until exactly the `suspects` are, in every node's view.
+#[track_caller]
+fn await_suspects(cluster: &Cluster, suspects: &[usize]) {
+    let due = |index| match suspects.contains(&index) {
+        true => StoreHealth::Suspect,
+        false => StoreHealth::Sound,
+    };
+    let is_due = |members: &[MemberStatus]| {
+        members.iter().filter(|m| m.reachable).map(|m| m.store).eq((0..4).map(due))
+    };
+    eventually(|| (0..4).all(|i| is_due(&cluster.node(i).status().members)).then_some(()));
+    assert!(suspects.iter().all(|index| cluster.node(*index).service().is_none()));
+}
+
+fn was_replaced(cluster: &Cluster) -> [bool; 4] {
+    [0, 1, 2, 3].map(|index| cluster.dir(index).join("kept").exists())
+}
+
+fn switch_to(cluster: &Cluster, index: usize) {
+    let switchover = || cluster.node(index).switchover(Some(name(index)));
+    eventually(|| cluster.runtime.block_on(switchover()).ok());
+    cluster.settle();
+}
+
+fn trust(cluster: &Cluster, index: usize) -> Vec<String> {
+    let mut rebuilt = cluster.runtime.block_on(cluster.node(0).trust(name(index))).unwrap();
+    rebuilt.sort();
+    rebuilt
+}
+
+/// Gives a backup a copy of the primary's store.
+fn copy_primary_to(cluster: &Cluster, index: usize) {
+    cluster.runtime.block_on(cluster.node(index).rebuild(name(index))).unwrap();
+    let (source, _) = eventually(|| own_status(cluster, index).copied_from);
+    assert_eq!(source, name(cluster.primary().0));
+    cluster.settle();
+    fs::remove_dir_all(cluster.dir(index).join("kept")).unwrap();
+}
+
+fn fail_to_verify(cluster: &Cluster) {
+    assert!(!cluster.runtime.block_on(cluster.node(0).verify()).unwrap().passed());
+}
+
+#[test]
+fn an_idle_cluster_finds_the_wrong_value_and_overwrites_nothing_until_it_is_told() {
+    let mut cluster = start_scrubbing();
+    plant(&mut cluster, 1);
+    await_suspects(&cluster, &[1]);
+    assert_eq!(own_status(&cluster, 1).scrub.last_pass, None);
+
+    // The others go on through whole passes.
+    for _ in 0..2 {
+        let before = own_status(&cluster, 2).scrub.last_pass;
+        eventually(|| (own_status(&cluster, 2).scrub.last_pass != before).then_some(()));
+    }
+    await_suspects(&cluster, &[1]);
+    assert_eq!(
+        (was_replaced(&cluster), own_status(&cluster, 1).scrub.last_pass),
+        ([false; 4], None)
+    );
+
+    assert_eq!(trust(&cluster, 0), [name(1)]);
+    eventually(|| own_status(&cluster, 1).scrub.last_pass);
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, true, false, false]);
+}
+
+#[test]
+fn a_wrong_primary_and_its_copy_give_way_to_two_independent_nodes() {
+    let mut cluster = start_without_scrubbing();
+    plant(&mut cluster, 1);
+    switch_to(&cluster, 1);
+    copy_primary_to(&cluster, 3);
+    assert_ne!(get(&cluster.node(3).service().unwrap(), &WRONG_KEY), Some(value(7)));
+
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    assert_eq!(get(&cluster.primary().1, &WRONG_KEY), Some(value(7)));
+    cluster.write(100);
+    assert_eq!(was_replaced(&cluster), [false; 4]);
+
+    assert_eq!(trust(&cluster, 2), [name(1), name(3)]);
+    cluster.check();
+}
+
+#[test]
+fn the_one_right_store_outlives_three_wrong_ones_and_a_restart_and_can_be_trusted() {
+    let mut cluster = start_without_scrubbing();
+    plant(&mut cluster, 1);
+    switch_to(&cluster, 1);
+    (2..4).for_each(|index| copy_primary_to(&cluster, index));
+
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0]);
+    cluster.kill(0);
+    cluster.launch(0);
+    cluster.write(100);
+    await_suspects(&cluster, &[0]);
+    assert_eq!(was_replaced(&cluster), [false; 4]);
+
+    assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, true, true, true]);
+}
+
+/// Here only the first record of each epoch ends in a slice, and each slice is one bucket.
+#[test]
+fn the_scrub_keeps_its_place_across_elections_and_restarts() {
+    let mut cluster = start_without_scrubbing();
+    let readable = |cluster: &Cluster| cluster.primary().1.store.readable();
+    let await_matched = |cluster: &Cluster, least| {
+        eventually(|| (own_status(cluster, 2).scrub.matched_buckets >= least).then_some(()));
+    };
+    let is_later = |before: Mark, after: Mark| {
+        (before.scrub_cursor + 1..Slice::BUCKETS / 100).contains(&after.scrub_cursor)
+    };
+    let first = readable(&cluster);
+    switch_to(&cluster, 1);
+    let second = readable(&cluster);
+    assert!(is_later(first, second), "{first:?} {second:?}");
+    await_matched(&cluster, 1);
+    let last_pass = eventually(|| own_status(&cluster, 2).scrub.last_pass);
+
+    (0..4).for_each(|index| cluster.kill(index));
+    (0..4).for_each(|index| cluster.launch(index));
+    cluster.settle();
+    assert!(is_later(second, readable(&cluster)));
+    await_matched(&cluster, 2);
+    assert_eq!(own_status(&cluster, 2).scrub.last_pass, Some(last_pass));
+}
