@@ -117,6 +117,8 @@ fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
         serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
     json["digest"] = "1234".into();
     is_refused(&manifest, Some(json.to_string().into()), "should have");
+    json["hash_secret"] = "1-2-3".into();
+    is_refused(&manifest, Some(json.to_string().into()), "hash secret");
     let paths = fs::read_dir(&backup).unwrap().map(|entry| entry.unwrap().path());
     for table in paths.filter(|path| text(path).ends_with(".sst")) {
         is_refused(&table, None, "damaged");

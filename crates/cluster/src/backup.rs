@@ -112,7 +112,7 @@ impl Manifest {
 
     /// Digests the files in `dir`, and changes none.
     pub fn check(&self, storage: &Storage, dir: &Path) -> Result<(), BackupError> {
-        let found = abreast_store::inspect(&*storage.engine, dir)
+        let found = abreast_store::inspect(&*storage.engine, dir, &self.hash_secret)
             .map_err(|e| BackupError::Damaged(e.to_string()))?;
         if found == (self.mark, self.digest) {
             return Ok(());

@@ -134,7 +134,7 @@ impl Store {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
         let engine = backend.open(dir)?;
-        let Metadata { mark } = Metadata::load(&*engine)?;
+        let mark = Metadata::load(&*engine, &options.hash_secret)?.mark;
         let shared = Arc::new(Shared {
             memory: mvcc::memory::Memory::new(mark.position, options),
             budget: options.budget(),

@@ -13,6 +13,9 @@ pub enum Error {
     /// The engine failed.
     #[error(transparent)]
     Engine(#[from] abreast_engine::Error),
+    /// The data was hashed with a secret other than the one that was given.
+    #[error("the store was written with another cluster's hash secret")]
+    WrongSecret,
     /// A thread could not be started.
     #[error("the store could not start a thread: {0}")]
     Thread(std::io::Error),
@@ -24,7 +27,7 @@ pub enum Error {
 impl Error {
     /// Whether the data is at fault, so that a copy from another node would help.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Engine(abreast_engine::Error::Corrupt(_)))
+        matches!(self, Self::Engine(abreast_engine::Error::Corrupt(_)) | Self::WrongSecret)
     }
 
     /// Whether the disk is full, so that trying again may help.

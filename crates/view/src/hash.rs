@@ -8,9 +8,11 @@
 //! cluster share one secret, for as long as the data lives.
 
 use std::fmt;
+use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use siphasher::sip128::{self, Hasher128};
 
 /// The keys of a cluster's hash functions. Each use has its own, so that a hash that one use
 /// reveals says nothing about another. Serializing exposes the secret; `Debug` does not.
@@ -41,6 +43,14 @@ impl HashSecret {
     #[inline]
     pub fn hash_member(&self, member: &[u8]) -> u64 {
         hasher(self.members).hash(member)
+    }
+
+    /// The hash of `parts`, laid end to end, for a digest of the data.
+    #[inline]
+    pub fn hash_for_digest(&self, parts: [&[u8]; 4]) -> u128 {
+        let mut hasher = sip128::SipHasher13::new_with_key(&self.digests.to_le_bytes());
+        parts.into_iter().for_each(|part| hasher.write(part));
+        hasher.finish128().into()
     }
 
     /// Tells this secret from any other, without revealing it.
@@ -92,9 +102,12 @@ mod tests {
 
     #[test]
     fn each_secret_and_each_use_hashes_differently() {
-        let hashes = |it: HashSecret| [it.hash_key(b"a"), it.hash_member(b"a"), it.fingerprint()];
+        let hashes = |it: HashSecret| {
+            let for_digest = it.hash_for_digest([b"a", b"", b"", b""]) as u64;
+            [it.hash_key(b"a"), it.hash_member(b"a"), for_digest, it.fingerprint()]
+        };
         let all = [HashSecret::random(), HashSecret::random()].into_iter().flat_map(hashes);
-        assert_eq!(all.collect::<std::collections::HashSet<_>>().len(), 6);
+        assert_eq!(all.collect::<std::collections::HashSet<_>>().len(), 8);
     }
 
     #[test]

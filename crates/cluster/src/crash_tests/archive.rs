@@ -25,7 +25,8 @@ fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
     for (name, bytes) in files {
         storage.vfs.write_atomically(&dir.join(name), bytes).unwrap();
     }
-    let found = abreast_store::inspect(&*storage.engine, dir).unwrap();
+    let found =
+        abreast_store::inspect(&*storage.engine, dir, &Member::first().hash_secret).unwrap();
     let sizes = files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
     Manifest::new(found, Vec::new(), Member::first().hash_secret, sizes.collect())
 }

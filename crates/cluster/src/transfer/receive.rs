@@ -142,9 +142,10 @@ async fn save_file(
 /// reads every block. Later ones bring tables that were only just written, and have to be short.
 async fn is_whole(shared: &Shared, dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
     let (engine, dir) = (Arc::clone(&shared.options.storage.engine), dir.to_owned());
+    let secret = shared.hash_secret;
     let inspect = move || match is_first {
-        true => abreast_store::inspect(&*engine, &dir).map(|(found, _)| found),
-        false => abreast_store::end_of(&*engine, &dir),
+        true => abreast_store::inspect(&*engine, &dir, &secret).map(|(found, _)| found),
+        false => abreast_store::end_of(&*engine, &dir, &secret),
     };
     match tokio::task::spawn_blocking(inspect).await? {
         Ok(found) => Ok(found == mark),

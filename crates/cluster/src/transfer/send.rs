@@ -150,10 +150,9 @@ async fn send_file(
 fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
     let scratch = shared.folder.scratch()?;
     let dir = scratch.path().join("checkpoint");
-    if let Err(error) = store
-        .export(&dir)
-        .and_then(|_| abreast_store::inspect(&*shared.options.storage.engine, &dir))
-        && error.is_damage()
+    if let Err(error) = store.export(&dir).and_then(|_| {
+        abreast_store::inspect(&*shared.options.storage.engine, &dir, store.hash_secret())
+    }) && error.is_damage()
     {
         shared.fail(error.into());
     }

@@ -15,9 +15,10 @@
 //! | | `0x80`, score, member | nothing |
 //! | list | index | element |
 //!
-//! The hash is 31 bits in four bytes. Members in its order make a scan's cursor a plain number
-//! that means the same on any node, and a random member one seek away. Scores and indexes are
-//! encoded to sort as bytes. A list's indexes have no gaps, and grow outwards from zero.
+//! The hash is 31 bits of the cluster's keyed hash, in four bytes. Members in its order make a
+//! scan's cursor a plain number that means the same on any node, and a random member one seek away.
+//! Scores and indexes are encoded to sort as bytes. A list's indexes have no gaps, and grow outwards
+//! from zero.
 //!
 //! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
 //!

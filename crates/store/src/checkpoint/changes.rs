@@ -210,11 +210,12 @@ impl Changes {
         for run in self.runs.drain(..) {
             let (key, mut pairs) = split(&run);
             if run.is_clear {
-                digest.add_clear(key);
+                digest.add_clear(&self.secret, key);
                 output.add(key, [Edit::ClearMembers].into_iter())?;
             }
             let objects = std::iter::from_fn(|| pair::take(&mut pairs));
-            let objects = objects.inspect(|&(field, value)| digest.add_object(key, field, value));
+            let objects = objects
+                .inspect(|&(field, value)| digest.add_object(&self.secret, key, field, value));
             output.add(key, objects.map(|(field, value)| Edit::Object(field, value)))?;
         }
         self.bytes.clear();

@@ -5,10 +5,10 @@ use std::fmt;
 use abreast_engine::Key;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 /// The sum of the hashes of some objects. Being a sum, it can be taken in any order and by any
-/// number of threads. It is meant to catch accidents, not an attacker.
+/// number of threads. The hashes are keyed, so a client cannot choose values that would cancel
+/// out, or whose differences would not show.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Digest(pub u128);
@@ -18,26 +18,45 @@ impl Digest {
     /// model.
     pub fn of(secret: &HashSecret, key: &[u8], field: &[u8], value: &[u8]) -> Self {
         let mut digest = Self::default();
-        digest.add_object(crate::key::Key::new(secret, key).into(), field, Some(value));
+        digest.add_object(secret, crate::key::Key::new(secret, key).into(), field, Some(value));
         digest
     }
 
     /// Adds an object's value, or its deletion.
-    pub(crate) fn add_object(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) {
-        let name = xxh3_64_with_seed(field, xxh3_64_with_seed(key.bytes, key.hash));
-        let seed = if value.is_some() { name } else { !name };
-        *self += Self(xxh3_128_with_seed(value.unwrap_or_default(), seed));
+    pub(crate) fn add_object(
+        &mut self,
+        secret: &HashSecret,
+        key: Key<'_>,
+        field: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        let kind = if value.is_some() { Kind::Value } else { Kind::Deletion };
+        *self += Self::of_entry(secret, kind, key, field, value.unwrap_or_default());
     }
 
     /// Adds the deletion of all the members of `key`.
-    pub(crate) fn add_clear(&mut self, key: Key<'_>) {
-        *self += Self(!xxh3_128_with_seed(key.bytes, key.hash));
+    pub(crate) fn add_clear(&mut self, secret: &HashSecret, key: Key<'_>) {
+        *self += Self::of_entry(secret, Kind::Clear, key, &[], &[]);
     }
 
     /// Adds the deletion of everything.
-    pub(crate) fn add_wipe(&mut self) {
-        *self += Self(xxh3_128_with_seed(b"wipe", 0));
+    pub(crate) fn add_wipe(&mut self, secret: &HashSecret) {
+        *self += Self::of_entry(secret, Kind::Wipe, Key { hash: 0, bytes: &[] }, &[], &[]);
     }
+
+    /// The kind and the lengths come first, so that no two entries are the same bytes.
+    fn of_entry(secret: &HashSecret, kind: Kind, key: Key<'_>, field: &[u8], value: &[u8]) -> Self {
+        let header = [key.hash, (key.bytes.len() as u64) << 8 | kind as u64, field.len() as u64];
+        let header = header.map(u64::to_le_bytes);
+        Self(secret.hash_for_digest([header.as_flattened(), key.bytes, field, value]))
+    }
+}
+
+enum Kind {
+    Value,
+    Deletion,
+    Clear,
+    Wipe,
 }
 
 impl std::ops::AddAssign for Digest {
@@ -69,5 +88,27 @@ impl TryFrom<String> for Digest {
 
     fn try_from(hex: String) -> Result<Self, Self::Error> {
         u128::from_str_radix(&hex, 16).map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Under XXH3 with a seed that a client can learn, values can be made to collide.
+    #[test]
+    fn an_entry_is_hashed_with_the_secret_and_not_only_with_its_keys_hash() {
+        let digests = [HashSecret::random(), HashSecret::random()].map(|secret| {
+            let mut digest = Digest::default();
+            digest.add_object(&secret, Key { hash: 1, bytes: b"key" }, b"field", Some(b"value"));
+            digest
+        });
+        assert_ne!(digests[0], digests[1]);
+    }
+
+    #[test]
+    fn where_the_field_ends_matters() {
+        let of = |field, value| Digest::of(&HashSecret::PUBLIC, b"key", field, value);
+        assert_ne!(of(b"ab", b"c"), of(b"a", b"bc"));
     }
 }

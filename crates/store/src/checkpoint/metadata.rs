@@ -2,22 +2,34 @@
 
 use abreast_engine::Engine;
 use abreast_log::Mark;
+use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Metadata {
     /// The end of the prefix that the checkpoint holds.
     pub(crate) mark: Mark,
+    /// Of the secret that its objects were hashed with. Under another, none would be found.
+    hash_fingerprint: u64,
 }
 
 impl Metadata {
-    /// That of the engine's last checkpoint, or the default if there has been none.
-    pub(crate) fn load(engine: &dyn Engine) -> Result<Self, Error> {
-        let Some(json) = engine.metadata()? else { return Ok(Self::default()) };
+    pub(crate) fn new(mark: Mark, secret: &HashSecret) -> Self {
+        Self { mark, hash_fingerprint: secret.fingerprint() }
+    }
+
+    /// That of the engine's last checkpoint, or of an empty prefix if there has been none.
+    /// A checkpoint that was made with another secret is an error.
+    pub(crate) fn load(engine: &dyn Engine, secret: &HashSecret) -> Result<Self, Error> {
+        let Some(json) = engine.metadata()? else { return Ok(Self::new(Mark::default(), secret)) };
         let corrupt = |error| abreast_engine::Error::Corrupt(format!("its metadata: {error}"));
-        Ok(serde_json::from_slice(&json).map_err(corrupt)?)
+        let found: Self = serde_json::from_slice(&json).map_err(corrupt)?;
+        if found.hash_fingerprint != secret.fingerprint() {
+            return Err(Error::WrongSecret);
+        }
+        Ok(found)
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use abreast_engine::{Backend, Engine, Ingest, Snapshot, hashes_of};
 use abreast_log::{Mark, Point, Position};
+use abreast_view::HashSecret;
 use crossbeam_channel::Receiver;
 
 use crate::checkpoint::changes::{Changes, Span};
@@ -87,7 +88,7 @@ fn take_all(
         let Request { point, made, .. } = group[group.len() - 1];
         let interval = made - std::mem::replace(&mut last_made, made);
         let set = Set::new(store, &group, interval);
-        let ingest = engine.begin(Metadata { mark: set.end }.encode())?;
+        let ingest = engine.begin(Metadata::new(set.end, &store.memory.secret).encode())?;
         let digests = set.write(&*ingest, engine.partitions())?;
         engine.pace_compaction(ingest.bytes(), interval);
         thrift.note_ingestion(take(store, engine, ingest, group)?);
@@ -229,7 +230,7 @@ impl<'a> Set<'a> {
             for (&Mark { position: to, .. }, digest) in self.ends.iter().zip(&mut digests) {
                 let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
                 if wiped > from {
-                    digest.add_wipe();
+                    digest.add_wipe(&store.memory.secret);
                     output.wipe();
                 }
                 changes.copy(store, index, Span { saved, from, to, wiped, urgent });
@@ -247,7 +248,7 @@ impl<'a> Set<'a> {
 
 /// Digests the whole state from the engine, so that it pins no memory however long it takes.
 fn verify(store: &Shared, snapshot: &dyn Snapshot, mark: Mark) {
-    match digest_all(snapshot, &|| store.check_open()) {
+    match digest_all(snapshot, &store.memory.secret, &|| store.check_open()) {
         Ok(digest) => (store.on_event)(Event::Verified { mark, digest }),
         Err(error) => store.report(error),
     }
@@ -255,22 +256,29 @@ fn verify(store: &Shared, snapshot: &dyn Snapshot, mark: Mark) {
 
 /// Reads all of the [exported](crate::Store::export) checkpoint in `dir`, and changes nothing.
 /// Returns its end, and the digest that [`Event::Verified`] would give there.
-pub fn inspect(backend: &dyn Backend, dir: &Path) -> Result<(Mark, Digest), Error> {
+pub fn inspect(
+    backend: &dyn Backend,
+    dir: &Path,
+    secret: &HashSecret,
+) -> Result<(Mark, Digest), Error> {
     let engine = backend.open_read_only(dir)?;
-    Ok((Metadata::load(&*engine)?.mark, digest_all(&*engine.snapshot(), &|| Ok(()))?))
+    let mark = Metadata::load(&*engine, secret)?.mark;
+    Ok((mark, digest_all(&*engine.snapshot(), secret, &|| Ok(()))?))
 }
 
 /// The end of the exported checkpoint in `dir`. It opens every file, but reads none through.
-pub fn end_of(backend: &dyn Backend, dir: &Path) -> Result<Mark, Error> {
-    Ok(Metadata::load(&*backend.open_read_only(dir)?)?.mark)
+pub fn end_of(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<Mark, Error> {
+    Ok(Metadata::load(&*backend.open_read_only(dir)?, secret)?.mark)
 }
 
 /// Digests every object, for as long as `go_on` allows.
 fn digest_all(
     snapshot: &dyn Snapshot,
+    secret: &HashSecret,
     go_on: &(impl Fn() -> Result<(), Error> + Sync),
 ) -> Result<Digest, Error> {
-    let digest_share = |share| digest_range(snapshot, hashes_of(share, VERIFY_THREADS), go_on);
+    let digest_share =
+        |share| digest_range(snapshot, secret, hashes_of(share, VERIFY_THREADS), go_on);
     std::thread::scope(|scope| {
         let spawn = |share| scope.spawn(move || digest_share(share));
         let workers: Vec<_> = (0..VERIFY_THREADS).map(spawn).collect();
@@ -281,12 +289,13 @@ fn digest_all(
 /// Digests the objects whose keys hash into `hashes`, and asks `go_on` after each.
 fn digest_range(
     snapshot: &dyn Snapshot,
+    secret: &HashSecret,
     hashes: Range<u64>,
     mut go_on: impl FnMut() -> Result<(), Error>,
 ) -> Result<Digest, Error> {
     let (mut digest, mut outcome) = (Digest::default(), Ok(()));
     snapshot.scan(hashes, &mut |key, field, value| {
-        digest.add_object(key, field, Some(value));
+        digest.add_object(secret, key, field, Some(value));
         outcome = go_on();
         if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;

@@ -43,7 +43,7 @@ pub(super) fn run(store: &Shared, jobs: &Receiver<Job<'_>>) {
             }
             Ok::<_, Error>(())
         };
-        match digest_range(&*snapshot, slice.hashes(), pace) {
+        match digest_range(&*snapshot, &store.memory.secret, slice.hashes(), pace) {
             Ok(digest) => (store.on_event)(Event::Scrubbed { mark, slice, digest }),
             Err(error) => store.report(error),
         }

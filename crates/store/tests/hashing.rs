@@ -1,9 +1,9 @@
-//! What a scan's cursors show of the keys' hashes.
+//! The keyed hash: what a scan shows of it, and that a store keeps to one secret.
 
 use std::collections::HashMap;
 
-use abreast_log::{Epoch, Point, Sequencer};
-use abreast_store::{Options, Pace, Store};
+use abreast_log::{Draft, Epoch, Point, Sequencer};
+use abreast_store::{Error, Options, Pace, Store};
 use abreast_view::{HEADER, HashSecret, View};
 
 const BOTTOM_HALF: u64 = u32::MAX as u64;
@@ -20,6 +20,15 @@ fn keys() -> Vec<Vec<u8>> {
     let mut keys: Vec<_> = all.take(50).chain(twins).collect();
     keys.sort_by_key(|key| hash(key));
     keys
+}
+
+/// Makes all that was logged readable, and waits for the checkpoint that `point` may ask for.
+fn publish(store: &Store, sequencer: &Sequencer, point: Point) {
+    sequencer.append(Draft::tick(0)).unwrap();
+    sequencer.seal(point).iter().for_each(|batch| store.publish(batch.header()));
+    while store.stats().checkpoints_due > 0 {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
 }
 
 fn page(view: &mut dyn View, cursor: u64) -> (Vec<Vec<u8>>, u64) {
@@ -56,11 +65,21 @@ fn a_scan_neither_shows_nor_heeds_the_bottom_half_of_a_hash() {
 
     // The keys are found in memory at first, and in the engine after a checkpoint.
     for point in [Point::Plain, Point::Checkpoint] {
-        sequencer.append(abreast_log::Draft::tick(0)).unwrap();
-        sequencer.seal(point).iter().for_each(|batch| store.publish(batch.header()));
-        while point != Point::Plain && store.stats().checkpoints_due > 0 {
-            std::thread::sleep(std::time::Duration::from_millis(1));
-        }
+        publish(&store, &sequencer, point);
         check(&mut store.snapshot(Pace::Patient), &keys);
     }
+}
+
+#[test]
+fn a_store_is_refused_under_any_secret_but_its_own() {
+    let (dir, own) = (tempfile::tempdir().unwrap(), HashSecret::random());
+    let open =
+        |hash_secret| Store::open(dir.path(), Options { memory: 64 << 20, hash_secret }, |_| {});
+    let store = open(own).unwrap();
+    publish(&store, &Sequencer::new(store.readable(), Epoch(1)), Point::Checkpoint);
+    let end = store.checkpointed();
+    drop(store);
+
+    assert!(matches!(open(HashSecret::random()), Err(Error::WrongSecret)));
+    assert_eq!(open(own).unwrap().checkpointed(), end);
 }
