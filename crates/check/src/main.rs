@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use abreast_check::{History, Load, Setup, judge, record, run};
+use abreast_check::{Fuzzing, History, Load, Setup, fuzz, judge, record, run};
 use anyhow::Result;
 use clap::Parser;
 
@@ -33,6 +33,8 @@ enum Arguments {
     },
     /// Check a recorded history
     Check { history: PathBuf },
+    /// Send hostile requests to a small cluster, and check that what they cost is in proportion
+    Fuzz(Fuzzing),
 }
 
 fn main() -> Result<ExitCode> {
@@ -53,6 +55,7 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
         Arguments::Check { history } => judge(&History::load(&history)?),
+        Arguments::Fuzz(options) => return Ok(ExitCode::from(u8::from(fuzz(&options)? > 0))),
     };
     println!("{report}");
     Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -63,12 +63,7 @@ impl Connection {
     }
 
     pub(crate) fn queue(&mut self, words: &[impl AsRef<[u8]>]) {
-        self.unsent.extend(format!("*{}\r\n", words.len()).bytes());
-        for word in words.iter().map(AsRef::as_ref) {
-            self.unsent.extend(format!("${}\r\n", word.len()).bytes());
-            self.unsent.extend_from_slice(word);
-            self.unsent.extend_from_slice(b"\r\n");
-        }
+        encode(words, &mut self.unsent);
     }
 
     pub(crate) fn flush(&mut self) -> io::Result<()> {
@@ -104,6 +99,16 @@ impl Connection {
             }
             _ => Err(malformed()),
         }
+    }
+}
+
+/// Adds a request to `bytes`.
+pub(crate) fn encode(words: &[impl AsRef<[u8]>], bytes: &mut Vec<u8>) {
+    bytes.extend(format!("*{}\r\n", words.len()).bytes());
+    for word in words.iter().map(AsRef::as_ref) {
+        bytes.extend(format!("${}\r\n", word.len()).bytes());
+        bytes.extend_from_slice(word);
+        bytes.extend_from_slice(b"\r\n");
     }
 }
 

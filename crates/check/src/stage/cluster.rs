@@ -18,11 +18,11 @@ struct Process {
     running: Option<Child>,
 }
 
-pub(super) struct Cluster {
+pub(crate) struct Cluster {
     binary: PathBuf,
     folder: PathBuf,
     pub(super) nodes: usize,
-    pub(super) addresses: Vec<SocketAddr>,
+    pub(crate) addresses: Vec<SocketAddr>,
     /// As `init` takes them.
     pub(super) members: Vec<String>,
     pub(super) network: Network,
@@ -46,7 +46,7 @@ fn free_address() -> Result<SocketAddr> {
 }
 
 impl Cluster {
-    pub(super) fn create(setup: &Setup, folder: &Path) -> Result<Self> {
+    pub(crate) fn create(setup: &Setup, folder: &Path) -> Result<Self> {
         let nodes = usize::from(setup.nodes);
         let mut cluster = Self {
             nodes,
@@ -107,7 +107,7 @@ impl Cluster {
         self.processes.push(Process { command, log, running: None });
     }
 
-    pub(super) fn disk(&self, node: usize) -> PathBuf {
+    pub(crate) fn disk(&self, node: usize) -> PathBuf {
         self.folder.join(self.name(node))
     }
 
@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     /// Kills these nodes at the same moment, as nearly as can be.
-    pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+    pub(crate) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
         self.note_exits();
         nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
         for &node in nodes {
@@ -150,7 +150,7 @@ impl Cluster {
     }
 
     /// Heals the network, wakes what is frozen and starts what is down.
-    pub(super) fn restore(&mut self) -> Result<()> {
+    pub(crate) fn restore(&mut self) -> Result<()> {
         self.note_exits();
         self.network.heal();
         for node in (0..self.processes.len()).rev() {
@@ -170,11 +170,20 @@ impl Cluster {
         }
     }
 
+    /// Every process that has ended by itself.
+    pub(crate) fn exits(&mut self) -> &[String] {
+        self.note_exits();
+        &self.exits
+    }
+
+    pub(crate) fn process_id(&self, node: usize) -> Option<u32> {
+        self.processes[node].running.as_ref().map(Child::id)
+    }
+
     /// Every process that ended by itself, and each node's first panic or needless error. A node
     /// repairs itself when its data is wrong, which would otherwise hide that it ever was.
-    pub(super) fn crashes(mut self) -> Result<Vec<String>> {
-        self.note_exits();
-        let mut crashes = std::mem::take(&mut self.exits);
+    pub(crate) fn crashes(&mut self) -> Result<Vec<String>> {
+        let mut crashes = self.exits().to_vec();
         for (process, damaged) in self.processes.iter().zip(&self.damaged) {
             let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
             let error = log.find(" ERROR ").or(log.find("data differs")).filter(|_| !damaged);
@@ -185,7 +194,7 @@ impl Cluster {
         Ok(crashes)
     }
 
-    pub(super) fn command(&self, arguments: &[&str]) -> Command {
+    pub(crate) fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
         command

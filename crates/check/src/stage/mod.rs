@@ -18,8 +18,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::history::{Episode, History, MILLISECOND};
 use crate::record::{Load, Recorder};
-use cluster::Cluster;
+pub(crate) use cluster::Cluster;
 use crowd::Crowd;
+pub(crate) use disk::files;
 pub use faults::Fault;
 use scene::Scene;
 

@@ -1,0 +1,311 @@
+//! Draws a round: the data that it builds, and the requests that it then makes of that.
+//!
+//! Single requests that are huge are easy to refuse. The costly ones are small requests that
+//! multiply: a long key by many members, a large value by many mentions, a block by many commands.
+//! So the sizes of these factors are drawn independently, over all their orders of magnitude.
+
+use std::iter::repeat_n;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use super::bounds::ARGUMENT;
+use super::burst::{Burst, Manner, Request};
+use super::syntax::Command;
+use super::words::{self, Family, Word, extent, magnitude, one_of, word};
+
+/// The size at which a request or a burst stops growing.
+const MAX_SIZE: usize = 96 << 20;
+/// The size of the data that a round builds first.
+const MAX_BUILT: usize = 96 << 20;
+/// The most that a pipeline may rightly go over, as its length times the size of the data.
+const MAX_PIPELINE_WORK: usize = 256 << 20;
+
+/// The type of each of a round's keys, as an access category, and the command that fills it.
+const TYPES: [(&str, &str); 5] = [
+    ("@string", "set"),
+    ("@hash", "hset"),
+    ("@set", "sadd"),
+    ("@sortedset", "zadd"),
+    ("@list", "rpush"),
+];
+
+/// Draws one round's bursts.
+pub(super) struct Planner<'a> {
+    rng: StdRng,
+    commands: &'a [Command],
+    /// Key `n` is of type `TYPES[n]`. The round has two types, so that its commands meet.
+    keys: Family,
+    types: [usize; 2],
+    members: Family,
+    /// How many members the largest collection was given.
+    population: usize,
+    /// The size of the data, if every write so far has succeeded.
+    pub(super) data: u64,
+}
+
+/// How the arguments of one request are being drawn.
+struct Draft<'a> {
+    command: &'a Command,
+    words: Vec<Word>,
+    /// How often a repeated group is repeated, unless the request would be too large.
+    repeats: usize,
+    /// Within a repeated group, which repetition this is.
+    nth: Option<usize>,
+}
+
+impl<'a> Planner<'a> {
+    pub(super) fn new(mut rng: StdRng, commands: &'a [Command]) -> Self {
+        let (keys, members) = (Family::draw(&mut rng, 1 << 17), Family::draw(&mut rng, 4 << 20));
+        let types = [(); 2].map(|()| rng.random_range(0..TYPES.len()));
+        Self { rng, commands, keys, types, members, population: 1, data: 0 }
+    }
+
+    /// The keys that most requests name: one of each type, and two to copy to.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Word> {
+        (0..TYPES.len() + 2).map(|number| self.keys.name(number))
+    }
+
+    /// Writes that fill the round's keys, and sometimes make many more.
+    pub(super) fn build(&mut self) -> Burst {
+        let mut requests = Vec::new();
+        for kind in self.types {
+            requests.extend(self.fill(kind));
+        }
+        if self.rng.random_ratio(1, 3) {
+            let count = extent(&mut self.rng, MAX_BUILT / 4 / cost(2, self.keys.name_len()));
+            let pairs = (0..count).flat_map(|n| [self.keys.name(10 + n), word(n)]);
+            requests.push(write([word("mset")].into_iter().chain(pairs)));
+        }
+        self.counted(Burst::plain(requests))
+    }
+
+    fn fill(&mut self, kind: usize) -> Vec<Request> {
+        let (command, key, rng) = (TYPES[kind].1, self.keys.name(kind), &mut self.rng);
+        if command == "set" && rng.random() {
+            return vec![write([word("setrange"), key, word(extent(rng, 60 << 20)), word("x")])];
+        } else if command == "set" {
+            return vec![write([word(command), key, words::value(rng)])];
+        }
+        let (value, tied) = (words::value(rng), rng.random_bool(0.3));
+        let row = |n: usize| match command {
+            "hset" => vec![self.members.name(n), value.clone()],
+            "zadd" => vec![word(if tied { 0 } else { n }), self.members.name(n)],
+            _ => vec![self.members.name(n)],
+        };
+        let count = extent(rng, MAX_BUILT / 2 / write(row(0)).size() as usize);
+        self.population = self.population.max(count);
+        let rows: Vec<_> = (0..count).map(row).collect();
+        let head = [word(command), key];
+        let parts = rows.chunks(count.div_ceil(magnitude(rng, 64)));
+        parts.map(|rows| write(head.iter().chain(rows.iter().flatten()).cloned())).collect()
+    }
+
+    /// A burst of hostile requests.
+    pub(super) fn attack(&mut self) -> Burst {
+        let is_block = self.rng.random_ratio(1, 3);
+        let connections = if self.rng.random_ratio(1, 6) { extent(&mut self.rng, 16) } else { 1 };
+        let data = (self.data as usize).max(1 << 10) * connections;
+        let most = if is_block { 1 << 17 } else { (MAX_PIPELINE_WORK / data).min(1 << 12) };
+        let mut requests = self.requests(most, MAX_SIZE / connections);
+        if is_block {
+            requests.insert(0, Request::of("multi"));
+            let end = *["exec", "exec", "at 0 0 exec"].choose(&mut self.rng).expect("it has some");
+            requests.push(Request::of(end));
+        }
+        if self.rng.random_ratio(1, 10) {
+            requests.insert(0, self.request_of(self.command_named("watch")));
+        }
+        let (rng, writes) = (&mut self.rng, requests.iter().any(|request| request.writes));
+        // Most writes should come from someone who may write, and go to a node that takes them.
+        let misdirected = if writes { 0.05 } else { 0.5 };
+        let manner = match rng.random_range(0..12) {
+            0 | 1 => Manner::NeverReads,
+            2 => Manner::NeverFinishes,
+            3 => Manner::HangsUp,
+            _ => Manner::Reads,
+        };
+        let burst = Burst {
+            requests,
+            is_block,
+            node: if rng.random_bool(misdirected) { rng.random_range(1..super::NODES) } else { 0 },
+            user: if rng.random_bool(misdirected) { "reader" } else { "default" },
+            resp3: rng.random(),
+            manner,
+            connections: connections as u32,
+        };
+        self.counted(burst)
+    }
+
+    fn counted(&mut self, burst: Burst) -> Burst {
+        self.data += burst.data();
+        burst
+    }
+
+    /// Up to `most` requests: various ones, or one over and over, or one on key after key.
+    fn requests(&mut self, most: usize, max_size: usize) -> Vec<Request> {
+        let first = self.request();
+        let count = extent(&mut self.rng, most.min(max_size / first.size() as usize));
+        match self.rng.random_range(0..4) {
+            0 => repeat_n(first, count).collect(),
+            1 if first.words.len() > 1 => {
+                let on_key = |number| {
+                    let mut request = first.clone();
+                    let last_key = request.words.iter().take(3).rposition(|w| self.is_key(w));
+                    request.words[last_key.unwrap_or(1)] = self.keys.name(number);
+                    request
+                };
+                (0..count.min(max_size / self.keys.name_len()).max(1)).map(on_key).collect()
+            }
+            _ => {
+                let (mut size, mut requests) = (first.size(), vec![first]);
+                while requests.len() < most.min(16) && size < max_size as u64 / 4 {
+                    requests.push(self.request());
+                    size += requests[requests.len() - 1].size();
+                }
+                requests
+            }
+        }
+    }
+
+    fn is_key(&self, word: &Word) -> bool {
+        word.len() == self.keys.name_len() && self.keys().any(|key| key == *word)
+    }
+
+    fn command_named(&self, name: &str) -> &'a Command {
+        self.commands.iter().find(|command| command.name == name).unwrap_or(&self.commands[0])
+    }
+
+    fn request(&mut self) -> Request {
+        // A command for a type that the round lacks would find no data, so it is seldom kept.
+        let command = loop {
+            let command = self.commands.choose(&mut self.rng).expect("there are commands");
+            let has_data = type_of(command).is_none_or(|kind| self.types.contains(&kind));
+            if has_data || self.rng.random_ratio(1, 8) {
+                break command;
+            }
+        };
+        let mut request = self.request_of(command);
+        if self.rng.random_ratio(1, 20) {
+            request.words.splice(..0, ["at", "0", "0"].map(word));
+        }
+        request
+    }
+
+    fn request_of(&mut self, command: &'a Command) -> Request {
+        let form = command.forms.choose(&mut self.rng).expect("a command has a form");
+        let repeats = if self.rng.random_ratio(1, 3) { extent(&mut self.rng, 1 << 19) } else { 2 };
+        let mut draft = Draft { command, words: vec![word(&command.name)], repeats, nth: None };
+        self.expand(&form.split_whitespace().collect::<Vec<_>>(), &mut draft);
+        // Now and then one argument is wrong, missing or one too many.
+        if self.rng.random_ratio(1, 10) {
+            let place = self.rng.random_range(1..=draft.words.len());
+            let end = (place + self.rng.random_range(0..2)).min(draft.words.len());
+            let new = self.rng.random::<bool>().then(|| self.word("x", &draft));
+            draft.words.splice(place..end, new);
+        }
+        // What `AT` wraps may write.
+        Request { words: draft.words, writes: command.writes || command.name == "at" }
+    }
+
+    /// Adds the arguments that `tokens` stand for. See [`syntax`](super::syntax).
+    fn expand(&mut self, mut tokens: &[&str], draft: &mut Draft<'a>) {
+        while let [token, rest @ ..] = tokens {
+            tokens = rest;
+            match *token {
+                "[" => {
+                    let group = take_group(&mut tokens);
+                    if self.rng.random() {
+                        self.expand(group, draft);
+                    }
+                }
+                "(" => self.repeat(take_group(&mut tokens), draft),
+                "#" => {
+                    let place = draft.words.len();
+                    tokens = &tokens[1..];
+                    self.repeat(take_group(&mut tokens), draft);
+                    draft.words.insert(place, word(draft.repeats));
+                }
+                token => {
+                    let word = self.word(token, draft);
+                    draft.words.push(word);
+                }
+            }
+        }
+    }
+
+    /// Repeats a group: with the same arguments, or with the next key or member each time.
+    fn repeat(&mut self, group: &[&str], draft: &mut Draft<'a>) {
+        let start = draft.words.len();
+        self.expand(group, draft);
+        let first = draft.words[start..].to_vec();
+        let size = cost(first.len(), first.iter().map(|word| word.len()).sum());
+        draft.repeats = draft.repeats.min(MAX_SIZE / size).max(1);
+        let (few, same) = (draft.repeats <= 8, self.rng.random::<bool>());
+        for nth in 1..draft.repeats {
+            draft.nth = (!few).then_some(nth);
+            for (token, first) in group.iter().zip(&first) {
+                let varies = matches!(*token, "k" | "m") && (few || !same);
+                let word = if varies { self.word(token, draft) } else { first.clone() };
+                draft.words.push(word);
+            }
+        }
+        draft.nth = None;
+    }
+
+    fn word(&mut self, token: &str, draft: &Draft<'a>) -> Word {
+        let rng = &mut self.rng;
+        match (token, draft.nth) {
+            ("k", Some(nth)) => self.keys.name(10 + nth),
+            ("m", Some(nth)) => self.members.name(nth),
+            ("k", None) => self.keys.name(match type_of(draft.command) {
+                _ if rng.random_ratio(1, 4) => rng.random_range(0..TYPES.len() + 2),
+                Some(kind) => kind,
+                None => self.types[rng.random_range(0..2)],
+            }),
+            ("m", None) if rng.random_ratio(1, 20) => word(""),
+            ("m", None) => self.members.name(rng.random_range(0..=self.population)),
+            ("v", _) => words::value(rng),
+            ("i", _) => words::integer(rng),
+            ("f", _) => words::float(rng),
+            ("g", _) => words::pattern(rng),
+            ("s", _) if rng.random() => one_of(rng, "-inf +inf (-inf (+inf"),
+            ("s", _) => [one_of(rng, "|("), words::float(rng)].concat().into(),
+            ("l", _) if rng.random() => one_of(rng, "- +"),
+            ("l", _) => [one_of(rng, "[ ("), self.word("m", draft)].concat().into(),
+            ("c", _) => word(&self.commands.choose(rng).expect("there are commands").name),
+            ("x", _) => {
+                let token = *["k", "m", "v", "i", "f", "g"].choose(rng).expect("it has some");
+                self.word(token, draft)
+            }
+            (choices, _) => one_of(rng, choices),
+        }
+    }
+}
+
+/// Splits off the tokens of a group that has just been opened, and drops its closing token.
+fn take_group<'t, 's>(tokens: &mut &'t [&'s str]) -> &'t [&'s str] {
+    let mut depth = 1;
+    let end = tokens.iter().position(|token| {
+        depth += i32::from(matches!(*token, "[" | "(")) - i32::from(matches!(*token, "]" | ")"));
+        depth == 0
+    });
+    let (group, rest) = tokens.split_at(end.expect("a group is closed"));
+    *tokens = &rest[1..];
+    group
+}
+
+/// The place in [`TYPES`] of the type that a command is for, if it is for one.
+fn type_of(command: &Command) -> Option<usize> {
+    TYPES.iter().position(|(category, _)| command.categories.iter().any(|c| c == category))
+}
+
+/// The size of this many arguments with this many bytes in all.
+fn cost(arguments: usize, bytes: usize) -> usize {
+    arguments * ARGUMENT as usize + bytes
+}
+
+fn write(words: impl IntoIterator<Item = Word>) -> Request {
+    Request { words: words.into_iter().collect(), writes: true }
+}

@@ -1,0 +1,138 @@
+//! The commands that a node says it has, and the arguments that get furthest into each.
+
+use anyhow::{Context, Result};
+
+use crate::wire::Reply;
+
+/// Each line has some commands, and then what follows their names.
+///
+/// | token | stands for |
+/// | --- | --- |
+/// | `k` | a key, most often of the type that the command is for |
+/// | `m`, `v` | a member, a value |
+/// | `i`, `f` | an integer, a float |
+/// | `s`, `l` | a bound on scores, a bound on members |
+/// | `g`, `c`, `x` | a glob pattern, a command's name, anything |
+/// | `#` | how often the next repeated group is repeated |
+/// | `A\|B` | one of these words |
+/// | `[ … ]`, `( … )` | an optional group, a repeated group |
+///
+/// `ABREAST MEMBER-ADD` is left out, since the nodes would dial whatever address it was given.
+const SYNTAX: &str = "
+    append getset setnx: k v
+    decrby incrby lindex: k i
+    incrbyfloat: k f
+    getex: k [ EX|PX|EXAT|PXAT i ] [ PERSIST ]
+    getrange substr lrange ltrim zremrangebyrank: k i i
+    mset msetnx: ( k v )
+    psetex setex setrange lset: k i v
+    set: k v [ NX|XX ] [ GET ] [ EX|PX|EXAT|PXAT i ]
+    hdel hmget sadd smismember srem zmscore zrem lpush lpushx rpush rpushx: k ( m )
+    hexists hget hstrlen sismember zscore: k m
+    hincrby: k m i
+    hincrbyfloat: k m f
+    hmset hset: k ( m v )
+    hsetnx: k m v
+    hrandfield: k [ i [ WITHVALUES ] ]
+    zrandmember: k [ i [ WITHSCORES ] ]
+    hscan sscan zscan: k 0|0|1|2147483647|2147483648|18446744073709551615 [ MATCH g ] [ COUNT i ]
+    sintercard zintercard: # ( k ) [ LIMIT i ]
+    smove: k k m
+    spop srandmember zpopmax zpopmin lpop rpop: k [ i ]
+    zadd: k [ NX|XX|GT|LT|CH|INCR ] ( f m )
+    zcount zremrangebyscore: k s s
+    zlexcount zremrangebylex: k l l
+    zdiff: # ( k ) [ WITHSCORES ]
+    zdiffstore: k # ( k )
+    zinter zunion: # ( k ) [ WEIGHTS ( f ) ] [ AGGREGATE SUM|MIN|MAX ] [ WITHSCORES ]
+    zinterstore zunionstore: k # ( k ) [ WEIGHTS ( f ) ] [ AGGREGATE SUM|MIN|MAX ]
+    zincrby: k f m
+    zmpop: # ( k ) MIN|MAX [ COUNT i ]
+    zrange: k i i [ REV ] [ WITHSCORES ]
+    zrange: k s s BYSCORE [ REV ] [ LIMIT i i ]
+    zrange: k l l BYLEX [ REV ] [ LIMIT i i ]
+    zrangestore: k k i i [ REV ]
+    zrangestore: k k s s BYSCORE [ LIMIT i i ]
+    zrevrange: k i i [ WITHSCORES ]
+    zrangebylex zrevrangebylex: k l l [ LIMIT i i ]
+    zrangebyscore zrevrangebyscore: k s s [ WITHSCORES ] [ LIMIT i i ]
+    zrank zrevrank: k m [ WITHSCORE ]
+    linsert: k BEFORE|AFTER m v
+    lmove: k k LEFT|RIGHT LEFT|RIGHT
+    lmpop: # ( k ) LEFT|RIGHT [ COUNT i ]
+    lpos: k m [ RANK i ] [ COUNT i ] [ MAXLEN i ]
+    lrem: k i m
+    copy: k k [ REPLACE ]
+    expire expireat pexpire pexpireat: k i [ NX|XX|GT|LT ]
+    flushall flushdb: [ SYNC|ASYNC ]
+    keys: g
+    scan: 0|0|9223372036854775808|18446744073709551615 [ MATCH g ] [ COUNT i ] [ TYPE set|string ]
+    at: 0|9223372036854775807|-1 0|1|-1 c ( x )
+    wait: i i
+    waitaof: i i i
+    abreast: STATUS|VERIFY|SWITCHOVER|BACKUP|ACCEPT-LOSS
+    abreast: SWITCHOVER|MEMBER-REMOVE|REBUILD|BACKUP-READ x [ i ]
+    client: ID|GETNAME|INFO|LIST|SETNAME|SETINFO|MAX-DELAY|NO-EVICT [ x [ x ] ]
+    client: LIST ID ( i )
+    command: [ COUNT|DOCS|INFO|LIST ]
+    command: DOCS|INFO ( c )
+    command: GETKEYS c ( x )
+    command: LIST FILTERBY PATTERN|ACLCAT g
+    config: GET ( g )
+    hello: [ 2|3|3|4 ( SETNAME x ) ]
+    info: [ ( all|memory|replication|clients ) ]
+    sentinel: masters|master|replicas|sentinels|get-master-addr-by-name [ abreast|other ]
+";
+
+/// A command, as `COMMAND` describes it.
+pub(super) struct Command {
+    pub(super) name: String,
+    pub(super) writes: bool,
+    /// Its access categories, which name the type of key that it is for, as `@set`.
+    pub(super) categories: Vec<String>,
+    /// The forms that it takes, in the tokens of [`SYNTAX`]. There is at least one.
+    pub(super) forms: Vec<String>,
+}
+
+impl Command {
+    /// Reads the reply to `COMMAND`.
+    pub(super) fn all(reply: &Reply) -> Result<Vec<Self>> {
+        let all = list(reply).iter().map(Self::parse).collect::<Option<Vec<_>>>();
+        all.filter(|all| !all.is_empty()).with_context(|| format!("COMMAND answered {reply}"))
+    }
+
+    fn parse(info: &Reply) -> Option<Self> {
+        use Reply::{Int, Text};
+        let [Text(name), Int(arity), flags, Int(first_key), Int(last_key), _, categories, ..] =
+            list(info)
+        else {
+            return None;
+        };
+        let mut forms: Vec<_> = (SYNTAX.lines().filter_map(|line| line.split_once(':')))
+            .filter(|(names, _)| names.split(' ').any(|listed| listed == name))
+            .map(|(_, form)| form.to_owned())
+            .collect();
+        if forms.is_empty() {
+            forms.push(guess_form(*arity, *first_key, *last_key));
+        }
+        Some(Self {
+            name: name.clone(),
+            writes: list(flags).contains(&Text("write".into())),
+            categories: list(categories).iter().map(Reply::to_string).collect(),
+            forms,
+        })
+    }
+}
+
+/// The form of a command that [`SYNTAX`] does not list, so that a new one is fuzzed from the start.
+fn guess_form(arity: i64, first_key: i64, last_key: i64) -> String {
+    let is_key = |place| first_key > 0 && place >= first_key && (place <= last_key || last_key < 0);
+    let token = |place| if is_key(place) { "k" } else { "x" };
+    let required: Vec<_> = (1..arity.abs()).map(token).collect();
+    let rest = if arity < 0 { format!(" [ ( {} ) ]", token(-arity)) } else { String::new() };
+    required.join(" ") + &rest
+}
+
+fn list(reply: &Reply) -> &[Reply] {
+    if let Reply::List(items) = reply { items } else { &[] }
+}
