@@ -17,7 +17,8 @@ pub fn glob_matches(mut pattern: &[u8], mut text: &[u8]) -> Option<bool> {
                 continue;
             }
             (_, []) => return Some(false),
-            (_, [byte, ..]) => match_one(pattern, *byte),
+            // A class that is too long to pay for is not read to its end.
+            (_, [byte, ..]) => match_one(&pattern[..pattern.len().min(budget + 3)], *byte),
         };
         budget = budget.checked_sub(len)?;
         (pattern, text) = match &mut after_star {
@@ -52,5 +53,19 @@ fn match_one(pattern: &[u8], byte: u8) -> (usize, bool) {
         };
         found |= (low..=high).contains(&byte);
         class = &class[len..];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As `COMMAND LIST` does for every name. Reading the whole class each time would take minutes.
+    #[test]
+    fn a_match_reads_no_more_of_a_class_than_it_can_pay_for() {
+        let mut pattern = vec![0; 256 << 20];
+        pattern[0] = b'[';
+        assert!((0..1000).all(|_| glob_matches(&pattern, b"get").is_none()));
+        assert_eq!(glob_matches(&pattern[..60_000], b"\0"), Some(true));
     }
 }

@@ -11,6 +11,9 @@ use crate::mvcc::pages::{Field, Pages};
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::rows::{Context, Row};
 
+/// A generation of up to this size is quick enough to free with its shard locked.
+const SMALL_GENERATION_BYTES: usize = 1 << 20;
+
 /// The members written between one clear and the next.
 #[derive(Debug)]
 pub(crate) struct Generation {
@@ -91,14 +94,20 @@ impl Collection {
         }
         self.generations.insert(index + 1, Generation { since, pages });
         self.newest = self.newest.max(since);
+        // Every write goes over the generations, so they must not pile up until a checkpoint.
+        self.take_unread_up_to(SMALL_GENERATION_BYTES, prefix);
     }
 
     /// Takes out the generations that nobody can read, for the caller to free outside its lock.
     pub(crate) fn take_unread(&mut self, prefix: &Prefix) -> Vec<Generation> {
+        self.take_unread_up_to(usize::MAX, prefix)
+    }
+
+    fn take_unread_up_to(&mut self, max_bytes: usize, prefix: &Prefix) -> Vec<Generation> {
         let mut unread = Vec::new();
         for index in (1..self.generations.len()).rev() {
-            let (from, until) = (self.generations[index - 1].since, self.generations[index].since);
-            if !prefix.may_read(from, Some(until)) {
+            let (old, until) = (&self.generations[index - 1], self.generations[index].since);
+            if !prefix.may_read(old.since, Some(until)) && old.pages.bytes() <= max_bytes {
                 unread.push(self.generations.remove(index - 1));
             }
         }

@@ -140,6 +140,14 @@ impl Shard {
 
     /// Deletes everything written before `position`.
     pub(crate) fn wipe(&mut self, position: Position, prefix: &Prefix) {
+        // A wipe is a few bytes of log and an entry in every shard, so those that no reader can
+        // tell from the next are dropped now. Very many might come before a checkpoint does.
+        let published = self.wipes.partition_point(|wipe| *wipe <= prefix.end.position);
+        for index in (1..published).rev() {
+            if !prefix.may_read(self.wipes[index - 1], Some(self.wipes[index])) {
+                self.wipes.remove(index - 1);
+            }
+        }
         self.wipes.insert(self.wipes.partition_point(|wipe| *wipe < position), position);
         for number in self.collections.numbers() {
             self.collections.write(number, |collection| collection.clear(position, prefix));
@@ -209,7 +217,31 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
+    use abreast_log::Mark;
+
     use super::*;
+    use crate::mvcc::prefix::Prefixes;
+
+    #[test]
+    fn wipes_and_clears_that_nobody_can_read_do_not_pile_up() {
+        let mut shard = Shard::new(Position::ZERO, Filter::new(1024, true), 1024);
+        let (key, prefixes, mut reader) = (Key::public(b"k"), Prefixes::new(Mark::default()), None);
+        for position in (1..=1000).map(Position) {
+            let prefix = &prefixes.current();
+            shard.wipe(position, prefix);
+            let row = Row { field: b"f", position, value: Some(&position.0.to_le_bytes()) };
+            shard.insert(key, row, Context { batch: (position, position), prefix });
+            let published = prefixes.publish(Mark { position, ..Mark::default() });
+            reader = reader.or((position == Position(500)).then_some(published));
+        }
+        assert!(shard.wipes.len() < 10);
+        assert!(shard.collections.find(key).unwrap().1.generations.len() < 10);
+        for position in [500, 1000] {
+            assert_eq!(shard.wiped_at(Position(position)), Position(position));
+            let value = shard.get(key, b"f", Position(position)).unwrap();
+            assert_eq!(value, Some(&position.to_le_bytes()[..]));
+        }
+    }
 
     #[test]
     fn an_eviction_counts_as_a_change_only_to_keys_that_it_may_have_taken() {
