@@ -76,6 +76,9 @@ pub(crate) struct Args {
     /// Refuse a connection's requests once this far behind with them, unless it sets CLIENT MAX-DELAY. 0 is never.
     #[arg(long, value_name = "MS", default_value_t = 0, env = "ABREAST_MAX_DELAY_MS")]
     max_delay_ms: u64,
+    /// Refuse a command or a block once it has used this much CPU time. 0 is never.
+    #[arg(long, value_name = "MS", default_value_t = 30_000, env = "ABREAST_MAX_CPU_MS")]
+    max_cpu_ms: u64,
     /// How much of their data, as primary, to have the nodes compare each minute.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "ABREAST_SCRUB_SLICE")]
     scrub_slice: ByteSize,
@@ -154,6 +157,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         // The rest are for the store's files: running out of those would stop the node.
         max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
         max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),
+        max_cpu: (args.max_cpu_ms > 0).then(|| Duration::from_millis(args.max_cpu_ms)),
         users: users.clone(),
         tls,
     };

@@ -8,14 +8,19 @@
 //! about to allocate, through a [`Charge`], [`reserve`] or [`admit`]. The first refusal is final for
 //! the request: [`check`] reports it from then on, so code that cannot fail may skip its work, and
 //! leave it to its caller to abandon the request. Outside `track` nothing is counted or refused.
+//!
+//! A request's CPU time can be [limited](limit_cpu) too. Long loops call [`step`], and running out
+//! of time is a refusal like any other.
 
 mod account;
+mod cpu;
 mod tracker;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 pub use account::Account;
+pub use cpu::{limit_cpu, step, thread_cpu_time};
 pub use tracker::{Charge, admit, check, reserve};
 
 /// What an account, or a running request, may use without drawing on the budget.
@@ -25,13 +30,15 @@ pub const FREE_BYTES: usize = 32 << 10;
 /// large holders cannot starve everyone else.
 const MODEST_BYTES: usize = 1 << 20;
 
-/// Why memory was refused.
+/// Why a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OverBudget {
     /// It is more than one request may have. Trying again will not help.
     Request,
     /// Other clients hold too much at present.
     Node,
+    /// It has used more CPU time than one request may.
+    Cpu,
 }
 
 /// The memory that all of a node's clients may use together.

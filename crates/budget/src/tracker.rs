@@ -46,6 +46,7 @@ pub(crate) fn begin(budget: &'static Budget, limit: usize) {
 /// Returns what the request drew.
 #[inline]
 pub(crate) fn end() -> usize {
+    crate::limit_cpu(None);
     TRACKER.with(|tracker| {
         tracker.budget.set(None);
         tracker.covered.set(usize::MAX);
@@ -69,7 +70,16 @@ impl Tracker {
     }
 }
 
-/// Fails if the running request has been refused any memory.
+/// Refuses the running request, unless it has been refused already.
+pub(crate) fn refuse(why: OverBudget) {
+    TRACKER.with(|tracker| {
+        assert!(tracker.budget.get().is_some(), "only a tracked request has limits");
+        tracker.verdict.set(tracker.verdict.get().and(Err(why)));
+        tracker.covered.set(0);
+    });
+}
+
+/// Fails if the running request has been refused any memory, or more time.
 #[inline]
 pub fn check() -> Result<(), OverBudget> {
     TRACKER.with(|tracker| tracker.verdict.get())

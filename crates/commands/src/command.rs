@@ -131,7 +131,7 @@ impl Command {
         let start = reply.mark();
         let outcome = handler(view, args, reply);
         // Replies and writes do not fail when they go over the memory budget: they are left out.
-        let Err(failure) = abreast_budget::check().map_err(Failure::from).and(outcome) else {
+        let Err(failure) = abreast_budget::step().map_err(Failure::from).and(outcome) else {
             return Ok(());
         };
         reply.rewind(start);

@@ -21,6 +21,7 @@ pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of r
 pub(crate) fn over_budget(why: OverBudget) -> &'static str {
     match why {
         OverBudget::Request => "ERR too much data for one request: work on a part at a time",
+        OverBudget::Cpu => "ERR too much work for one request: do a part at a time",
         OverBudget::Node => "TRYAGAIN this node has no memory for so large a request now",
     }
 }

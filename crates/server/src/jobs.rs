@@ -308,7 +308,7 @@ impl Block<'_> {
             request.with_args(|args| match command.access {
                 Access::Server => {
                     self.client.answer(command, args, reply);
-                    Ok(abreast_budget::check()?)
+                    Ok(abreast_budget::step()?)
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
             })?;

@@ -69,6 +69,8 @@ pub struct Options {
     pub max_clients: usize,
     /// What `CLIENT MAX-DELAY` is until a connection sets it.
     pub max_delay: Option<Duration>,
+    /// A command or a block that uses more CPU time than this is refused.
+    pub max_cpu: Option<Duration>,
     /// Who may sign in. If nobody, nobody has to.
     pub users: Users,
     /// With this, both listeners speak only TLS.
@@ -85,6 +87,7 @@ struct Server {
     memory: u64,
     max_clients: usize,
     max_delay: Option<Duration>,
+    max_cpu: Option<Duration>,
     users: Users,
     tls: Option<TlsAcceptor>,
     clients: Registry,
@@ -109,6 +112,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
         memory: options.memory,
         max_clients: options.max_clients,
         max_delay: options.max_delay,
+        max_cpu: options.max_cpu,
         users: options.users,
         tls: options.tls,
         clients: Registry::default(),

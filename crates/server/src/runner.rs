@@ -20,6 +20,9 @@ use crate::read_ahead::DiskReads;
 /// slowed down instead.
 const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
+/// The CPU time that a request may use on a thread that has other clients.
+const QUICK_CPU: Duration = Duration::from_millis(5);
+
 /// Why the session stopped working through its input.
 pub(crate) enum Pause {
     /// It needs more.
@@ -97,6 +100,8 @@ pub(crate) struct Runner<'a> {
     pub(crate) protocol: Protocol,
     pub(crate) account: &'a mut Account,
     pub(crate) held_back: &'a mut HeldBack,
+    /// The CPU time that a job may use on a thread of its own.
+    pub(crate) max_cpu: Option<Duration>,
 }
 
 impl Runner<'_> {
@@ -116,13 +121,22 @@ impl Runner<'_> {
         }
         let mut attempt = |pace| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
-            let limit = match pace {
-                Pace::Patient => self.account.budget().request_limit().saturating_sub(load.bytes),
-                Pace::Quick | Pace::Ahead => QUICK_LIMIT,
+            let (limit, max_cpu) = match pace {
+                Pace::Patient => {
+                    (self.account.budget().request_limit().saturating_sub(load.bytes), self.max_cpu)
+                }
+                Pace::Quick | Pace::Ahead => (QUICK_LIMIT, Some(QUICK_CPU)),
             };
-            let run = || execute(job, service, own_writes.is_some(), pace, &mut reply);
+            let run = || {
+                abreast_budget::limit_cpu(max_cpu);
+                execute(job, service, own_writes.is_some(), pace, &mut reply)
+            };
             match self.account.track(limit, run) {
-                Outcome::OverBudget(OverBudget::Request) if pace == Pace::Quick => Outcome::TooSlow,
+                Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu)
+                    if pace == Pace::Quick =>
+                {
+                    Outcome::TooSlow
+                }
                 outcome => outcome,
             }
         };

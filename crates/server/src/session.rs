@@ -298,6 +298,7 @@ impl Session {
                 self.answer_locally(command, request, args)?;
                 if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
             }
+            (_, false) if manner.patience == Pace::Quick && is_large(args) => Err(Pause::Thread),
             (_, false) => self.answer_locally(command, request, args),
         }
     }
@@ -424,7 +425,7 @@ impl Session {
         args: &[&[u8]],
         manner: Manner,
     ) -> Handled {
-        let large = args.len() > QUICK_ARGS || args.iter().any(|arg| arg.len() > QUICK_BYTES);
+        let large = is_large(args);
         let mut job = Single { command, args };
         let position =
             self.runner().run(&mut job, Load { bytes: request.size(), large }, manner)?;
@@ -440,10 +441,12 @@ impl Session {
         let bytes = self.block_size();
         let load = Load { bytes, large: bytes > QUICK_BYTES / 4 };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
+        let max_cpu = self.client.server.max_cpu;
         let mut job =
             Block { queue: &self.queue, watched: &self.watched, client: &mut self.client };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
-        let runner = Runner { service, output: &mut self.output, protocol, account, held_back };
+        let runner =
+            Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
         let position = runner.run(&mut job, load, manner)?;
         self.note_data_command(position);
         self.end_block();
@@ -475,7 +478,13 @@ impl Session {
 
     fn runner(&mut self) -> Runner<'_> {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
+        let max_cpu = self.client.server.max_cpu;
         let (account, held_back) = (&mut self.account, &mut self.held_back);
-        Runner { service, output: &mut self.output, protocol, account, held_back }
+        Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu }
     }
+}
+
+/// Whether a request is too much work for a thread that has other clients, by its size alone.
+fn is_large(args: &[&[u8]]) -> bool {
+    args.len() > QUICK_ARGS || args.iter().any(|arg| arg.len() > QUICK_BYTES)
 }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use abreast_budget::thread_cpu_time;
 use abreast_cluster::{Node, Service};
 use abreast_commands::{deadline, key_name, reap, stored_key};
 use abreast_resp::{Protocol, Reply};
@@ -17,14 +18,19 @@ use crate::execute::{Job, execute};
 const KEYS_A_STEP: usize = 500;
 const PAUSE: Duration = Duration::from_millis(100);
 const HURRIED_PAUSE: Duration = Duration::from_millis(2);
+/// While it finds little, the sweeper rests for at least this many times the CPU time of its last
+/// step. A step reads its keys' values, so with a fixed pause a few large ones kept a core busy.
+const REST_PER_WORK: u32 = 10;
 
 pub(crate) fn run(node: &Node) {
     let mut cursor = 0;
     loop {
         let service = node.service().filter(|service| service.may_delete().is_ok());
+        let cpu_before = thread_cpu_time();
         // An interrupted step is simply taken again.
         let found = service.and_then(|service| step(&service, &mut cursor).ok()).unwrap_or(0);
-        std::thread::sleep(if found > KEYS_A_STEP / 10 { HURRIED_PAUSE } else { PAUSE });
+        let rest = PAUSE.max((thread_cpu_time() - cpu_before) * REST_PER_WORK);
+        std::thread::sleep(if found > KEYS_A_STEP / 10 { HURRIED_PAUSE } else { rest });
     }
 }
 

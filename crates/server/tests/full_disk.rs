@@ -76,6 +76,7 @@ fn start(dir: &Path, free: &Arc<AtomicU64>) -> ([Arc<Node>; 2], Client) {
         memory,
         max_clients: 10,
         max_delay: None,
+        max_cpu: None,
         users: Default::default(),
         tls: None,
     };

@@ -20,7 +20,7 @@ pub const HEADER: &[u8] = b"\0".split_at(0).0;
 
 /// The view cannot go on here: it would have to wait for the disk, say, on a thread that must
 /// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again,
-/// unless [`abreast_budget::check`] says that it ran out of memory.
+/// unless [`abreast_budget::check`] says that it ran out of memory or time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interrupted;
 

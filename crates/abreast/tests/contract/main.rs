@@ -18,6 +18,7 @@ mod sentinel;
 mod sizes;
 mod transactions;
 mod up;
+mod work;
 
 use common::{Connection, Value, eventually};
 use rand::{RngCore, SeedableRng};

@@ -74,6 +74,7 @@ const SYNTAX: &str = "
     abreast: SWITCHOVER|MEMBER-REMOVE|REBUILD|BACKUP-READ x [ i ]
     client: ID|GETNAME|INFO|LIST|SETNAME|SETINFO|MAX-DELAY|NO-EVICT [ x [ x ] ]
     client: LIST ID ( i )
+    client: KILL ( ID|MAXAGE i )
     command: [ COUNT|DOCS|INFO|LIST ]
     command: DOCS|INFO ( c )
     command: GETKEYS c ( x )

@@ -167,6 +167,8 @@ impl<'k> Query<'k> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         self.sources[0].each(view, |view, member, mut score| {
             for other in &self.sources[1..] {
+                // A packed source is searched without the view, which would otherwise do this.
+                abreast_budget::step()?;
                 match (other.map.get(view, member)?, self.operation) {
                     (Some(value), INTER) => score = (self.aggregate)(score, other.weigh(&value)),
                     (None, DIFF) => {}

@@ -49,6 +49,7 @@ impl<'a> Options<'a> {
     }
 
     fn matches(&self, text: &[u8]) -> Outcome<bool> {
+        abreast_budget::step()?;
         glob_matches(self.pattern, text).ok_or(error("ERR pattern is too costly to match"))
     }
 

@@ -118,7 +118,7 @@ impl<'a> Reader<'a> {
     }
 
     fn spend(&mut self, bytes: usize) -> Result<(), Interrupted> {
-        abreast_budget::check()?;
+        abreast_budget::step()?;
         self.bytes_read += STEP_BYTES + bytes;
         if self.allowance() > 0 { Ok(()) } else { Err(Interrupted) }
     }
@@ -233,7 +233,7 @@ impl<'a> Reader<'a> {
                 }
             })
         })?;
-        abreast_budget::check()?;
+        abreast_budget::step()?;
         self.check_not_overtaken()?;
         // A cursor cannot point between two keys that share one, so they go together.
         if let Some((last, _)) = candidates.iter().nth(count - 1) {

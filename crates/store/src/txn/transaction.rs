@@ -165,7 +165,7 @@ impl View for Transaction<'_> {
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        abreast_budget::check()?;
+        abreast_budget::step()?;
         let key = self.reader.key(key);
         match self.writes.of(key).and_then(|writes| writes.get(field)) {
             Some(Some(value)) => {
@@ -184,7 +184,7 @@ impl View for Transaction<'_> {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        abreast_budget::check()?;
+        abreast_budget::step()?;
         let (key, window) = (self.reader.key(key), Window::of_members(range));
         if window.is_empty() {
             return Ok(());

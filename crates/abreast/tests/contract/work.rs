@@ -1,0 +1,78 @@
+//! Requests that are small, and need little memory, but would work for very long.
+
+use std::time::Duration;
+
+use crate::common::{Cluster, Connection, Value};
+use crate::write;
+
+const TOO_MUCH: &str = "-ERR too much work for one request: do a part at a time";
+
+fn block(node: &mut Connection, command: &str, times: usize) -> Value {
+    let requests = [vec!["MULTI", "INCR counter"], vec![command; times], vec!["EXEC"]].concat();
+    let replies = requests.chunks(10_000).map(|chunk| node.pipeline(chunk)).last();
+    replies.unwrap().list().last().unwrap().clone()
+}
+
+/// Each of these would take from several seconds to an hour.
+#[test]
+fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
+    let cluster = Cluster::start_with(2, &["--max-cpu-ms", "300"]);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, &["SETRANGE", "long", "4000000", "x"]);
+    write(&mut primary, &["SADD", "few", "x"]);
+    for part in 0..20 {
+        let members: String = (0..1000).map(|n| format!(" {part}.{n}")).collect();
+        assert_eq!(primary.ask(&format!("SADD many{members}")).int(), 1000);
+    }
+    let position = primary.ask("POSITION");
+    for (command, key) in [
+        ("SUNIONSTORE other", " many"),
+        ("SINTERCARD 100000", " many"),
+        ("SDIFF many", " few"),
+        ("EXISTS", " long"),
+        ("WATCH", " long"),
+    ] {
+        assert_eq!(
+            primary.ask(&(command.to_owned() + &key.repeat(100_000))),
+            TOO_MUCH,
+            "{command}"
+        );
+    }
+    for command in ["APPEND long x", "INCRBYFLOAT float 1e4900", "SCAN 0 MATCH none"] {
+        assert_eq!(block(&mut primary, command, 50_000), TOO_MUCH, "{command}");
+    }
+    assert_eq!(primary.pipeline(&["POSITION", "DBSIZE"]), format!("[{position} 3]"));
+
+    // Too long for a thread that has other clients, but within the limit.
+    assert_eq!(block(&mut primary, "INCRBYFLOAT float 1e4900", 8).list().len(), 9);
+    assert_eq!(primary.ask("GET counter"), "1");
+}
+
+#[test]
+fn looking_for_expired_keys_among_large_values_does_not_keep_a_core_busy() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    for key in 0..8 {
+        write(&mut primary, &["SETRANGE", &key.to_string(), "60000000", "x"]);
+    }
+    write(&mut primary, &["SET", "lock", "1", "EX", "1000"]);
+
+    // In hundredths of a second.
+    let sweeper_cpu = || -> u64 {
+        let pid = cluster.pid(cluster.primary()).as_raw_nonzero();
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let mut stats =
+            threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("stat")));
+        let stat = stats.find(|stat| stat.contains("(expire)")).unwrap();
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    };
+    // The first step that it finishes is followed by a rest, however long it took.
+    let (mut idle_spells, mut before) = (0, sweeper_cpu());
+    crate::common::wait_until("the sweeper has worked, and then rested for half a second", || {
+        std::thread::sleep(Duration::from_millis(100));
+        let now = sweeper_cpu();
+        idle_spells =
+            if now > 2 && now == std::mem::replace(&mut before, now) { idle_spells + 1 } else { 0 };
+        idle_spells == 5
+    });
+}

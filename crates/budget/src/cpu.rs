@@ -1,0 +1,85 @@
+//! A limit on the CPU time of the request that is running on this thread: a statement timeout.
+//!
+//! A request can name a large key a million times, and so cost the product of its own size and the
+//! data's, with little memory. Meanwhile it would keep its locks, or one of the node's few threads.
+//! It is CPU time that is limited, so a busy machine or a slow disk gets no request refused.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{OverBudget, tracker};
+
+/// A small request takes fewer steps than this, and so reads no clock.
+const STEPS_A_LOOK: u32 = 32;
+/// Reading the CPU clock is a system call, so the wall clock says when that is worth doing.
+const READING_INTERVAL: Duration = Duration::from_millis(1);
+
+struct Meter {
+    limit: Cell<Option<Duration>>,
+    steps: Cell<u32>,
+    next_reading: Cell<Option<Instant>>,
+    first_reading: Cell<Option<Duration>>,
+}
+
+thread_local! {
+    static METER: Meter = const {
+        Meter {
+            limit: Cell::new(None),
+            steps: Cell::new(0),
+            next_reading: Cell::new(None),
+            first_reading: Cell::new(None),
+        }
+    };
+}
+
+/// The CPU time that this thread has used.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// Lets the request that is being [tracked](crate::Account::track) use about this much more CPU
+/// time. None is no limit, which is what each request starts with.
+#[inline]
+pub fn limit_cpu(limit: Option<Duration>) {
+    METER.with(|meter| {
+        meter.limit.set(limit);
+        meter.steps.set(0);
+        meter.next_reading.set(None);
+        meter.first_reading.set(None);
+    });
+}
+
+/// As [`check`](crate::check), and also refuses the request if its CPU time is up. Call it in any
+/// loop that may run for long, but never once the request has taken effect.
+#[inline]
+pub fn step() -> Result<(), OverBudget> {
+    METER.with(|meter| {
+        meter.steps.set(meter.steps.get() + 1);
+        if meter.steps.get() == STEPS_A_LOOK && meter.is_time_up() {
+            tracker::refuse(OverBudget::Cpu);
+        }
+    });
+    tracker::check()
+}
+
+impl Meter {
+    #[cold]
+    fn is_time_up(&self) -> bool {
+        self.steps.set(0);
+        let Some(limit) = self.limit.get() else { return false };
+        let (now, due) = (Instant::now(), self.next_reading.get());
+        if due.is_some_and(|due| now < due) {
+            return false;
+        }
+        self.next_reading.set(Some(now + READING_INTERVAL));
+        if due.is_none() {
+            return false;
+        }
+        let reading = thread_cpu_time();
+        let first = self.first_reading.get().unwrap_or(reading);
+        self.first_reading.set(Some(first));
+        reading - first > limit
+    }
+}
