@@ -94,7 +94,8 @@ impl<'a> Planner<'a> {
             "zadd" => vec![word(if tied { 0 } else { n }), self.members.name(n)],
             _ => vec![self.members.name(n)],
         };
-        let count = extent(rng, MAX_BUILT / 2 / write(row(0)).size() as usize);
+        let most = MAX_BUILT / 2 / write(row(0)).size() as usize;
+        let count = if rng.random_ratio(1, 4) { most.max(1) } else { extent(rng, most) };
         self.population = self.population.max(count);
         let rows: Vec<_> = (0..count).map(row).collect();
         let head = [word(command), key];
@@ -147,9 +148,9 @@ impl<'a> Planner<'a> {
     fn requests(&mut self, most: usize, max_size: usize) -> Vec<Request> {
         let first = self.request();
         let count = extent(&mut self.rng, most.min(max_size / first.size() as usize));
-        match self.rng.random_range(0..4) {
-            0 => repeat_n(first, count).collect(),
-            1 if first.words.len() > 1 => {
+        match self.rng.random_range(0..5) {
+            0 | 1 => repeat_n(first, count).collect(),
+            2 if first.words.len() > 1 => {
                 let on_key = |number| {
                     let mut request = first.clone();
                     let last_key = request.words.iter().take(3).rposition(|w| self.is_key(w));
@@ -178,11 +179,15 @@ impl<'a> Planner<'a> {
     }
 
     fn request(&mut self) -> Request {
-        // A command for a type that the round lacks would find no data, so it is seldom kept.
+        // Commands for the round's own types are the likeliest to find data, and are preferred.
         let command = loop {
             let command = self.commands.choose(&mut self.rng).expect("there are commands");
-            let has_data = type_of(command).is_none_or(|kind| self.types.contains(&kind));
-            if has_data || self.rng.random_ratio(1, 8) {
+            let chance = match type_of(command) {
+                Some(kind) if self.types.contains(&kind) => 1.0,
+                Some(_) => 0.05,
+                None => 0.4,
+            };
+            if self.rng.random_bool(chance) {
                 break command;
             }
         };

@@ -24,6 +24,7 @@ const SYNTAX: &str = "
     incrbyfloat: k f
     getex: k [ EX|PX|EXAT|PXAT i ] [ PERSIST ]
     getrange substr lrange ltrim zremrangebyrank: k i i
+    getrange substr lrange zrange zrevrange: k 0 -1
     mset msetnx: ( k v )
     psetex setex setrange lset: k i v
     set: k v [ NX|XX ] [ GET ] [ EX|PX|EXAT|PXAT i ]
