@@ -114,7 +114,7 @@ pub(super) fn term<'a>(replies: &mut Scanner<'a>) -> Result<Option<&'a str>, Wro
 fn text(data: &Dataset, id: u64, replies: &mut Scanner<'_>) -> Result<bool, Wrong> {
     match token(replies)? {
         Token::Nil => Ok(false),
-        Token::Bulk(text) if text == data.comment(id) => Ok(true),
+        Token::Bulk(text) if *text == *data.comment(id) => Ok(true),
         _ => Err("a comment has the wrong text"),
     }
 }
@@ -137,7 +137,7 @@ fn picture(data: &Dataset, confirmed: Picture, replies: &mut Scanner<'_>) -> Res
     let version = version.ok_or(SHAPE)?;
     let right = album == Some(confirmed.album.into())
         && owner == Some(data.owner(confirmed.id))
-        && caption == Some(data.caption(confirmed.id, version));
+        && caption == Some(&data.caption(confirmed.id, version));
     ensure(right, "a picture has the wrong contents")?;
     Ok(if version < confirmed.version {
         Found::Lacks(confirmed.version - version)

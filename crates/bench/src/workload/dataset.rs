@@ -2,10 +2,8 @@
 
 use std::num::NonZeroU64;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-
 use super::MAX_LANES;
+use super::text::{Text, Vocabulary};
 
 /// A prime above any count of users or albums. Stepping by it visits each of them once.
 const STRIDE: u64 = 2_654_435_761;
@@ -13,10 +11,6 @@ const STRIDE: u64 = 2_654_435_761;
 const LURKERS: u64 = 16;
 /// An id ends in its album's number modulo this, as ids that name their shard do.
 const SHARDS: u64 = 1000;
-const SHORTEST_TEXT: usize = 20;
-const LONGEST_TEXT: usize = 400;
-/// Far more than a compressor's window, so that texts cut from it compress no better than prose.
-const CORPUS: usize = 1 << 20;
 
 /// How albums are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -75,7 +69,7 @@ impl Default for Shape {
 /// The users, albums and texts of one run.
 pub struct Dataset {
     shape: Shape,
-    corpus: Vec<u8>,
+    vocabulary: Vocabulary,
 }
 
 impl Dataset {
@@ -87,7 +81,7 @@ impl Dataset {
         assert!((Shape::MIN_USERS..=Shape::MAX_COUNT).contains(&shape.users));
         assert!((1..=Shape::MAX_COUNT).contains(&shape.albums));
         assert!(shape.prefix.len() <= Shape::MAX_PREFIX);
-        Self { shape, corpus: corpus() }
+        Self { shape, vocabulary: Vocabulary::new() }
     }
 
     /// What it was made from.
@@ -96,13 +90,13 @@ impl Dataset {
     }
 
     /// The text of a comment.
-    pub fn comment(&self, id: u64) -> &[u8] {
-        self.text(mix(id))
+    pub fn comment(&self, id: u64) -> Text {
+        self.vocabulary.text(mix(id))
     }
 
     /// The caption of one version of a picture.
-    pub fn caption(&self, id: u64, version: u32) -> &[u8] {
-        self.text(mix(mix(id) ^ u64::from(version)))
+    pub fn caption(&self, id: u64, version: u32) -> Text {
+        self.vocabulary.text(mix(mix(id) ^ u64::from(version)))
     }
 
     /// The user who uploaded a picture.
@@ -136,25 +130,6 @@ impl Dataset {
     pub(super) fn lurker(&self, chance: u64) -> u64 {
         chance % (u64::from(self.shape.users) / LURKERS) * LURKERS
     }
-
-    fn text(&self, hash: u64) -> &[u8] {
-        let length = SHORTEST_TEXT + (hash >> 32) as usize % (LONGEST_TEXT - SHORTEST_TEXT + 1);
-        &self.corpus[hash as usize % CORPUS..][..length]
-    }
-}
-
-/// Made-up words, of which a few are common and most are rare.
-fn corpus() -> Vec<u8> {
-    const VOCABULARY: f64 = 20_000.0;
-    let mut rng = SmallRng::seed_from_u64(0);
-    let mut corpus = Vec::new();
-    while corpus.len() < CORPUS + LONGEST_TEXT {
-        let word = VOCABULARY.powf(rng.random()) as u64;
-        let letters = mix(word).to_le_bytes().map(|byte| b'a' + byte % 26);
-        corpus.extend_from_slice(&letters[..2 + word.ilog2() as usize * 6 / 14]);
-        corpus.push(b' ');
-    }
-    corpus
 }
 
 /// SplitMix64's hash.

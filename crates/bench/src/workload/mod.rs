@@ -22,6 +22,7 @@ mod dataset;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ pub use dataset::{Dataset, Shape, Skew};
 pub use requests::{
     ALBUM_PAGE_PICTURES, Commands, IMPORT, Like, PAGE, Picture, Read, Receipt, Write,
 };
+pub use text::Text;
 
 /// The most lanes that can share a dataset.
 pub const MAX_LANES: u32 = 64;

@@ -99,7 +99,7 @@ impl Write {
             }
             Self::Comment { album, id } => {
                 let album = album.into();
-                out.push(&[b"SET", &key("comment:", id, ""), data.comment(id)]);
+                out.push(&[b"SET", &key("comment:", id, ""), &data.comment(id)]);
                 out.push(&[b"ZADD", &key("album:", album, ":comments"), &now, &Word::number(id)]);
                 out.push(&[b"HINCRBY", &key("album:", album, ""), b"comments", b"1"]);
             }
@@ -107,7 +107,7 @@ impl Write {
             Self::Edit(Picture { id, album, version }, _) => {
                 let (row, caption) = (key("picture:", id, ""), data.caption(id, version));
                 let version = Word::number(version.into());
-                out.push(&[b"HSET", &row, b"version", &version, b"caption", caption]);
+                out.push(&[b"HSET", &row, b"version", &version, b"caption", &caption]);
                 out.push(&[b"HSET", &key("album:", album.into(), ""), b"edited", &now]);
                 out.push(&[b"HINCRBY", &key("user:", data.owner(id), ""), b"edits", b"1"]);
             }
@@ -149,7 +149,7 @@ fn upload(data: &Dataset, picture: Picture, now: &[u8], out: &mut impl Commands)
         b"version",
         &Word::number(version.into()),
         b"caption",
-        data.caption(id, version),
+        &data.caption(id, version),
     ]);
     for (kind, holder) in [("album:", album), ("user:", owner)] {
         out.push(&[b"ZADD", &Word::key(data, kind, holder, ":pictures"), now, &Word::number(id)]);

@@ -147,7 +147,7 @@ fn row(data: &Dataset, Picture { id, album, version }: Picture) -> String {
     if version == 0 {
         return strings(&[]);
     }
-    let caption = text(data.caption(id, version));
+    let caption = text(&data.caption(id, version));
     let [album, owner, version] =
         [album.into(), data.owner(id), version.into()].map(|n| n.to_string());
     strings(&["album", &album, "owner", &owner, "version", &version, "caption", &caption])

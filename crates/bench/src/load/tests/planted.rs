@@ -59,7 +59,7 @@ impl Court<'_> {
     }
 
     fn probe(&mut self, pool: usize, seen: bool, position: u64) -> String {
-        let text = text(self.judge.workload.data().comment(COMMENT));
+        let text = text(&self.judge.workload.data().comment(COMMENT));
         let replies = if seen { strings(&[&text]) } else { "*1|$-1|".into() };
         (self.pool, self.position) = (pool, 0);
         let request = match pool {
@@ -109,7 +109,7 @@ fn a_picture_that_is_torn_old_or_gone() {
     court(|court, data| {
         let row = |version: &str, caption| {
             let (owner, caption) = (data.owner(PICTURE.id), data.caption(PICTURE.id, caption));
-            let (owner, caption) = (owner.to_string(), text(caption));
+            let (owner, caption) = (owner.to_string(), text(&caption));
             strings(&["caption", &caption, "album", "7", "owner", &owner, "version", version])
         };
         let mut read = |is_owed, row: &str| court.read(Read::Picture(PICTURE, 0), is_owed, row);
@@ -134,8 +134,8 @@ fn a_page_that_is_unsorted_foreign_or_without_its_texts() {
         assert_eq!((court.judge.follow_ups.len(), court.judge.stats.reads.done()), (1, 0));
 
         let mut texts = |replies: &str| court.read(Read::Texts(vec![COMMENT]), false, replies);
-        assert_eq!(texts(&strings(&[&text(data.comment(COMMENT))])), "");
-        assert!(texts(&strings(&[&text(data.comment(COMMENT + 1))])).contains("wrong text"));
+        assert_eq!(texts(&strings(&[&text(&data.comment(COMMENT))])), "");
+        assert!(texts(&strings(&[&text(&data.comment(COMMENT + 1))])).contains("wrong text"));
         assert!(texts("*1|$-1|").contains("has no text"));
     });
 }
