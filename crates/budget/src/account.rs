@@ -18,6 +18,7 @@ impl Account {
     }
 
     /// The budget that it draws on.
+    #[inline]
     pub fn budget(&self) -> &'static Budget {
         self.budget
     }

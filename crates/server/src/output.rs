@@ -11,6 +11,8 @@ use abreast_resp::{Protocol, Reply};
 
 use crate::memory::{KEEP_BYTES, footprint, trim};
 
+/// Any reply of a command that changes the connection, such as `HELLO`, is shorter than this.
+const SHORT_REPLY_BYTES: usize = 512;
 /// Unsent replies are set aside in pieces of at least this size.
 const PIECE_BYTES: usize = 4 * KEEP_BYTES;
 
@@ -45,6 +47,13 @@ pub(crate) struct Output {
 impl Output {
     pub(crate) fn reply(&mut self, protocol: Protocol) -> Reply<'_> {
         Reply::new(&mut self.bytes, protocol)
+    }
+
+    /// Makes room for a short reply before its request runs. That request then cannot be refused
+    /// for the growth of a buffer that others have filled, perhaps after it has had its effect.
+    #[inline]
+    pub(crate) fn make_room(&mut self) {
+        abreast_budget::reserve(&mut self.bytes, SHORT_REPLY_BYTES).expect("no request is running");
     }
 
     /// The offset of the next reply.

@@ -22,7 +22,7 @@ use crate::registry::Activity;
 use crate::runner::{HeldBack, Load, Manner, Pause, Runner};
 use crate::{auth, client_command, errors, memory, sentinel, warming};
 
-/// A request with more arguments, or a block with more bytes, is too much work for a thread that
+/// A request with more arguments or more bytes is too much work for a thread that
 /// has other clients.
 const QUICK_ARGS: usize = 512;
 const QUICK_BYTES: usize = 256 << 10;
@@ -139,6 +139,7 @@ impl Session {
                 self.reply().error(format!("ERR {error}"));
                 return Pause::Close;
             };
+            self.output.make_room();
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
@@ -295,11 +296,10 @@ impl Session {
             }
             ("client|info" | "client|list" | "client|kill", false) => {
                 self.publish_activity(0, false);
-                self.answer_locally(command, request, args)?;
+                self.answer_locally(command, request, args, manner)?;
                 if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
             }
-            (_, false) if manner.patience == Pace::Quick && is_large(args) => Err(Pause::Thread),
-            (_, false) => self.answer_locally(command, request, args),
+            (_, false) => self.answer_locally(command, request, args, manner),
         }
     }
 
@@ -330,9 +330,14 @@ impl Session {
         command: &'static Command,
         request: &Request<'_>,
         args: &[&[u8]],
+        manner: Manner,
     ) -> Handled {
+        let load = load_of(request);
+        if load.large && manner.patience == Pace::Quick {
+            return Err(Pause::Thread);
+        }
         let offset = self.output.end();
-        let limit = self.account.budget().request_limit().saturating_sub(request.size());
+        let limit = self.account.budget().request_limit().saturating_sub(load.bytes);
         let mut reply = self.output.reply(self.client.protocol);
         let start = reply.mark();
         let answered = self.account.track(limit, || {
@@ -425,10 +430,8 @@ impl Session {
         args: &[&[u8]],
         manner: Manner,
     ) -> Handled {
-        let large = is_large(args);
         let mut job = Single { command, args };
-        let position =
-            self.runner().run(&mut job, Load { bytes: request.size(), large }, manner)?;
+        let position = self.runner().run(&mut job, load_of(request), manner)?;
         self.note_data_command(position);
         Ok(())
     }
@@ -460,9 +463,8 @@ impl Session {
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG);
         }
-        let load = Load { bytes: request.size(), large: keys.len() > QUICK_ARGS };
         let mut job = Watch { keys, lives: Vec::new() };
-        if let Some(position) = self.runner().run(&mut job, load, manner)? {
+        if let Some(position) = self.runner().run(&mut job, load_of(request), manner)? {
             for (key, life) in keys.iter().zip(job.lives) {
                 self.watched.add(key, Seen { position, life });
             }
@@ -484,7 +486,8 @@ impl Session {
     }
 }
 
-/// Whether a request is too much work for a thread that has other clients, by its size alone.
-fn is_large(args: &[&[u8]]) -> bool {
-    args.len() > QUICK_ARGS || args.iter().any(|arg| arg.len() > QUICK_BYTES)
+#[inline]
+fn load_of(request: &Request<'_>) -> Load {
+    let large = request.places.len() > QUICK_ARGS || request.bytes.len() > QUICK_BYTES;
+    Load { bytes: request.size(), large }
 }
