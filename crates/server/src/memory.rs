@@ -50,7 +50,8 @@ pub(crate) fn trim<T>(buffer: &mut Vec<T>, keep_bytes: usize) {
     }
 }
 
-/// Whether a connection with `backlog` bytes of unsent replies may take another request.
+/// Whether a connection with `backlog` bytes of unsent replies and uncommitted writes may take
+/// another request.
 ///
 /// A client that sends a whole pipeline before it reads needs a generous allowance. So this is a
 /// dynamic threshold, as in a switch's shared buffer: a connection may hold as much as is left of

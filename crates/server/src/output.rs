@@ -25,6 +25,8 @@ struct Hold {
     reply: Range<usize>,
     /// What to say instead, if this node never learns whether the position committed.
     otherwise: &'static str,
+    /// The memory that its write counts as until then.
+    write_bytes: usize,
 }
 
 /// Offsets count from the start of the connection, so they survive the dropping of what was sent.
@@ -40,6 +42,8 @@ pub(crate) struct Output {
     sent: usize,
     /// In order of offset. One is released only after those before it.
     holds: VecDeque<Hold>,
+    /// The sum of their `write_bytes`.
+    write_bytes: usize,
     /// Where a run of replies starts that nobody is in a hurry for.
     unhurried: Option<usize>,
 }
@@ -82,7 +86,20 @@ impl Output {
     /// Keeps back the reply at `offset`, the last one, until `position` is committed.
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
         let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));
-        self.holds.push_back(Hold { position, gate, reply: offset..self.end(), otherwise });
+        let reply = offset..self.end();
+        self.holds.push_back(Hold { position, gate, reply, otherwise, write_bytes: 0 });
+    }
+
+    /// Counts `bytes` for the write whose reply was held last, until that commits. The log and the
+    /// store have copies of it meanwhile, and a pipeline of huge writes must not run ahead of them.
+    pub(crate) fn count_write(&mut self, bytes: usize) {
+        self.holds.back_mut().expect("a write's reply is held").write_bytes += bytes;
+        self.write_bytes += bytes;
+    }
+
+    /// What uncommitted writes count as.
+    pub(crate) fn write_bytes(&self) -> usize {
+        self.write_bytes
     }
 
     /// Ends the run that [`no_hurry`](Self::no_hurry) began.
@@ -101,7 +118,8 @@ impl Output {
     }
 
     pub(crate) fn release(&mut self, committed: Position) {
-        while self.holds.front().is_some_and(|hold| hold.position <= committed) {
+        while let Some(hold) = self.holds.front().filter(|hold| hold.position <= committed) {
+            self.write_bytes -= hold.write_bytes;
             self.holds.pop_front();
         }
     }
@@ -117,7 +135,7 @@ impl Output {
             copied = hold.reply.end;
         }
         self.bytes.extend_from_slice(&tail[copied - start..]);
-        self.unhurried = None;
+        (self.unhurried, self.write_bytes) = (None, 0);
     }
 
     /// What may be sent now.
@@ -173,7 +191,8 @@ impl Output {
     /// The memory that it holds.
     #[inline]
     pub(crate) fn footprint(&self) -> usize {
-        self.earlier_capacity + footprint(&self.bytes) + self.holds.len() * size_of::<Hold>()
+        let held = self.holds.len() * size_of::<Hold>() + self.write_bytes;
+        self.earlier_capacity + footprint(&self.bytes) + held
     }
 
     /// The size of what has yet to be sent.
@@ -231,6 +250,20 @@ mod tests {
         }
         let [a, b, c] = texts.map(|text| format!("+{text}\r\n+OK\r\n"));
         assert!(received == format!("{a}:7\r\n{b}:7\r\n{c}-UNCERTAIN\r\n").as_bytes());
+    }
+
+    #[test]
+    fn a_write_is_counted_until_it_commits_or_is_given_up() {
+        let mut output = Output::default();
+        for position in [10, 11] {
+            held(&mut output, 1, position);
+            output.count_write(1 << 20);
+        }
+        assert_eq!(output.footprint() >> 20, 2);
+        output.release(Position(10));
+        assert_eq!(output.footprint() >> 20, 1);
+        output.give_up();
+        assert_eq!(output.footprint() >> 20, 0);
     }
 
     #[test]

@@ -112,7 +112,7 @@ impl Runner<'_> {
         load: Load,
         how: Manner,
     ) -> Result<Option<Position>, Pause> {
-        let offset = self.output.end();
+        let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let mut reply = self.output.reply(self.protocol);
         if how.late {
@@ -188,6 +188,9 @@ impl Runner<'_> {
         if tentative {
             let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
             self.output.hold(offset, position, otherwise);
+            if writes {
+                self.output.count_write(self.account.drawn() - drawn);
+            }
         }
         Ok(Some(position))
     }

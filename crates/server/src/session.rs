@@ -126,7 +126,8 @@ impl Session {
         let enough_output = self.output.end() + TURN_BYTES;
         loop {
             self.settle();
-            if !memory::may_queue_replies(&self.account, self.output.backlog()) {
+            let backlog = self.output.backlog() + self.output.write_bytes();
+            if !memory::may_queue_replies(&self.account, backlog) {
                 return Pause::Output;
             }
             if input.needs_parsing()
