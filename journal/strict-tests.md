@@ -39,7 +39,8 @@ The test then passed 9 times of 9, run side by side. The eight runs that were tr
 Somebody who wrote none of this compared both tests with their history. The rebuild test's body is again that of `4ce0482`, and the switchover's story, timeouts and assertions
 are those before `97052be`, though it now runs in a program of its own. Nothing catches a panic: with one acknowledged write dropped on purpose in the store, both runs under load failed and named the key.
 `1963282` changes the system and not the test, but it had a fault. With less than two margins to spare, the log that was kept for an absent member could leave a backup
-*out* of room, so that it took no more log and never gave that log up. Such a node now keeps none. This was found by reading, and shown by a unit test only.
+*out* of room, so that it took no more log and never gave that log up. Such a node was made to keep none. This was found by reading, and shown by a unit test only.
+With [the reserve](disk-reserve.md), kept log no longer counts towards being out, and an out backup still takes deletions, so it keeps its half again.
 
 No other commit from 0.1 to `e5c4651` eased the checker, the simulator or a fault test of the cluster. The protocol's fuzzer leaves out the new `PSUBSCRIBE` and `PUNSUBSCRIBE`, as it does `SUBSCRIBE`.
 Two checks of "too much data" moved from the commands' fixed limit to a test of the memory budget, and `b8b73a8` replaced two unit tests of the slow-disk rule together with that rule.

@@ -25,6 +25,8 @@ impl Logging {
     pub(crate) fn start(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log).context("--log is not a filter")?;
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        // Or a line that a full disk refuses would be reported with a panic.
+        let logs = logs.log_internal_errors(false);
         match self.log_format {
             Format::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
             Format::Json => logs.json().flatten_event(true).with_span_list(false).init(),

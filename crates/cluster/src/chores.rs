@@ -11,6 +11,7 @@ use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth
 use crate::clock;
 use crate::digests::Jury;
 use crate::peers::{Note, Remarks};
+use crate::room::Room;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -42,9 +43,12 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
 }
 
 fn watch_room(shared: &Shared) -> io::Result<()> {
-    shared.measure_room()?;
+    Room::measure(shared)?;
     let driver = shared.driver.lock();
-    driver.leadership.iter().for_each(|leadership| leadership.set_room(driver.room(shared)));
+    driver
+        .leadership
+        .iter()
+        .for_each(|leadership| leadership.set_allowance(driver.allowance(shared)));
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
-    CommandError, Envelope, Input, LogId, Name, Output, StoreHealth, StreamId, Time, Timing,
+    CommandError, Envelope, Input, LogId, Name, Output, Status, StoreHealth, StreamId, Time, Timing,
 };
 use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot};
@@ -19,7 +19,7 @@ use crate::leadership::Leadership;
 use crate::outflow::Outflow;
 use crate::peers::{Note, Peers};
 use crate::relay::routes::Routes;
-use crate::room::RoomFor;
+use crate::room::{Room, UNLIMITED};
 use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{Service, clock, shipping, transfer};
@@ -212,8 +212,9 @@ impl Driver {
         }
         assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");
         tracing::info!(epoch = %self.end.epoch, "serving as primary");
-        let (services, room) = (&shared.outlets.services, self.room(shared));
-        let service = services.lead(&self.store, &shared.clock, &leadership.sequencer, until, room);
+        let (services, allowance) = (&shared.outlets.services, self.allowance(shared));
+        let service =
+            services.lead(&self.store, &shared.clock, &leadership.sequencer, until, allowance);
         self.leadership.as_mut().expect("it is still the leader").service = Some(service);
     }
 
@@ -241,11 +242,16 @@ impl Driver {
     }
 
     /// A write needs room here and on a backup.
-    pub(crate) fn room(&self, shared: &Shared) -> RoomFor {
-        let members = self.machine.status().members;
-        let backups = members.iter().filter(|m| m.in_sync_set && m.name != shared.name);
-        let roomiest = backups.map(|member| self.peers.remarks(member.name).room.allows()).max();
-        shared.room.lock().allows().min(roomiest.unwrap_or(RoomFor::Writes))
+    pub(crate) fn allowance(&self, shared: &Shared) -> u64 {
+        let roomiest = self.others_rooms().map(Room::allowance).max();
+        shared.room.lock().allowance().min(roomiest.unwrap_or(UNLIMITED))
+    }
+
+    /// How the disks stand of the other members that a write could be saved on.
+    pub(crate) fn others_rooms(&self) -> impl Iterator<Item = Room> {
+        let Status { name, members, .. } = self.machine.status();
+        let others = members.into_iter().filter(move |m| m.name != name);
+        others.filter(|m| m.in_sync_set && m.reachable).map(|m| self.peers.remarks(m.name).room)
     }
 
     fn stop_leading(&mut self, shared: &Shared) {

@@ -170,10 +170,6 @@ impl Folder {
         self.dir.join(STORE)
     }
 
-    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
-        self.vfs.free_bytes(&self.dir)
-    }
-
     /// An empty folder on the same disk, which is deleted when dropped, or at the next start.
     pub(crate) fn scratch(&self) -> io::Result<TempDir> {
         TempDir::new_in(&self.vfs, &self.dir.join(SCRATCH))

@@ -43,7 +43,7 @@ async fn save_batches(
 ) -> io::Result<Infallible> {
     let mut rested_at = Time::ZERO;
     loop {
-        while shared.room.lock().is_out() {
+        while should_leave_log_to_others(shared) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let batches = next_group(&mut inlet, async || rest(shared, rested_at).await).await?;
@@ -58,6 +58,13 @@ async fn save_batches(
             return Err(io::Error::other("the stream is no longer wanted"));
         }
     }
+}
+
+/// A backup that is out of room keeps its reserve while two others can go on taking writes. If they
+/// cannot, only deletions come, and it needs those.
+fn should_leave_log_to_others(shared: &Shared) -> bool {
+    let is_out = shared.room.lock().is_out();
+    is_out && shared.driver.lock().others_rooms().filter(|room| !room.is_short()).count() >= 2
 }
 
 /// Until when the log may rest after a sync.

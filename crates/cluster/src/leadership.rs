@@ -7,7 +7,6 @@ use std::time::Duration;
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
 use abreast_replication::Time;
 
-use crate::room::RoomFor;
 use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while any key has a deadline.
@@ -211,8 +210,8 @@ impl Leadership {
     }
 
     /// Refuses writes for as long as there is no room for them.
-    pub(crate) fn set_room(&self, room: RoomFor) {
-        self.service.iter().for_each(|service| service.set_room(room));
+    pub(crate) fn set_allowance(&self, bytes: u64) {
+        self.service.iter().for_each(|service| service.set_allowance(bytes));
     }
 
     /// Why writes are being refused, if they are.

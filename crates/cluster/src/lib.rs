@@ -56,6 +56,7 @@ mod recovery;
 mod relay;
 mod replayer;
 mod requests;
+mod reserve;
 mod room;
 mod service;
 mod shared;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Position};
-use abreast_replication::{Command, Halt, History, LogId, Name, Start};
+use abreast_replication::{Command, Halt, History, Input, LogId, Name, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -19,6 +19,8 @@ use crate::outlets::Outlets;
 use crate::recovery::Recovery;
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
+use crate::reserve::Reserve;
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
@@ -43,10 +45,12 @@ pub struct Node {
 
 impl Node {
     /// Opens the data folder and joins the cluster; [`Self::service`] says when it can serve.
-    /// Blocks, for as long as the coordinator is down, and must not be called from a runtime's thread.
+    /// Blocks, for as long as the coordinator is down or the disk is full, and must
+    /// not be called from a runtime's thread.
     pub fn start(options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let folder = Folder::lock(&options.storage.vfs, &options.dir)?;
+        let reserve = Reserve::new(&options.storage.vfs, &options.dir);
+        let folder = Folder::lock(&reserve.retrying_vfs(), &options.dir)?;
         let listener = TcpListener::bind(&options.peer_listen)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
@@ -62,7 +66,7 @@ impl Node {
             segment_bytes: options.tuning.segment_bytes,
         };
         let (store, writer) = recovery.run(|dir| {
-            let store = outlets.open_store(dir, &options, hash_secret)?;
+            let store = outlets.open_store(dir, &options, &reserve, hash_secret)?;
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
         })?;
@@ -105,18 +109,25 @@ impl Node {
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
+            reserve,
             room: Mutex::default(),
             snag: Mutex::default(),
             stopping: false.into(),
             options,
         });
-        shared.measure_room()?;
+        Room::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
         let workers = vec![
             shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),
             shared.spawn("ticker", async |shared| {
                 let url = shared.options.coordinator.clone();
-                let coordinate = coordination::serve(url, calls, |answer| shared.handle(answer));
+                let coordinate = coordination::serve(url, calls, |answer| {
+                    if matches!(answer, Input::CoordinatorFailed) {
+                        // It may be a folder on this disk.
+                        shared.reserve.ask_for_slice();
+                    }
+                    shared.handle(answer);
+                });
                 tokio::join!(driver::run_ticker(shared), coordinate);
             }),
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
@@ -208,6 +219,7 @@ impl Node {
         let mut failure = self.shared.outlets.failure.subscribe();
         let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         let error = error.expect("the node outlives this call");
+        self.shared.reserve.stop_waiting();
         if matches!(&error, Error::Store(error) if error.is_damage())
             && let Err(error) = self.shared.folder.condemn_store()
         {
@@ -231,6 +243,7 @@ impl Node {
                 block_on(hand_over_to_any(&shared));
             }
             shared.stopping.store(true, Ordering::SeqCst);
+            shared.reserve.stop_waiting();
             let senders = shared.driver.lock().stop(&shared);
             workers.into_iter().chain(senders).for_each(Worker::join);
             let store = Arc::clone(&shared.driver.lock().store);

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::digests::Digests;
 use crate::folder::Folder;
+use crate::reserve::Reserve;
 use crate::service::Services;
 use crate::{Error, Options};
 
@@ -25,22 +26,25 @@ pub(crate) struct Outlets {
 }
 
 impl Outlets {
-    /// Opens the store in `dir`, with its events coming here.
+    /// Opens the store in `dir`, with its events coming here. On a full disk it waits for room.
     pub(crate) fn open_store(
         self: &Arc<Self>,
         dir: &Path,
         options: &Options,
+        reserve: &Reserve,
         hash_secret: HashSecret,
     ) -> Result<Arc<Store>, abreast_store::Error> {
-        // The service holds the store, which must not hold the service.
-        let outlets = Arc::downgrade(self);
-        let on_event = move |event| {
-            if let Some(outlets) = outlets.upgrade() {
-                outlets.take(event);
-            }
-        };
         let store_options = abreast_store::Options { memory: options.memory, hash_secret };
-        Store::open_with(&*options.storage.engine, dir, store_options, on_event)
+        reserve.retry(abreast_store::Error::is_no_space, || {
+            // The service holds the store, which must not hold the service.
+            let outlets = Arc::downgrade(self);
+            let on_event = move |event| {
+                if let Some(outlets) = outlets.upgrade() {
+                    outlets.take(event);
+                }
+            };
+            Store::open_with(&*options.storage.engine, dir, store_options, on_event)
+        })
     }
 
     /// Forgets the digests of any earlier store, and takes up the records of the one just opened.

@@ -147,7 +147,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             let judged = tokio::task::spawn_blocking(judge).await;
             judged.map(|()| None).map_err(|_| CommandError::Unfinished)
         }
-        Request::ProbeDisk(limit) => match slow_disk::probe(&shared.folder) {
+        Request::ProbeDisk(limit) => match slow_disk::probe(shared) {
             Ok(latency) if latency <= limit => Ok(None),
             _ => Err(CommandError::Unfinished),
         },

@@ -1,58 +1,103 @@
-//! Keeps a disk from filling up, since a node whose write fails has to exit.
+//! Admission control by disk space, which keeps enough of it to give space back.
 //!
 //! A primary that is *short* of room hands over, or else takes only deletions, whose room its store
-//! then frees. It stops those too well before any node is *out* of room, so that the cluster can
-//! still elect a primary and serve reads. A backup that is out takes no more of the log. All of this
-//! ends by itself once there is room again.
+//! then frees. What that needs is held in the [reserve](crate::reserve), so none of this has to be
+//! exact: a write that finds the disk full all the same draws on that, and is tried again. All of it
+//! ends by itself once there is room.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use abreast_log::Position;
 use abreast_replication::Name;
-use abreast_store::Headroom;
 use serde::{Deserialize, Serialize};
 
-/// What the log may grow by before a refusal takes effect, and then some.
-const MARGIN_SEGMENTS: u64 = 4;
+use crate::reserve::{Plan, SLICE};
+use crate::shared::Shared;
+
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
-
-/// What a disk has room for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum RoomFor {
-    Nothing,
-    Deletions,
-    Writes,
-}
+/// The [allowance](Room::allowance) of a disk that has room for every write.
+pub(crate) const UNLIMITED: u64 = u64::MAX;
 
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Room {
-    free: u64,
-    /// What the node may write with no more log coming: its next checkpoints, and a merge.
+    /// What is free, or in this node's own reserve.
+    available: u64,
+    /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
-    margin: u64,
     /// The log that is kept only for other members. It is given up as the disk fills, so it is no
     /// reason to refuse writes.
     kept: u64,
+    /// The size of the log's segments, by which the margins are scaled.
+    segment: u64,
 }
 
 impl Room {
-    pub(crate) fn new(free: u64, owed: u64, segment_bytes: u64) -> Self {
-        Self { free, owed, margin: MARGIN_SEGMENTS * segment_bytes, kept: 0 }
+    /// Also has the reserve, the log and the store act on what it finds.
+    pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
+        let (options, log) = (&shared.options, &shared.tail.log);
+        let store = Arc::clone(&shared.driver.lock().store);
+        let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
+        let unsaved = log.bytes_after(store.checkpointed().position);
+        let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
+        let mut room = Self {
+            available: pretended.map_or_else(|| shared.reserve.available(), Ok)?,
+            owed: unsaved.min(options.memory) + compaction,
+            // The last segment is never trimmed.
+            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment),
+            segment,
+        };
+        let mut is_at_work = store.is_out_of_space();
+        if room.is_short() {
+            // The folder may be gone, while another store takes this one's place.
+            let written = store.passing_bytes().unwrap_or(0);
+            (room, is_at_work) =
+                (room.compacting(written.min(compaction)), is_at_work || written > 0);
+        }
+        if pretended.is_none() {
+            shared.reserve.follow(room.plan(is_at_work))?;
+        }
+        log.set_short_of_space(room.is_short())?;
+        store.note_shortage(room.is_short());
+        *shared.room.lock() = room;
+        Ok(room)
     }
 
-    pub(crate) fn keeping(self, kept: u64) -> Self {
-        Self { kept, ..self }
+    /// What the log may grow by before a refusal takes effect, and then some.
+    fn margin(self) -> u64 {
+        4 * self.segment
     }
 
-    /// For a disk that is short, where `bytes` of the merge that is owed have been written. If they
-    /// counted twice, making room would stop deletions and the log. It stays short meanwhile.
-    pub(crate) fn merging(self, bytes: u64) -> Self {
-        let still_short = (self.free + self.kept + 1).saturating_sub(2 * self.margin);
+    /// The part of the reserve that is for the log of deletions.
+    fn for_deletions(self) -> u64 {
+        self.segment / 2
+    }
+
+    /// The reserve pays out to a store that `is_at_work` a margin at a time. More would look to the
+    /// other nodes on this disk like room for writes.
+    fn plan(self, is_at_work: bool) -> Plan {
+        Plan {
+            target: self.owed + self.for_deletions(),
+            step: self.for_deletions() / 4,
+            margin: self.margin(),
+            wanted_free: if is_at_work { self.margin().min(self.owed + SLICE) } else { 0 },
+            floor: self.for_deletions() / 2,
+        }
+    }
+
+    /// For a disk that is short, where `bytes` of the compaction that is owed have been written. If
+    /// they counted twice, making room would stop deletions. It stays short meanwhile.
+    fn compacting(self, bytes: u64) -> Self {
+        let still_short = (self.available + self.kept + 1).saturating_sub(2 * self.margin());
         Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
     pub(crate) fn lacks(self, bytes: u64) -> u64 {
-        (self.owed + 2 * self.margin + bytes).saturating_sub(self.free + self.kept)
+        (self.owed + 2 * self.margin() + bytes).saturating_sub(self.available + self.kept)
     }
 
     pub(crate) fn is_short(self) -> bool {
@@ -61,41 +106,42 @@ impl Room {
 
     /// Disks that are alike become short together, and nothing is gained by moving between them.
     pub(crate) fn is_ample(self) -> bool {
-        self.lacks(self.margin) == 0
+        self.lacks(self.margin()) == 0
     }
 
+    /// Whether more log would soon come out of the reserve.
     pub(crate) fn is_out(self) -> bool {
-        self.free < self.owed + self.margin
+        self.lacks(0) > self.margin()
     }
 
-    /// A deletion takes room before it gives any, so deletions get half of a margin.
-    pub(crate) fn allows(self) -> RoomFor {
-        match self.lacks(0) {
-            0 => RoomFor::Writes,
-            lacking if lacking <= self.margin / 2 => RoomFor::Deletions,
-            _ => RoomFor::Nothing,
+    /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
+    ///
+    /// A deletion takes room before it gives any, and one that trims a long list takes much. So
+    /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
+    /// still go on. The very last is for `FLUSHALL`, which counts as no bytes, and for elections.
+    pub(crate) fn allowance(self) -> u64 {
+        let reserved = self.for_deletions();
+        match self.available {
+            _ if !self.is_short() => UNLIMITED,
+            left if left < reserved / 16 => 0,
+            left if left < reserved / 4 => 1,
+            left => (left.saturating_sub(self.owed + reserved / 2) / 4).max(reserved / 256),
         }
-    }
-
-    /// A merge for room may take the `merge_bytes` that are owed, and more unless the node would be out.
-    pub(crate) fn headroom(self, merge_bytes: u64) -> Headroom {
-        let spare = (self.free + merge_bytes).saturating_sub(self.owed + self.margin);
-        Headroom { is_short: self.is_short(), spare }
     }
 
     pub(crate) fn trouble(self, name: Name) -> Option<String> {
         let remedy = "delete data, make room on it, or move the node to a larger one";
-        let (free, lacks) = (self.free >> 20, self.lacks(0).div_ceil(1 << 20));
+        let (free, lacks) = (self.available >> 20, self.lacks(0).div_ceil(1 << 20));
         self.is_short().then(|| {
-            format!("the disk of {name} has {free} MiB free, which is {lacks} too few: {remedy}")
+            format!("the disk of {name} has {free} MiB left, which is {lacks} too few: {remedy}")
         })
     }
 
-    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed. If the
-    /// other half would be less than a margin it keeps none, since the node would then be out.
+    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed. A little is
+    /// always kept, or a backup that paused for a moment would need a copy that has no room.
     pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
-        let spare = (log_bytes + self.free).saturating_sub(self.owed);
-        if spare < 2 * self.margin { 0 } else { MAX_FOLLOWED_BYTES.min(spare / 2) }
+        let spare = (log_bytes + self.available).saturating_sub(self.owed);
+        MAX_FOLLOWED_BYTES.min(spare / 2).max(self.for_deletions() / 4)
     }
 }
 
@@ -103,33 +149,31 @@ impl Room {
 mod tests {
     use super::*;
 
-    /// It owes 1000 for checkpoints and 5000 for a merge, and its margin is 400.
-    fn room(free: u64) -> Room {
-        Room::new(free, 6000, 100)
+    /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
+    /// reserved for deletions.
+    fn room(available: u64) -> Room {
+        Room { available, owed: 60_000, kept: 0, segment: 1024 }
     }
 
     #[test]
-    fn writes_stop_first_then_deletions_and_then_the_log() {
-        assert_eq!(room(6800).allows(), RoomFor::Writes);
-        assert_eq!([6799, 6600].map(|free| room(free).allows()), [RoomFor::Deletions; 2]);
-        assert_eq!(room(6599).allows(), RoomFor::Nothing);
-        assert!(!room(6400).is_out() && room(6399).is_out());
-        assert_eq!(room(6400).headroom(5000).spare, 5000, "a node that is not out can merge");
+    fn writes_stop_first_then_large_deletions_then_small_ones_and_then_flushing() {
+        let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
+        assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
+        assert!(!room(64_096).is_out() && room(64_095).is_out());
     }
 
-    /// A backup that is out takes no log, not even the deletions that would make room.
     #[test]
     fn log_kept_for_others_never_leaves_a_node_out_of_room() {
-        for free_without_log in 6400..8000 {
+        for free_without_log in 64_096..80_000 {
             let kept = room(free_without_log).for_log(0);
-            assert!(!room(free_without_log - kept).is_out(), "{kept} of {free_without_log}");
+            let room = Room { kept, ..room(free_without_log - kept) };
+            assert!(!room.is_out() && room.allowance() > 1, "{kept} of {free_without_log}");
         }
     }
 
     #[test]
-    fn a_merge_is_not_counted_twice_and_lets_no_writes_in() {
-        assert_eq!(room(1700).merging(5000).allows(), RoomFor::Deletions);
-        assert_eq!(room(6700).merging(4000).allows(), RoomFor::Deletions);
-        assert!(room(1300).merging(5000).is_out());
+    fn a_compaction_is_not_counted_twice_and_lets_no_writes_in() {
+        assert_eq!(room(18_191).compacting(50_000).allowance(), 1983);
+        assert!(room(67_000).compacting(40_000).is_short());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use abreast_log::{Position, Sequencer};
@@ -11,7 +11,7 @@ use abreast_store::Store;
 use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
-use crate::room::RoomFor;
+use crate::room::UNLIMITED;
 use crate::{ClusterClock, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
@@ -63,8 +63,8 @@ pub struct Service {
     ended: AtomicBool,
     read_only: AtomicBool,
     overloaded: AtomicBool,
-    /// A [`RoomFor`].
-    room: AtomicU8,
+    /// What is left of the [allowance](crate::room::Room::allowance) on a nearly full disk.
+    allowance: AtomicU64,
     progress: watch::Sender<Progress>,
 }
 
@@ -81,20 +81,29 @@ impl Service {
 
     /// Whether to take a write. Call it after the request has arrived.
     pub fn may_write(&self) -> Result<(), Unavailable> {
-        self.may_log(RoomFor::Writes)
+        self.may_log(UNLIMITED)
     }
 
     /// The same for a write that only deletes, which a nearly full disk still has room for.
     pub fn may_delete(&self) -> Result<(), Unavailable> {
-        self.may_log(RoomFor::Deletions)
+        self.may_log(1)
     }
 
-    fn may_log(&self, needed: RoomFor) -> Result<(), Unavailable> {
+    /// Takes `bytes` of log for such a deletion, unless the disk cannot spare so many just now.
+    pub fn take_room(&self, bytes: usize) -> bool {
+        let take = |left: u64| match left {
+            UNLIMITED => Some(left),
+            _ => left.checked_sub(bytes as u64).filter(|left| *left > 0),
+        };
+        self.allowance.fetch_update(SeqCst, SeqCst, take).is_ok()
+    }
+
+    fn may_log(&self, needed: u64) -> Result<(), Unavailable> {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(_) => Err(Unavailable::NoReplicas),
-            _ if !self.has(needed) => Err(Unavailable::Full),
+            _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
             _ if self.overloaded.load(SeqCst) || self.store.is_congested() => {
                 Err(Unavailable::Overloaded)
             }
@@ -128,15 +137,11 @@ impl Service {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        !self.has(RoomFor::Writes)
+        self.allowance.load(SeqCst) != UNLIMITED
     }
 
-    fn has(&self, needed: RoomFor) -> bool {
-        self.room.load(SeqCst) >= needed as u8
-    }
-
-    pub(crate) fn set_room(&self, room: RoomFor) {
-        self.room.store(room as u8, SeqCst);
+    pub(crate) fn set_allowance(&self, bytes: u64) {
+        self.allowance.store(bytes, SeqCst);
     }
 
     fn advance(&self, readable: Position) {
@@ -178,16 +183,16 @@ impl Services {
         clock: &Arc<ClusterClock>,
         sequencer: &Arc<Sequencer>,
         until: Time,
-        room: RoomFor,
+        allowance: u64,
     ) -> Arc<Service> {
-        self.begin(store, clock, Some(Arc::clone(sequencer)), until, room)
+        self.begin(store, clock, Some(Arc::clone(sequencer)), until, allowance)
     }
 
     /// Serves as a backup that was up to date at `fresh`, going on with that service if it has one.
     pub(crate) fn follow(&self, store: &Arc<Store>, clock: &Arc<ClusterClock>, fresh: Time) {
         match &*self.current.load() {
             Some(service) if service.sequencer.is_none() => service.renew(fresh + MAX_LAG),
-            _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, RoomFor::Nothing)),
+            _ => drop(self.begin(store, clock, None, fresh + MAX_LAG, 0)),
         }
     }
 
@@ -208,7 +213,7 @@ impl Services {
         clock: &Arc<ClusterClock>,
         sequencer: Option<Arc<Sequencer>>,
         until: Time,
-        room: RoomFor,
+        allowance: u64,
     ) -> Arc<Service> {
         let progress = Progress { readable: store.readable().position, ended: false };
         let service = Arc::new(Service {
@@ -219,7 +224,7 @@ impl Services {
             valid_until: (until.as_nanos() as u64).into(),
             ended: false.into(),
             overloaded: false.into(),
-            room: (room as u8).into(),
+            allowance: allowance.into(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

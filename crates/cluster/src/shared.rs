@@ -15,6 +15,7 @@ use crate::folder::Folder;
 use crate::link::{Frame, Identity, Receiver};
 use crate::outlets::Outlets;
 use crate::replayer::Replayer;
+use crate::reserve::Reserve;
 use crate::room::Room;
 use crate::tail::Tail;
 use crate::transfer::Snag;
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub(crate) driver: Mutex<Driver>,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
+    pub(crate) reserve: Arc<Reserve>,
     /// As it was last measured.
     pub(crate) room: Mutex<Room>,
     pub(crate) snag: Mutex<Option<Snag>>,
@@ -117,27 +119,6 @@ impl Shared {
                 self.handle(Input::StreamProgress(stream));
             }
         }
-    }
-
-    pub(crate) fn measure_room(&self) -> io::Result<Room> {
-        let (options, store) = (&self.options, Arc::clone(&self.driver.lock().store));
-        let pretended = options.free_bytes.as_ref().map(|free| Ok(free.load(Ordering::Relaxed)));
-        let free = pretended.unwrap_or_else(|| self.folder.free_bytes())?;
-        let unsaved = self.tail.log.bytes_after(store.checkpointed().position);
-        let merge = store.largest_merge_bytes();
-        let owed = unsaved.min(options.memory) + merge;
-        let segment_bytes = options.tuning.segment_bytes;
-        // The last segment is never trimmed.
-        let kept =
-            self.tail.log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment_bytes);
-        let mut room = Room::new(free, owed, segment_bytes).keeping(kept);
-        store.note_headroom(room.headroom(merge));
-        if room.is_short() {
-            // The folder may be gone, while another store takes this one's place.
-            room = room.merging(store.passing_bytes().unwrap_or(0).min(merge));
-        }
-        *self.room.lock() = room;
-        Ok(room)
     }
 
     /// The most log that is kept for any member.

@@ -16,7 +16,6 @@ use abreast_vfs::{BLOCK, Open};
 
 use crate::clock;
 use crate::driver::Driver;
-use crate::folder::Folder;
 use crate::requests::{self, Request};
 use crate::shared::Shared;
 use crate::sync_times::SyncTimes;
@@ -84,9 +83,9 @@ impl Syncs {
 }
 
 /// The latency of syncs that follow each other without a break, as a busy primary's do.
-pub(crate) fn probe(folder: &Folder) -> io::Result<Duration> {
-    let scratch = folder.scratch()?;
-    let file = folder.vfs().open(&scratch.path().join("probe"), Open::CreateNew)?;
+pub(crate) fn probe(shared: &Shared) -> io::Result<Duration> {
+    let scratch = shared.folder.scratch()?;
+    let file = shared.options.storage.vfs.open(&scratch.path().join("probe"), Open::CreateNew)?;
     let sync = || file.write_all_at(&[0; BLOCK], 0).and_then(|()| file.sync());
     // The first also saves the new file, as the log's syncs need not.
     sync()?;

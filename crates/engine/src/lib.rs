@@ -97,7 +97,8 @@ pub trait Ingest: Sync {
 
     /// Makes all of the checkpoint durable and visible or, after a crash, either all or none.
     /// While it runs, a lookup may see each partition as of either checkpoint.
-    fn commit(self: Box<Self>) -> Result<()>;
+    /// After [`Error::NoSpace`] that goes on being so, and it must be called again.
+    fn commit(&self) -> Result<()>;
 }
 
 /// Takes one partition's changes, in the order of objects.
@@ -145,7 +146,7 @@ pub trait Maintenance {
     fn make_way_for_log(&self) {}
 
     /// Whether compaction is so far behind that the next checkpoint should wait: a write stall.
-    /// Fails if a compaction has.
+    /// Fails if a compaction has, for any reason but a full disk.
     fn is_overloaded(&self) -> Result<bool> {
         Ok(false)
     }
@@ -155,8 +156,13 @@ pub trait Maintenance {
         false
     }
 
-    /// Frees what has been deleted from a partition, if that takes no more than `spare_bytes`.
-    fn reclaim(&self, _partition: usize, _spare_bytes: u64) {}
+    /// Whether compaction has found the disk full of late. It tries again by itself.
+    fn is_out_of_space(&self) -> bool {
+        false
+    }
+
+    /// Frees what has been deleted from a partition, unless the disk fills meanwhile.
+    fn reclaim(&self, _partition: usize) {}
 
     /// Abandons the [`reclaim`](Self::reclaim) that may be under way, and allows no more.
     fn stop_reclaiming(&self) {}

@@ -233,8 +233,8 @@ impl Ingest for MapIngest<'_> {
         0
     }
 
-    fn commit(self: Box<Self>) -> Result<()> {
-        let (engine, next) = (self.engine, self.next.into_inner());
+    fn commit(&self) -> Result<()> {
+        let (engine, next) = (self.engine, self.next.lock().clone());
         engine.backend.attempt(Operation::Commit)?;
         engine.backend.vfs.write_atomically(&engine.path, &next.encode())?;
         *engine.state.lock() = Arc::new(next);

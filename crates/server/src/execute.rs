@@ -73,15 +73,21 @@ pub(crate) fn execute(
     let (start, now_ms) = (reply.mark(), || service.clock.now_ms());
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
-        match admit(job, service) {
-            Ok(()) => {}
+        let is_disk_full = match admit(job, service) {
+            Ok(is_disk_full) => is_disk_full,
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
-        }
+        };
         let attempt = match &service.sequencer {
-            Some(sequencer) if job.writes() || after_own_writes => {
-                transact(job, &service.store, sequencer, now_ms, pace, reply)
-            }
+            Some(sequencer) if job.writes() || after_own_writes => transact(
+                job,
+                &service.store,
+                sequencer,
+                now_ms,
+                pace,
+                is_disk_full.then_some(service),
+                reply,
+            ),
             sequencer => read(job, &service.store, sequencer.as_deref(), now_ms, pace, reply),
         };
         let attempt = match (attempt, abreast_budget::check()) {
@@ -100,10 +106,11 @@ pub(crate) fn execute(
     if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
 }
 
-fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
+/// Says whether the job is a deletion on a nearly full disk.
+fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
     match if job.writes() { service.may_write() } else { service.may_read() } {
-        Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
-        verdict => verdict,
+        Err(Unavailable::Full) if job.only_deletes() => service.may_delete().map(|()| true),
+        verdict => verdict.map(|()| false),
     }
 }
 
@@ -128,7 +135,7 @@ fn read(
     {
         drop(snapshot);
         reply.rewind(start);
-        return transact(job, store, sequencer, now_ms, pace, reply);
+        return transact(job, store, sequencer, now_ms, pace, None, reply);
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
@@ -138,12 +145,14 @@ fn read(
     Ok(Outcome::Read(snapshot.end().position))
 }
 
+/// With a `full` service, the record has to fit in the room that it has left for deletions.
 fn transact<J: Job>(
     job: &mut J,
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
     pace: Pace,
+    full: Option<&Service>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome, Interrupted> {
     let closed = if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED };
@@ -159,7 +168,9 @@ fn transact<J: Job>(
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
         let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
-        job.run_in_stages(&mut transaction, reply).map(|()| transaction.commit())
+        job.run_in_stages(&mut transaction, reply)?;
+        let fits = full.is_none_or(|service| service.take_room(transaction.record_bytes()));
+        Ok(if fits { transaction.commit() } else { Err(Refusal::TooLarge) })
     };
     let committed = match pace {
         // Most jobs find all that they need in memory, and their hot keys soon free. One that is not
@@ -176,6 +187,7 @@ fn transact<J: Job>(
     match committed {
         Ok(position) => Ok(Outcome::Tentative(position)),
         Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
+        Err(Refusal::TooLarge) if full.is_some() => Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE)),
         Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
         Err(Refusal::Outdated) => Err(Interrupted),
     }

@@ -39,7 +39,6 @@ use parking_lot::Mutex;
 pub use abreast_engine::Backend;
 pub use cache::reader::Pace;
 pub use checkpoint::digest::Digest;
-pub use checkpoint::reclaim::Headroom;
 pub use checkpoint::{end_of, inspect};
 pub use mvcc::install::Change;
 pub use mvcc::upcoming::{Cold, Upcoming};
@@ -78,7 +77,7 @@ pub struct Store {
     /// Taken on closing, which ends the checkpoint thread.
     checkpoints: Mutex<Option<Sender<checkpoint::Request>>>,
     /// The same, for the thread that frees room.
-    headroom: Mutex<Option<Sender<Headroom>>>,
+    shortages: Mutex<Option<Sender<bool>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -107,6 +106,8 @@ struct Shared {
     saved_bytes: AtomicU64,
     /// The size of the engine's files just after the last checkpoint.
     disk_bytes: AtomicU64,
+    /// The checkpoint under way has found the disk full.
+    is_out_of_space: AtomicBool,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
     fills: CachePadded<AtomicU64>,
@@ -150,6 +151,7 @@ impl Store {
             published_bytes: 0.into(),
             saved_bytes: 0.into(),
             disk_bytes: engine.stats().disk_bytes.into(),
+            is_out_of_space: false.into(),
             overfull: false.into(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
@@ -161,8 +163,9 @@ impl Store {
         let (checkpoints, requests) = crossbeam_channel::unbounded();
         let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
         // A report that nobody is waiting for is dropped, so none is stale.
-        let (headroom, reports) = crossbeam_channel::bounded(0);
-        let store = Self { shared, options, checkpoints, headroom: Some(headroom).into(), threads };
+        let (shortages, reports) = crossbeam_channel::bounded(0);
+        let store =
+            Self { shared, options, checkpoints, shortages: Some(shortages).into(), threads };
         if mark.position > Position::ZERO {
             let engine = engine.clone();
             store.spawn("survey", move |shared| cache::evict::survey(shared, &*engine))?;
@@ -358,10 +361,16 @@ impl Store {
         self.shared.engine.load_full().map_or(Ok(0), |engine| Ok(engine.compaction_bytes()?))
     }
 
-    /// Tells the store how its disk stands, as its owner should several times a second. If that is
-    /// short of room, the store frees what has been deleted, in the background.
-    pub fn note_headroom(&self, headroom: Headroom) {
-        self.headroom.lock().iter().for_each(|reports| _ = reports.try_send(headroom));
+    /// Whether a checkpoint or a compaction has found the disk full, and is trying again.
+    pub fn is_out_of_space(&self) -> bool {
+        self.shared.is_out_of_space.load(Ordering::Relaxed)
+            || self.shared.engine.load().as_ref().is_some_and(|engine| engine.is_out_of_space())
+    }
+
+    /// Tells the store whether its disk is short of room, as its owner should several times a
+    /// second. If it is, the store frees what has been deleted, in the background.
+    pub fn note_shortage(&self, is_short: bool) {
+        self.shortages.lock().iter().for_each(|reports| _ = reports.try_send(is_short));
     }
 
     /// Figures for operators.
@@ -393,7 +402,7 @@ impl Store {
     pub fn close(&self) {
         self.shared.closed.store(true, Ordering::Relaxed);
         self.checkpoints.lock().take();
-        self.headroom.lock().take();
+        self.shortages.lock().take();
         self.shared.engine.load().iter().for_each(|engine| engine.stop_reclaiming());
         let current = std::thread::current().id();
         for thread in self.threads.lock().drain(..).filter(|t| t.thread().id() != current) {

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use abreast_engine::{Error, InMemory, Operation};
 use abreast_log::{Batch, Mark, Point, Position, Record, Write};
-use abreast_store::{Event, Options, Pace, Store};
+use abreast_store::{Digest, Event, Options, Pace, Store};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{HEADER, Interrupted, View};
 
@@ -66,4 +66,57 @@ fn a_read_that_meets_damage_is_not_taken_for_an_absent_key() {
     let (store, events) = open(&backend);
     assert_eq!(read(&store), Err(Interrupted));
     assert!(matches!(events.recv().unwrap(), Event::Failed(error) if error.is_damage()));
+}
+
+/// Three checkpoints of a collection: it is made, it loses and gains members, and it is replaced.
+/// Returns the digests that nodes would compare, and that of what the engine ends up with.
+fn checkpoint_a_collection(backend: &InMemory) -> Vec<Digest> {
+    let (store, events) = open(backend);
+    let mut digests = Vec::new();
+    for round in 0..3_u32 {
+        let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+        let fields: Vec<_> = (round * 500..round * 500 + 2000).map(u32::to_be_bytes).collect();
+        let members = fields.iter().map(|field| {
+            let value = (u32::from(field[3]) % 3 != round).then_some(&[7; 100][..]);
+            Write::Object { key: b"set", field, value }
+        });
+        let clear = (round == 2).then_some(Write::ClearMembers { key: b"set" });
+        let header = Write::Object { key: b"set", field: HEADER, value: Some(b"header") };
+        let writes = clear.into_iter().chain([header]).chain(members);
+        let changes: Vec<_> = writes.map(|write| store.change(end.position, write)).collect();
+        let batch = Batch::new([Record::default()], end, Point::Checkpoint);
+        store.install(batch.header(), &changes);
+        store.publish(batch.header());
+        match events.recv().unwrap() {
+            Event::Checkpointed { digest, .. } => digests.push(digest),
+            other => panic!("{other:?}"),
+        }
+    }
+    store.close();
+    digests.push(
+        abreast_store::inspect(backend, "/store".as_ref(), &abreast_view::HashSecret::PUBLIC)
+            .unwrap()
+            .1,
+    );
+    digests
+}
+
+/// Copying a checkpoint marks members as clean, so a second attempt could leave them out.
+#[test]
+fn a_checkpoint_that_finds_the_disk_full_is_tried_again_and_loses_nothing() {
+    let expected = checkpoint_a_collection(&InMemory::new(SimDisk::new(1).vfs()));
+    let backend = InMemory::new(SimDisk::new(1).vfs());
+    // Each checkpoint fails once while it is written, and then once while it is committed.
+    let mut failures = [Operation::Write, Operation::Commit].into_iter().cycle().peekable();
+    let mut is_committing = false;
+    backend.fail_with(move |operation| {
+        if is_committing {
+            is_committing = operation != Operation::Commit;
+        } else if failures.next_if_eq(&operation).is_some() {
+            is_committing = operation == Operation::Commit;
+            return Err(Error::NoSpace);
+        }
+        Ok(())
+    });
+    assert_eq!(checkpoint_a_collection(&backend), expected);
 }

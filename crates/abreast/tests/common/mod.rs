@@ -132,8 +132,13 @@ impl Cluster {
 
     /// Runs `abreast init`, and starts nothing.
     pub fn create(size: usize) -> Self {
+        Self::create_in(&std::env::temp_dir(), size)
+    }
+
+    /// The same, with all its files under `parent`.
+    pub fn create_in(parent: &Path, size: usize) -> Self {
         let (options, environment, login, paused) = Default::default();
-        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+        let (ports, dir) = (Ports::claim(), TempDir::new_in(parent).unwrap());
         let nodes = (0..size).map(|_| None).collect();
         let cluster = Self { options, environment, login, ports, nodes, paused, dir };
         let members: Vec<_> = (0..size).map(|node| cluster.member(node)).collect();

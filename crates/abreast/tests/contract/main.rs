@@ -8,6 +8,7 @@ mod clocks;
 mod cold;
 mod connections;
 mod damage;
+mod full_disk;
 mod hashing;
 mod memory;
 mod old_formats;

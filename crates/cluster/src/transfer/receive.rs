@@ -11,6 +11,7 @@ use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
 use crate::link::Link;
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::{Error, clock, writing};
 
@@ -102,7 +103,7 @@ fn check_offer(shared: &Shared, position: Position, bytes: u64, held: u64) -> io
     if shared.driver.lock().machine.is_too_old(position) {
         return Err(io::Error::other("it is older than this node's log"));
     }
-    if shared.measure_room()?.lacks(bytes) > 0 {
+    if Room::measure(shared)?.lacks(bytes) > 0 {
         *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
         return Err(io::Error::other("there is no room for it"));
     }
@@ -123,7 +124,8 @@ async fn save_file(
     path: &Path,
     size: u64,
 ) -> io::Result<u64> {
-    let file = shared.folder.vfs().open(path, Open::CreateNew)?;
+    // On a full disk the copy is given up, and leaves the reserve to the log.
+    let file = shared.options.storage.vfs.open(path, Open::CreateNew)?;
     let mut written = 0;
     while written < size {
         let chunk = shared.receive_frame(stream, &mut link.receiver).await?.data()?;
@@ -178,8 +180,12 @@ fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Re
     *shared.snag.lock() = None;
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
-    let store =
-        shared.outlets.open_store(&shared.folder.store(), &shared.options, shared.hash_secret)?;
+    let store = shared.outlets.open_store(
+        &shared.folder.store(),
+        &shared.options,
+        &shared.reserve,
+        shared.hash_secret,
+    )?;
     shared.outlets.begin_digests(&shared.folder, shared.name)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 

@@ -24,20 +24,33 @@ const SYNC_STEP: u64 = 1 << 20;
 /// The system may ignore what is asked for at once beyond its read-ahead, of which this is the default.
 const READ_BACK_STEP: NonZeroU64 = NonZeroU64::new(128 << 10).unwrap();
 
+fn incoming(dir: &Path, part: usize) -> PathBuf {
+    dir.join(format!("incoming-{part}.tmp"))
+}
+
+/// The parts that have a file to be taken.
+fn waiting(dir: &Path) -> io::Result<Vec<usize>> {
+    let found = |part| fs::exists(incoming(dir, part)).map(|found| found.then_some(part));
+    (0..PARTITIONS).filter_map(|part| found(part).transpose()).collect()
+}
+
+/// Deletes the files of a checkpoint that was abandoned. It needs no room on the disk.
+pub(super) fn remove_abandoned(dir: &Path) -> io::Result<()> {
+    if fs::exists(dir.join(FLAG))? {
+        return Ok(());
+    }
+    waiting(dir)?.into_iter().try_for_each(|part| fs::remove_file(incoming(dir, part)))
+}
+
 impl Rocks {
     fn incoming(&self, part: usize) -> PathBuf {
-        self.dir.join(format!("incoming-{part}.tmp"))
+        incoming(&self.dir, part)
     }
 
     pub(super) fn begin_ingest(&self, metadata: Vec<u8>) -> Result<Incoming<'_>> {
-        self.remove_incoming()?;
-        Ok(Incoming { engine: self, metadata, finished: 0.into(), bytes: 0.into() })
-    }
-
-    /// Deletes the files of a checkpoint that was abandoned.
-    pub(super) fn remove_incoming(&self) -> Result<()> {
         self.check_whole()?;
-        Ok(self.waiting()?.into_iter().try_for_each(|part| fs::remove_file(self.incoming(part)))?)
+        remove_abandoned(&self.dir)?;
+        Ok(Incoming { engine: self, metadata, finished: 0.into(), bytes: 0.into() })
     }
 
     fn raise_flag(&self) -> io::Result<()> {
@@ -51,18 +64,12 @@ impl Rocks {
     pub(super) fn finish_ingesting(&self) -> Result<()> {
         if fs::exists(self.dir.join(FLAG))? {
             let at_once = if self.is_thrifty() { PARTITIONS } else { 1 };
-            self.waiting()?.chunks(at_once).try_for_each(|parts| self.take_together(parts))?;
+            waiting(&self.dir)?.chunks(at_once).try_for_each(|parts| self.take_together(parts))?;
             fs::remove_file(self.dir.join(FLAG))?;
             // Or it might come back after a crash, and vouch for half of the next checkpoint.
             self.sync_folder()?;
         }
         Ok(())
-    }
-
-    /// The parts that have a file to be taken.
-    fn waiting(&self) -> io::Result<Vec<usize>> {
-        let found = |part| fs::exists(self.incoming(part)).map(|found| found.then_some(part));
-        (0..PARTITIONS).filter_map(|part| found(part).transpose()).collect()
     }
 
     /// Each takes four syncs, and those that are made at the same time are mostly shared.
@@ -81,7 +88,7 @@ impl Rocks {
         Ok(self.db.ingest_external_file_cf_opts(self.family(part), &options, files)?)
     }
 
-    /// Fails if an error left a checkpoint half taken. Only a new start mends that.
+    /// Fails if an error left a checkpoint half taken. Committing it again, or a new start, mends that.
     pub(super) fn check_whole(&self) -> Result<()> {
         let error = || io::Error::other("a checkpoint is half ingested").into();
         if fs::exists(self.dir.join(FLAG))? { Err(error()) } else { Ok(()) }
@@ -118,7 +125,7 @@ impl Ingest for Incoming<'_> {
         self.bytes.load(Relaxed)
     }
 
-    fn commit(self: Box<Self>) -> Result<()> {
+    fn commit(&self) -> Result<()> {
         assert_eq!(self.finished.load(Relaxed), PARTITIONS, "every partition was finished");
         self.engine.raise_flag()?;
         self.engine.finish_ingesting()
@@ -128,7 +135,7 @@ impl Ingest for Incoming<'_> {
 impl Drop for Incoming<'_> {
     fn drop(&mut self) {
         // If this fails, the next checkpoint or the next start tries again.
-        _ = self.engine.remove_incoming();
+        _ = remove_abandoned(&self.engine.dir);
     }
 }
 
@@ -243,12 +250,12 @@ mod tests {
     fn a_crash_before_the_flag_leaves_the_old_checkpoint() {
         let dir = tempfile::tempdir().unwrap();
         let engine = Rocks::open(dir.path()).unwrap();
-        Box::new(write(&engine, 1)).commit().unwrap();
+        write(&engine, 1).commit().unwrap();
         std::mem::forget(write(&engine, 2));
         drop(engine);
         let engine = Rocks::open(dir.path()).unwrap();
         assert_holds(&engine, 1);
-        assert!(engine.waiting().unwrap().is_empty(), "the partial files are gone");
+        assert!(waiting(dir.path()).unwrap().is_empty(), "the partial files are gone");
     }
 
     /// Parts that are taken together get there in any order, and the last holds the position.
@@ -257,7 +264,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let engine = Rocks::open(dir.path()).unwrap();
         engine.set_thrifty(true).unwrap();
-        Box::new(write(&engine, 1)).commit().unwrap();
+        write(&engine, 1).commit().unwrap();
         assert_holds(&engine, 1);
         std::mem::forget(write(&engine, 2));
         engine.raise_flag().unwrap();
@@ -271,7 +278,7 @@ mod tests {
         for taken in 0..PARTITIONS {
             let dir = tempfile::tempdir().unwrap();
             let engine = Rocks::open(dir.path()).unwrap();
-            Box::new(write(&engine, 1)).commit().unwrap();
+            write(&engine, 1).commit().unwrap();
             std::mem::forget(write(&engine, 2));
             engine.raise_flag().unwrap();
             // The last to be taken keeps its old name as well, as if the crash came just then.
@@ -284,7 +291,7 @@ mod tests {
 
             let engine = Rocks::open(dir.path()).unwrap();
             assert_holds(&engine, 2);
-            Box::new(write(&engine, 3)).commit().unwrap();
+            write(&engine, 3).commit().unwrap();
             assert_holds(&engine, 3);
         }
     }

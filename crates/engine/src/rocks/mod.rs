@@ -7,6 +7,7 @@
 mod disk_speed;
 mod incoming;
 mod names;
+mod no_space;
 mod options;
 mod pace;
 mod read;
@@ -26,6 +27,7 @@ use rocksdb::{
 };
 
 use self::disk_speed::DiskSpeed;
+use self::no_space::{NoSpace, is_no_space};
 use self::pace::MergePace;
 use self::read::RocksSnapshot;
 use self::right_of_way::RightOfWay;
@@ -48,13 +50,15 @@ pub struct RocksDb;
 
 impl Backend for RocksDb {
     fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
-        Ok(Arc::new(Rocks::open(dir)?))
+        let opened = match Rocks::open(dir) {
+            Err(Error::NoSpace) => remove_partial_tables(dir).and_then(|()| Rocks::open(dir)),
+            opened => opened,
+        };
+        Ok(Arc::new(opened?))
     }
 
     fn open_read_only(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
-        Ok(Arc::new(Rocks::new(dir, options::common()?, |options, families| {
-            DB::open_cf_descriptors_read_only(options, dir, families, false)
-        })?))
+        Ok(Arc::new(Rocks::open_read_only(dir)?))
     }
 }
 
@@ -62,8 +66,7 @@ impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {
             ErrorKind::Corruption => Self::corrupt(error),
-            // The C interface passes on a status only as text.
-            _ if error.as_ref().contains("No space left on device") => Self::NoSpace,
+            _ if is_no_space(error.as_ref()) => Self::NoSpace,
             _ => Self::Io(io::Error::other(error)),
         }
     }
@@ -71,6 +74,11 @@ impl From<rocksdb::Error> for Error {
 
 fn is_table(path: &Path) -> bool {
     path.extension().is_some_and(|end| end == "sst")
+}
+
+/// A table, or one that is being deleted.
+fn is_data(path: &Path) -> bool {
+    is_table(path) || path.extension().is_some_and(|end| end == "trash")
 }
 
 fn files_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
@@ -87,6 +95,16 @@ fn has_lost_manifest(dir: &Path) -> io::Result<bool> {
     Ok(!files.contains(&manifest))
 }
 
+/// Deletes what compactions left behind. RocksDB does too, but only after it has written a manifest.
+fn remove_partial_tables(dir: &Path) -> Result<()> {
+    // If the manifest cannot be read, as when the folder is new, nothing is known to be needless.
+    let live = Rocks::open_read_only(dir).map_err(|_| Error::NoSpace)?.db.live_files()?;
+    let live: BTreeSet<_> =
+        live.iter().map(|it| dir.join(it.name.trim_start_matches('/'))).collect();
+    let mut partial = files_in(dir)?.into_iter().filter(|it| is_data(it) && !live.contains(it));
+    Ok(partial.try_for_each(std::fs::remove_file)?)
+}
+
 struct Rocks {
     db: DB,
     options: rocksdb::Options,
@@ -94,6 +112,7 @@ struct Rocks {
     right_of_way: Arc<RightOfWay>,
     thrifty: AtomicBool,
     disk_speed: DiskSpeed,
+    no_space: Arc<NoSpace>,
     /// Kept, since making them anew is a noticeable share of a read.
     point_read: ReadOptions,
     dir: PathBuf,
@@ -105,27 +124,35 @@ impl Rocks {
         if has_lost_manifest(dir)? {
             return Err(Error::corrupt("its manifest is missing"));
         }
+        incoming::remove_abandoned(dir)?;
         let mut options = options::common()?;
         options::delete_gradually(&mut options)?;
         let engine = Self::new(dir, options, |options, families| {
             DB::open_cf_descriptors(options, dir, families)
         })?;
         engine.finish_ingesting()?;
-        engine.remove_incoming()?;
         Ok(engine)
+    }
+
+    fn open_read_only(dir: &Path) -> Result<Self> {
+        Self::new(dir, options::common()?, |options, families| {
+            DB::open_cf_descriptors_read_only(options, dir, families, false)
+        })
     }
 
     fn new(
         dir: &Path,
-        options: rocksdb::Options,
+        mut options: rocksdb::Options,
         open: impl FnOnce(&rocksdb::Options, Vec<ColumnFamilyDescriptor>) -> Result<DB, rocksdb::Error>,
     ) -> Result<Self> {
         let (right_of_way, disk_speed, point_read) = Default::default();
         // As the options say. The merges that a start finds waiting hold up its catching up.
         let thrifty = AtomicBool::new(true);
         let (pace, dir) = (MergePace::new(&right_of_way), dir.to_owned());
+        let no_space = Arc::<NoSpace>::default();
+        no_space.listen(&mut options);
         let db = open(&options, options::families(&pace)?)?;
-        Ok(Self { db, options, pace, right_of_way, thrifty, disk_speed, point_read, dir })
+        Ok(Self { db, options, pace, right_of_way, thrifty, disk_speed, no_space, point_read, dir })
     }
 
     fn family(&self, partition: usize) -> &ColumnFamily {
@@ -222,8 +249,11 @@ impl Maintenance for Rocks {
     fn is_overloaded(&self) -> Result<bool> {
         if self.numbers(properties::BACKGROUND_ERRORS).any(|errors| errors > 0) {
             // RocksDB tells the cause, which may be damage, only to a write that it refuses.
-            self.db.write_without_wal(WriteBatch::default())?;
-            return Err(io::Error::other("a compaction failed; its LOG file says why").into());
+            match self.db.write_without_wal(WriteBatch::default()).map_err(Error::from) {
+                // It recovers from a full disk by itself.
+                Ok(()) | Err(Error::NoSpace) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(self.most_unmerged() > STALL_AFTER)
     }
@@ -232,13 +262,16 @@ impl Maintenance for Rocks {
         !self.disk_speed.is_quick()
     }
 
+    fn is_out_of_space(&self) -> bool {
+        self.no_space.is_recent()
+    }
+
     /// A deletion frees nothing until it is merged with the oldest file, which RocksDB does only
     /// when much has been written. A failure shows in [`Self::is_overloaded`], as any merge's does.
-    fn reclaim(&self, partition: usize, spare_bytes: u64) {
+    fn reclaim(&self, partition: usize) {
         let mut files = self.db.live_files().unwrap_or_default();
         files.retain(|file| file.column_family_name == FAMILIES[partition]);
-        let bytes: u64 = files.iter().map(|file| file.size as u64).sum();
-        if bytes <= spare_bytes && files.iter().any(|file| file.num_deletions > 0) {
+        if files.iter().any(|file| file.num_deletions > 0) {
             self.db.compact_range_cf::<&[u8], &[u8]>(self.family(partition), None, None);
         }
     }
@@ -250,11 +283,9 @@ impl Maintenance for Rocks {
     }
 
     fn compaction_bytes(&self) -> Result<u64> {
-        let is_data =
-            |path: &&PathBuf| is_table(path) || path.extension() == Some("trash".as_ref());
         // A file may just have gone.
         let size = |path: &PathBuf| path.metadata().map_or(0, |file| file.len());
-        let all: u64 = files_in(&self.dir)?.iter().filter(is_data).map(size).sum();
+        let all: u64 = files_in(&self.dir)?.iter().filter(|it| is_data(it)).map(size).sum();
         Ok(all.saturating_sub(self.numbers(properties::LIVE_SST_FILES_SIZE).sum()))
     }
 }

@@ -10,6 +10,7 @@ use rocksdb::{
 };
 
 use super::names::{HASH_BYTES, is_member};
+use super::no_space::is_no_space;
 use super::pace::MergePace;
 use super::{FAMILIES, PARTITIONS, STALL_AFTER};
 use crate::Error;
@@ -71,6 +72,9 @@ fn with_filters(bits: f64) -> Result<Options, Error> {
     options.set_compaction_readahead_size(LONG_STEP);
     options.set_writable_file_max_buffer_size(DISK_STEP as u64);
     options.set_bytes_per_sync(LONG_STEP as u64);
+    // After a failed write of its manifest, RocksDB resumes once this much of the disk is free.
+    // We use no memtables, so it is the least that is allowed.
+    options.set_write_buffer_size(64 << 10);
     options.set_keep_log_file_num(3);
     options.set_max_log_file_size(16 << 20);
     Ok(options.get_options_from_string(UNBOUND)?)
@@ -114,7 +118,8 @@ pub(super) fn set_long_steps(db: &DB, long: bool) -> io::Result<()> {
         }
         let message = CStr::from_ptr(error).to_string_lossy().into_owned();
         ffi::rocksdb_free(error.cast());
-        Err(io::Error::other(message))
+        // The options are set all the same. Only the file that records them could not be written.
+        if is_no_space(&message) { Ok(()) } else { Err(io::Error::other(message)) }
     }
 }
 

@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use abreast_vfs::Vfs;
@@ -90,6 +91,8 @@ pub struct Log {
     spares: Mutex<Spares>,
     /// Held while segments are removed, so that a trim and a cut do not meet.
     removing: Mutex<()>,
+    /// See [`Self::set_short_of_space`].
+    is_short_of_space: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -221,6 +224,14 @@ impl Log {
             *segment = scanned;
         }
         Ok(())
+    }
+
+    /// While the disk is short of space, the log keeps no spare files and its segments are small.
+    /// So what a deletion adds to it comes back after the next checkpoint.
+    pub fn set_short_of_space(&self, is_short: bool) -> io::Result<()> {
+        self.is_short_of_space.store(is_short, Ordering::Relaxed);
+        let take = || is_short.then(|| self.spares.lock().take())?;
+        std::iter::from_fn(take).try_for_each(|spare| self.vfs.remove_file(&spare))
     }
 
     /// Gives up the oldest segments that hold nothing after `through`, and then more of them, up

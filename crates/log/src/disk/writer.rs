@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use abreast_vfs::Vfs;
@@ -18,6 +19,8 @@ const GROUP_SIZE: usize = 4 << 20;
 /// A small group that makes its file longer brings zeros with it, up to this size, so that those
 /// after it overwrite. Large groups do without: they soon have used files to overwrite.
 const GROWTH: usize = 256 << 10;
+/// The most that a segment takes while the disk is short of space.
+const SMALL_SEGMENT: u64 = 2 << 20;
 
 /// The one handle that appends to a log. Each call has synced its work when it returns.
 #[derive(Debug)]
@@ -57,6 +60,7 @@ impl Writer {
             segments: segments.into(),
             spares: Spares::new(recover::list(&**vfs, dir, "spare")?, Instant::now()).into(),
             removing: Default::default(),
+            is_short_of_space: false.into(),
         });
         let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
         match file_size {
@@ -143,10 +147,14 @@ impl Writer {
 
     /// Begins a segment if the last is full, and says how large the next group may grow.
     fn make_room(&mut self) -> io::Result<usize> {
-        if self.with_last(|last| last.size() >= self.segment_bytes) {
+        let segment_bytes = match self.log.is_short_of_space.load(Ordering::Relaxed) {
+            true => self.segment_bytes.min(SMALL_SEGMENT),
+            false => self.segment_bytes,
+        };
+        if self.with_last(|last| last.size() >= segment_bytes) {
             self.begin_segment(self.end())?;
         }
-        let left = self.segment_bytes.saturating_sub(self.with_last(|last| last.size()));
+        let left = segment_bytes.saturating_sub(self.with_last(|last| last.size()));
         Ok((left as usize).clamp(1, GROUP_SIZE))
     }
 

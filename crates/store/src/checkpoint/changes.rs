@@ -7,7 +7,7 @@ use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::digest::Digest;
 use crate::checkpoint::output::{Edit, Output};
-use crate::key::Key;
+use crate::key::{Key, SHARDS};
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;
 use crate::mvcc::prefetch::prefetch;
@@ -220,6 +220,21 @@ impl Changes {
         }
         self.bytes.clear();
         Ok(())
+    }
+}
+
+/// Copying marks members as clean. If the copy is lost, this undoes that for all that were written
+/// after `saved`. Their versions are still there, since the checkpoint holds its prefixes.
+pub(crate) fn mark_dirty_again(store: &Shared, saved: Position) {
+    for shard in 0..SHARDS {
+        store.memory.take_turn(shard, true, |shard| {
+            let collections = &mut shard.collections;
+            for number in collections.numbers() {
+                if collections.slot(number).as_ref().is_some_and(|it| it.newest > saved) {
+                    collections.write(number, |collection| collection.mark_dirty_after(saved));
+                }
+            }
+        });
     }
 }
 

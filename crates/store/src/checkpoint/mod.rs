@@ -7,6 +7,9 @@
 //!
 //! A set of files costs some forty syncs, however small. So small checkpoints that have piled up
 //! share one set. Each is still copied and digested by itself, as it is on every other node.
+//!
+//! A checkpoint that finds the disk full deletes its files and starts again, for as long as it takes.
+//! Meanwhile the store serves reads, and backpressure bounds its memory.
 
 mod changes;
 pub(crate) mod digest;
@@ -40,6 +43,8 @@ use crate::{Error, Event, Shared};
 
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
+/// The pause before a step that found the disk full is tried again.
+const NO_SPACE_PAUSE: Duration = Duration::from_millis(250);
 const VERIFY_THREADS: usize = 4;
 
 /// A checkpoint that the log has asked for.
@@ -88,10 +93,13 @@ fn take_all(
         let Request { point, made, .. } = group[group.len() - 1];
         let interval = made - std::mem::replace(&mut last_made, made);
         let set = Set::new(store, &group, interval);
-        let ingest = engine.begin(Metadata::new(set.end, &store.memory.secret).encode())?;
-        let digests = set.write(&*ingest, engine.partitions())?;
+        let (ingest, digests) = retry_if_full(store, || {
+            let ingest = engine.begin(Metadata::new(set.end, &store.memory.secret).encode())?;
+            let written = set.write(&*ingest, engine.partitions());
+            Ok((ingest, written.inspect_err(|_| changes::mark_dirty_again(store, set.saved))?))
+        })?;
         engine.pace_compaction(ingest.bytes(), interval);
-        thrift.note_ingestion(take(store, engine, ingest, group)?);
+        thrift.note_ingestion(take(store, engine, &*ingest, group)?);
         store.disk_bytes.store(engine.stats().disk_bytes, Ordering::Relaxed);
         for (&mark, digest) in set.ends.iter().zip(digests) {
             (store.on_event)(Event::Checkpointed { mark, digest });
@@ -99,6 +107,18 @@ fn take_all(
         scan(point, set.end);
     }
     Ok(())
+}
+
+fn retry_if_full<T>(store: &Shared, attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        let outcome = attempt();
+        let is_full = outcome.as_ref().is_err_and(Error::is_no_space);
+        store.is_out_of_space.store(is_full, Ordering::Relaxed);
+        if !is_full {
+            return outcome;
+        }
+        store.pause(NO_SPACE_PAUSE)?;
+    }
 }
 
 /// The requests that go into one set of files. The engine must come to hold exactly a state that is
@@ -117,7 +137,7 @@ fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Re
 fn take(
     store: &Shared,
     engine: &dyn Engine,
-    ingest: Box<dyn Ingest + '_>,
+    ingest: &dyn Ingest,
     group: Vec<Request>,
 ) -> Result<Duration, Error> {
     // The earlier prefixes are let go, or they would count as readers to wait for.
@@ -133,7 +153,7 @@ fn take(
     store.oldest_readable.store(mark.position.0, Ordering::SeqCst);
     let took = {
         let (_exports, began) = (store.ingesting.lock(), Instant::now());
-        ingest.commit()?;
+        retry_if_full(store, || Ok(ingest.commit()?))?;
         *store.checkpointed.lock() = mark;
         began.elapsed()
     };

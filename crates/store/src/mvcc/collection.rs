@@ -114,6 +114,16 @@ impl Collection {
         unread
     }
 
+    /// Has the next checkpoint visit every page that was written after `position`.
+    pub(crate) fn mark_dirty_after(&mut self, position: Position) {
+        for Generation { pages, .. } in &mut self.generations {
+            let mut next = Some(Vec::new());
+            while let Some(from) = next {
+                next = pages.sweep(&from, |page| page.untidy |= page.newest > position);
+            }
+        }
+    }
+
     /// Undoes everything after `position`.
     pub(crate) fn roll_back(&mut self, position: Position) {
         self.generations.truncate(self.index_at(position) + 1);

@@ -87,6 +87,11 @@ impl<'a> Transaction<'a> {
         if self.sequencer.is_closed() { Err(Interrupted) } else { Ok(()) }
     }
 
+    /// About how much the writes so far would add to the log. Deleting everything counts as nothing.
+    pub fn record_bytes(&self) -> usize {
+        self.writes.least_encoded_bytes()
+    }
+
     /// Logs the writes and returns their position or, if there are none, the position that was
     /// read. Either way, nothing may be told to a client until that position is committed.
     /// A request that has gone over its memory budget is refused as [`Refusal::TooLarge`].

@@ -162,10 +162,14 @@ impl Writes {
         *self = Self { wiped: true, ..Self::default() };
     }
 
+    pub(crate) fn least_encoded_bytes(&self) -> usize {
+        self.keys().iter().map(KeyWrites::least_encoded_bytes).sum()
+    }
+
     /// Fills in `record`.
     pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
         if self.charge.bytes() > FREE_BYTES {
-            let least = self.keys().iter().map(KeyWrites::least_encoded_bytes).sum();
+            let least = self.least_encoded_bytes();
             if least > MAX_RECORD_BYTES || abreast_budget::admit(least).is_err() {
                 return Err(Refusal::TooLarge);
             }

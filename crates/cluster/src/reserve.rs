@@ -1,0 +1,302 @@
+//! Disk space that a node really holds, as a ballast file, and what it does when the disk is full.
+//!
+//! Free space that is only counted can be counted by every node on the disk, and taken by any other
+//! program. So a node allocates what it will need in order to give space back: room for its next
+//! checkpoints, for one compaction, and for the log of some deletions. It cuts the file down when its
+//! own work finds the disk full, and at no other time, so another program gets none of it.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use abreast_vfs::{File, Open, Vfs};
+use parking_lot::Mutex;
+
+use crate::clock;
+
+const FILE: &str = "reserve";
+/// What is released for one write that found the disk full.
+pub(crate) const SLICE: u64 = 1 << 20;
+/// With the reserve gone, a write is tried again as soon as the disk shows some room, or after
+/// this long: root may write where it shows none.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(50);
+
+/// How large the reserve should be, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Plan {
+    /// Its size while there is room.
+    pub(crate) target: u64,
+    /// It grows in steps of this size.
+    pub(crate) step: u64,
+    /// It does not grow into the disk's last bytes, which another node may just have released.
+    pub(crate) margin: u64,
+    /// What the node's background work needs to find free just now.
+    pub(crate) wanted_free: u64,
+    /// What background work may not have, since it is for the log.
+    pub(crate) floor: u64,
+}
+
+impl Plan {
+    fn size(self, held: u64, free: u64) -> u64 {
+        let target = self.target.next_multiple_of(self.step);
+        if free < self.wanted_free {
+            held.saturating_sub(self.wanted_free - free).max(held.min(self.floor))
+        } else if held < target {
+            target.min(held + free.saturating_sub(self.margin))
+        } else if held > target + target.min(free / 8) {
+            target
+        } else {
+            // The target falls at every checkpoint. Following it would keep the disk discarding.
+            held
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Reserve {
+    vfs: Arc<dyn Vfs>,
+    dir: PathBuf,
+    resizing: Mutex<()>,
+    is_stopping: AtomicBool,
+    /// A write that cannot wait here may have found the disk full.
+    is_asked: AtomicBool,
+}
+
+impl Reserve {
+    /// The reserve in the data folder `dir`, which outlives a restart. It does no I/O.
+    pub(crate) fn new(vfs: &Arc<dyn Vfs>, dir: &Path) -> Arc<Self> {
+        let (resizing, is_stopping, is_asked) = Default::default();
+        Arc::new(Self { vfs: Arc::clone(vfs), dir: dir.into(), resizing, is_stopping, is_asked })
+    }
+
+    fn held(&self) -> u64 {
+        self.vfs.size(&self.dir.join(FILE)).unwrap_or(0)
+    }
+
+    /// The bytes that this node can write: those that are free, and those that it holds.
+    pub(crate) fn available(&self) -> io::Result<u64> {
+        let _resizing = self.resizing.lock();
+        Ok(self.vfs.free_bytes(&self.dir)? + self.held())
+    }
+
+    /// Grows or shrinks the file. A file system that cannot allocate is left without one.
+    pub(crate) fn follow(&self, mut plan: Plan) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
+        if self.is_asked.swap(false, Relaxed) {
+            plan.wanted_free = plan.wanted_free.max(SLICE);
+        }
+        let held = self.held();
+        let size = plan.size(held, self.vfs.free_bytes(&self.dir)?);
+        if let Err(error) = self.resize(held, size) {
+            tracing::debug!("the reserve could not be resized: {error}");
+        }
+        Ok(())
+    }
+
+    fn resize(&self, held: u64, size: u64) -> io::Result<()> {
+        if size == held {
+            return Ok(());
+        }
+        let file = self.vfs.open(&self.dir.join(FILE), Open::Write)?;
+        if size < held {
+            return file.set_len(size);
+        }
+        // An allocation that fails may keep all that it could get.
+        file.allocate(size).or_else(|error| file.set_len(held).and(Err(error)))
+    }
+
+    /// Has the next [`Self::follow`] leave a little free. It does no I/O.
+    pub(crate) fn ask_for_slice(&self) {
+        self.is_asked.store(true, Relaxed);
+    }
+
+    /// Repeats `attempt` for as long as it finds the disk full: at once while there is a reserve to
+    /// release, and then whenever there may be room. It must be safe to repeat, which no sync is.
+    pub(crate) fn retry<T, E>(
+        &self,
+        is_no_space: impl Fn(&E) -> bool,
+        mut attempt: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        loop {
+            match attempt() {
+                Err(error) if is_no_space(&error) && (self.release_slice() || self.wait()) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn release_slice(&self) -> bool {
+        let _resizing = self.resizing.lock();
+        let held = self.held();
+        held > 0 && self.resize(held, held.saturating_sub(SLICE)).is_ok()
+    }
+
+    /// False if the node is stopping.
+    fn wait(&self) -> bool {
+        tracing::warn!("the disk is full and the reserve is used up; waiting for room");
+        let deadline = clock::now() + LONGEST_WAIT;
+        while !self.is_stopping.load(Relaxed) {
+            std::thread::sleep(POLL);
+            if clock::now() >= deadline || self.available().is_ok_and(|bytes| bytes >= SLICE) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// From now on, a write fails if it would have to wait for room.
+    pub(crate) fn stop_waiting(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    /// The same disk, on which every call but a sync is [retried](Self::retry). It is for the log
+    /// and the folder's small files. Bulk that can be begun again should fail instead.
+    pub(crate) fn retrying_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
+        Arc::new(Retrying { reserve: Arc::clone(self), inner: Arc::clone(&self.vfs) })
+    }
+}
+
+/// A file system or a file.
+#[derive(Debug)]
+struct Retrying<T> {
+    reserve: Arc<Reserve>,
+    inner: T,
+}
+
+impl<T> Retrying<T> {
+    fn retry<U>(&self, call: impl Fn(&T) -> io::Result<U>) -> io::Result<U> {
+        let is_no_space = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        };
+        self.reserve.retry(is_no_space, || call(&self.inner))
+    }
+}
+
+impl Vfs for Retrying<Arc<dyn Vfs>> {
+    fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
+        let inner = self.retry(|vfs| vfs.open(path, how))?;
+        Ok(Box::new(Retrying { reserve: Arc::clone(&self.reserve), inner }))
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.retry(|vfs| vfs.create_dir(dir))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.retry(|vfs| vfs.rename(from, to))
+    }
+
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        self.retry(|vfs| vfs.hard_link(original, link))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.retry(|vfs| vfs.remove_file(path))
+    }
+
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
+        self.retry(|vfs| vfs.remove_dir_all(dir))
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.inner.sync_dir(dir)
+    }
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        self.inner.size(path)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.inner.list(dir)
+    }
+
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        self.inner.canonicalize(path)
+    }
+
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
+        self.inner.free_bytes(dir)
+    }
+
+    fn nonce(&self) -> u64 {
+        self.inner.nonce()
+    }
+}
+
+impl File for Retrying<Box<dyn File>> {
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.retry(|file| file.write_all_at(bytes, offset))
+    }
+
+    fn set_len(&self, size: u64) -> io::Result<()> {
+        self.retry(|file| file.set_len(size))
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.retry(|file| file.allocate(size))
+    }
+
+    /// Never retried, even for want of space: the failure may have dropped the data.
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.inner.read_exact_at(buffer, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.inner.size()
+    }
+
+    fn try_lock(&self) -> io::Result<bool> {
+        self.inner.try_lock()
+    }
+
+    fn unlock(&self) -> io::Result<()> {
+        self.inner.unlock()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_vfs::sim::SimDisk;
+
+    use super::*;
+
+    const PLAN: Plan = Plan { target: 95, step: 10, margin: 400, wanted_free: 0, floor: 20 };
+
+    #[test]
+    fn it_grows_only_into_ample_room_and_yields_only_to_its_own_work() {
+        assert_eq!([1000, 430, 0].map(|free| PLAN.size(50, free)), [100, 80, 50]);
+        let at_work = Plan { wanted_free: 60, ..PLAN };
+        assert_eq!([100, 50, 10].map(|held| at_work.size(held, 10)), [50, 20, 10]);
+        assert_eq!([10_000, 100].map(|free| PLAN.size(150, free)), [150, 100]);
+    }
+
+    #[test]
+    fn a_write_on_a_full_disk_draws_on_the_reserve_and_then_waits() {
+        let disk = SimDisk::new(1);
+        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
+        let file = reserve.retrying_vfs().open(Path::new("/log"), Open::Write).unwrap();
+        let write = |slices: u64| file.write_all_at(&vec![7; (slices * SLICE) as usize], 0);
+        disk.set_capacity(3 * SLICE);
+        write(2).unwrap();
+        assert_eq!(reserve.held(), SLICE);
+        std::thread::scope(|scope| {
+            let waiting = scope.spawn(|| write(4));
+            while reserve.held() > 0 {
+                std::thread::yield_now();
+            }
+            disk.set_capacity(6 * SLICE);
+            waiting.join().unwrap().unwrap();
+        });
+        reserve.stop_waiting();
+        assert_eq!(write(7).unwrap_err().kind(), ErrorKind::StorageFull);
+    }
+}
