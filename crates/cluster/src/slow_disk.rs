@@ -86,6 +86,7 @@ impl Syncs {
 pub(crate) fn probe(shared: &Shared) -> io::Result<Duration> {
     let scratch = shared.folder.scratch()?;
     let file = shared.options.storage.vfs.open(&scratch.path().join("probe"), Open::CreateNew)?;
+    // Not crash-tested: it only measures the disk.
     let sync = || file.write_all_at(&[0; BLOCK], 0).and_then(|()| file.sync());
     // The first also saves the new file, as the log's syncs need not.
     sync()?;

@@ -44,6 +44,7 @@ fn partition_of(hash: u64, count: usize) -> usize {
 /// A kind of engine, which knows how to open a folder.
 pub trait Backend: std::fmt::Debug + Send + Sync {
     /// Opens the engine in `dir`, or creates it, and finishes what a crash interrupted.
+    /// It syncs `dir`, since a killed process may have left names there that are not durable.
     fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>>;
 
     /// Opens an [export](Engine::export) without changing it.

@@ -79,7 +79,6 @@ async fn take_rounds(
                 held += save_file(shared, stream, link, &plain_file(dir, &name)?, size).await?;
             }
             (Part::End(mark), _) => {
-                vfs.sync_dir(dir)?;
                 rounds += 1;
                 if !keep_alive(shared, stream, is_whole(shared, dir, mark, rounds == 1)).await? {
                     link.sender.send(&Receipt::Damaged).await?;
@@ -90,6 +89,7 @@ async fn take_rounds(
             }
             (Part::Install(source), whole) => {
                 let mark = whole.ok_or(io::Error::other("it ended too soon"))?;
+                // This syncs the folder, and with it the names of all the files.
                 shared.folder.set_lineage(dir, &source.copied_to(shared.name, mark.position))?;
                 return Ok(mark);
             }
