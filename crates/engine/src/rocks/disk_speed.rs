@@ -28,8 +28,10 @@ const WINDOW: u32 = 256;
 pub(crate) struct DiskSpeed(AtomicU32);
 
 impl DiskSpeed {
-    pub(crate) fn note(&self, took: Duration) {
-        self.add(if took > SLOW && has_read_a_disk() { took } else { Duration::ZERO });
+    /// Takes the time of some `reads` that were made together.
+    pub(crate) fn note(&self, took: Duration, reads: u32) {
+        let wait = if took > SLOW && has_read_a_disk() { took / reads } else { Duration::ZERO };
+        (0..reads).for_each(|_| self.add(wait));
     }
 
     fn add(&self, wait: Duration) {
@@ -64,14 +66,14 @@ mod tests {
         assert!(speed.is_quick());
         (0..30).for_each(|_| speed.add(Duration::from_micros(300)));
         assert!(!speed.is_quick());
-        (0..300).for_each(|_| speed.note(Duration::from_micros(10)));
+        (0..300).for_each(|_| speed.note(Duration::from_micros(10), 1));
         assert!(speed.is_quick());
     }
 
     #[test]
     fn losing_the_core_is_not_taken_for_a_slow_disk() {
         let speed = DiskSpeed::default();
-        (0..100).for_each(|_| speed.note(Duration::from_millis(3)));
+        (0..100).for_each(|_| speed.note(Duration::from_millis(3), 1));
         assert!(speed.is_quick());
     }
 }

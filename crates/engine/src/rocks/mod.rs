@@ -5,6 +5,7 @@
 //! partition's files, and a compaction needs room for only a share of the data.
 
 mod disk_speed;
+mod garbage;
 mod incoming;
 mod names;
 mod no_space;
@@ -20,13 +21,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use librocksdb_sys as ffi;
 use rocksdb::{
-    AsRawPtr, ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, ReadOptions, WriteBatch,
-    properties,
+    ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, ReadOptions, WriteBatch, properties,
 };
 
 use self::disk_speed::DiskSpeed;
+use self::garbage::Collector;
 use self::no_space::{NoSpace, is_no_space};
 use self::pace::MergePace;
 use self::read::RocksSnapshot;
@@ -106,7 +106,9 @@ fn remove_partial_tables(dir: &Path) -> Result<()> {
 }
 
 struct Rocks {
-    db: DB,
+    /// Unless the database is read-only.
+    collector: Option<Collector>,
+    db: Arc<DB>,
     options: rocksdb::Options,
     pace: MergePace,
     right_of_way: Arc<RightOfWay>,
@@ -127,10 +129,11 @@ impl Rocks {
         incoming::remove_abandoned(dir)?;
         let mut options = options::common()?;
         options::delete_gradually(&mut options)?;
-        let engine = Self::new(dir, options, |options, families| {
+        let mut engine = Self::new(dir, options, |options, families| {
             DB::open_cf_descriptors(options, dir, families)
         })?;
         engine.finish_ingesting()?;
+        engine.collector = Some(Collector::start(&engine.db)?);
         Ok(engine)
     }
 
@@ -151,8 +154,19 @@ impl Rocks {
         let (pace, dir) = (MergePace::new(&right_of_way), dir.to_owned());
         let no_space = Arc::<NoSpace>::default();
         no_space.listen(&mut options);
-        let db = open(&options, options::families(&pace)?)?;
-        Ok(Self { db, options, pace, right_of_way, thrifty, disk_speed, no_space, point_read, dir })
+        let db = Arc::new(open(&options, options::families(&pace)?)?);
+        Ok(Self {
+            collector: None,
+            db,
+            options,
+            pace,
+            right_of_way,
+            thrifty,
+            disk_speed,
+            no_space,
+            point_read,
+            dir,
+        })
     }
 
     fn family(&self, partition: usize) -> &ColumnFamily {
@@ -266,8 +280,8 @@ impl Maintenance for Rocks {
         self.no_space.is_recent()
     }
 
-    /// A deletion frees nothing until it is merged with the oldest file, which RocksDB does only
-    /// when much has been written. A failure shows in [`Self::is_overloaded`], as any merge's does.
+    /// A deletion frees nothing until it is merged with the oldest file, which [`garbage`] does only
+    /// when much is deleted. A failure shows in [`Self::is_overloaded`], as any merge's does.
     fn reclaim(&self, partition: usize) {
         let mut files = self.db.live_files().unwrap_or_default();
         files.retain(|file| file.column_family_name == FAMILIES[partition]);
@@ -276,10 +290,8 @@ impl Maintenance for Rocks {
         }
     }
 
-    #[expect(unsafe_code, reason = "the bindings have no safe way to do this")]
     fn stop_reclaiming(&self) {
-        // SAFETY: the database is open, and RocksDB allows this call on any thread.
-        unsafe { ffi::rocksdb_disable_manual_compaction(self.db.as_raw_ptr()) }
+        garbage::stop_manual_compaction(&self.db);
     }
 
     fn compaction_bytes(&self) -> Result<u64> {

@@ -1,4 +1,4 @@
-//! How RocksDB is set up. `journal/engine.md` has the measurements.
+//! How RocksDB is set up. `journal/engine.md` and `journal/rocksdb-tuned.md` have the measurements.
 
 use std::ffi::{CStr, CString};
 use std::{io, ptr};
@@ -16,8 +16,10 @@ use super::{FAMILIES, PARTITIONS, STALL_AFTER};
 use crate::Error;
 
 /// What the bindings have no method for. Names start with a hash, so their place in an index can be
-/// guessed, which saves cache misses. And a merge waits for each step that it writes.
-const UNBOUND: &str = "block_based_table_factory={index_block_search_type=kInterpolation}; \
+/// guessed, which saves cache misses. So does keeping a block's names apart from its values. And a
+/// merge waits for each step that it writes.
+const UNBOUND: &str = "block_based_table_factory={index_block_search_type=kInterpolation; \
+                       separate_key_value_in_data_block=true}; \
                        strict_bytes_per_sync=true";
 /// A long merge and a short one for each part. RocksDB gives merges three quarters of its jobs.
 const MERGE_THREADS: i32 = 2 * PARTITIONS as i32;
@@ -42,7 +44,8 @@ fn with_filters(bits: f64) -> Result<Options, Error> {
     // its budget: finding their pieces in a cache cost more than the read itself.
     let mut table = BlockBasedOptions::default();
     table.disable_cache();
-    table.set_block_size(4 << 10);
+    // Every lookup decompresses a block, and a scan one of each run.
+    table.set_block_size(2 << 10);
     // The oldest files have them too, since most members that are looked for do not exist yet.
     table.set_bloom_filter(bits, false);
     // An index halves when its entries can share their beginnings and leave out their offsets.
@@ -123,19 +126,19 @@ pub(super) fn set_long_steps(db: &DB, long: bool) -> io::Result<()> {
     }
 }
 
-/// Each part lets a dozen or more checkpoints pile up, and then merges those of about one size.
-/// Every node pays for a merge, whereas only a miss pays for another file, with one look at a
-/// filter. The parts differ in how long they wait, and in when they merge everything, so that they
-/// do not all want cores and disk space at once.
+/// Each partition lets eight or more runs of about one size pile up, and then compacts them. Every
+/// node pays for a compaction, whereas only a miss pays for another run. The partitions differ in how
+/// long they wait, so that they do not all want cores and disk space at once. Growth alone never
+/// rewrites a whole partition: [`garbage`](super::garbage) decides when that would free anything.
 pub(super) fn families(pace: &MergePace) -> Result<Vec<ColumnFamilyDescriptor>, Error> {
     let mut common = with_filters(MERGED_FILTER_BITS)?;
     let family = |(part, name): (usize, &str)| {
-        let (runs, growth, most_runs) = (12 + part * 3 / 2, 200 + 20 * part, STALL_AFTER / 2);
+        let (runs, most_runs, never) = (8 + part, STALL_AFTER / 2, 1_000_000);
         let mut options = common.get_options_from_string(format!(
             "level0_file_num_compaction_trigger={runs}; \
              compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize; \
              size_ratio=100; min_merge_width=8; max_read_amp={most_runs}; \
-             max_size_amplification_percent={growth}}}"
+             max_size_amplification_percent={never}}}"
         ))?;
         options.set_compaction_filter_factory(pace.clone());
         Ok(ColumnFamilyDescriptor::new(name, options))

@@ -53,7 +53,7 @@ impl CompactionFilterFactory for MergePace {
     type Filter = PacedMerge;
 
     fn create(&mut self, context: CompactionFilterContext) -> PacedMerge {
-        // A merge is asked for only when the disk is short of room, and then writers wait for it.
+        // A merge is asked for only to free the disk, one at a time, and writers may be waiting for it.
         let unlimited = || Self { rate: Arc::new(u64::MAX.into()), ..self.clone() };
         let pace = if context.is_manual_compaction { unlimited() } else { self.clone() };
         PacedMerge { pace, step_began: Instant::now(), bytes: 0 }

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use abreast_view::Direction;
 use crossbeam_channel::Sender;
+use parking_lot::Mutex;
 use rocksdb::{DB, DBRawIterator, ReadOptions, SnapshotWithThreadMode};
 
 use super::names::{hash_names, member_names, name, parse_name};
@@ -17,8 +18,39 @@ use crate::{
 
 /// A seek reads a block of every file, and costs about as much as stepping over this many objects.
 const STEPS_A_SEEK: usize = 256;
-/// How many batches of lookups can be waiting for the disk at once, in the whole process.
+/// How many lookups can be waiting for the disk at once, in the whole process.
 const READ_THREADS: usize = 32;
+/// A thread waits for one read after another, so it is given no more lookups than this.
+const LOOKUPS_A_JOB: usize = 8;
+
+/// Answers, each with its lookup's index.
+type Answers = Result<Vec<(usize, Found)>>;
+
+/// Lookups that several threads answer.
+struct Batch {
+    lookups: Vec<Lookup>,
+    /// The answers so far, and who is to have them.
+    state: Mutex<(Answers, Completion)>,
+}
+
+impl Batch {
+    /// Adds one job's answers. The last job to do so completes the batch.
+    fn add(self: Arc<Self>, answers: Answers) {
+        match (&mut self.state.lock().0, answers) {
+            (Ok(all), Ok(answers)) => all.extend(answers),
+            (all, Err(error)) => *all = Err(error),
+            (Err(_), Ok(_)) => {}
+        }
+        if let Some(Self { lookups, state }) = Arc::into_inner(self) {
+            let (all, done) = state.into_inner();
+            let in_order = |mut all: Vec<(usize, Found)>| {
+                all.sort_unstable_by_key(|(at, _)| *at);
+                all.into_iter().map(|(_, found)| found).collect()
+            };
+            done(lookups, all.map(in_order));
+        }
+    }
+}
 
 impl Rocks {
     pub(super) fn answer(&self, lookup: &Lookup) -> Result<Found> {
@@ -29,8 +61,34 @@ impl Rocks {
                 Found::Members(self.members(key, from.as_ref(), *direction, *limit)?)
             }
         };
-        self.disk_speed.note(started.elapsed());
+        self.disk_speed.note(started.elapsed(), 1);
         Ok(found)
+    }
+
+    /// Answers the lookups at the indexes in `job`. Neighbouring objects of one partition are read
+    /// by one `MultiGet`, which overlaps their cache misses in each run's filter.
+    fn answer_job(&self, lookups: &[Lookup], job: &[usize]) -> Answers {
+        let object = |at: &usize| match &lookups[*at].target {
+            Target::Object(field) => Some((lookups[*at].key(), field)),
+            Target::Members { .. } => None,
+        };
+        let partition = |at: &usize| object(at).map(|(key, _)| partition_of(key.hash, PARTITIONS));
+        let mut answers = Vec::with_capacity(job.len());
+        for group in job.chunk_by(|a, b| partition(a).is_some() && partition(a) == partition(b)) {
+            let (Some(partition), 2..) = (partition(&group[0]), group.len()) else {
+                answers.push((group[0], self.answer(&lookups[group[0]])?));
+                continue;
+            };
+            let names: Vec<_> =
+                group.iter().filter_map(object).map(|(key, field)| name(key, field)).collect();
+            let (family, started) = (self.family(partition), Instant::now());
+            let values = self.db.batched_multi_get_cf_opt(family, &names, false, &self.point_read);
+            self.disk_speed.note(started.elapsed(), group.len() as u32);
+            for (&at, value) in group.iter().zip(values) {
+                answers.push((at, Found::Object(value?.map(|value| value.to_vec()))));
+            }
+        }
+        Ok(answers)
     }
 
     /// RocksDB's reads block, so they are given to a pool of threads.
@@ -44,12 +102,23 @@ impl Rocks {
             }
             sender
         });
-        let job = move || {
-            let found = lookups.iter().map(|lookup| self.answer(lookup)).collect();
-            drop(self);
-            done(lookups, found);
-        };
-        POOL.send(Box::new(job)).expect("the pool's threads never end");
+        if lookups.is_empty() {
+            return done(lookups, Ok(Vec::new()));
+        }
+        let mut order = Vec::from_iter(0..lookups.len());
+        order.sort_unstable_by_key(|&at| lookups[at].key().hash);
+        let jobs = order.chunks(LOOKUPS_A_JOB).map(<[usize]>::to_vec);
+        let state = Mutex::new((Ok(Vec::with_capacity(lookups.len())), done));
+        // This keeps no share of the batch, or it might be the last.
+        let shares = std::iter::repeat_n((self, Arc::new(Batch { lookups, state })), jobs.len());
+        for (job, (engine, batch)) in jobs.zip(shares) {
+            let job = move || {
+                let answers = engine.answer_job(&batch.lookups, &job);
+                drop(engine);
+                batch.add(answers);
+            };
+            POOL.send(Box::new(job)).expect("the pool's threads never end");
+        }
     }
 
     /// One object. The filters mostly show that it does not exist without reading any file.
