@@ -49,7 +49,7 @@ A scan reads 32 members at first, and twice as many each time, up to 256.
 ## Reading ahead
 
 With a slow disk, each miss of a pipeline went to another thread in turn. The store's prefetcher already visits every upcoming key, so it now reports those that memory lacks, and
-[their commands are rehearsed](../crates/server/src/read_ahead.rs), three to a thread. Rehearsing needs no knowledge of what a command reads, and so covers scans too.
+their commands are rehearsed, three to a thread ([since replaced](one-miss-path.md)). Rehearsing needs no knowledge of what a command reads, and so covers scans too.
 RocksDB's `MultiGet` was not tried: it overlaps reads only when built with io_uring, and does no scans.
 
 | page cache empty, 2 billion objects | before | after |

@@ -106,6 +106,23 @@ impl Command {
         }
     }
 
+    /// The same for every member that `args` name. It may take an option for a member.
+    pub fn named_members(
+        &self,
+        secret: &HashSecret,
+        args: &[&[u8]],
+        mut each: impl FnMut(&[u8], &[u8]),
+    ) {
+        // These name several members and nothing else. The rest give each a value, or name one.
+        const ONLY_MEMBERS: [&str; 7] =
+            ["hdel", "hmget", "sadd", "smismember", "srem", "zmscore", "zrem"];
+        let step = if ONLY_MEMBERS.contains(&self.name) { 1 } else { 2 };
+        if let Some(hint) = self.hint {
+            let key = stored_key(args[1]);
+            hint.members(secret, args, step, |field| each(&key, field));
+        }
+    }
+
     /// Runs the command and writes one reply. `args[0]` is its name. If the reply is an error, it
     /// has written nothing but deletions of expired keys. If interrupted, it writes no reply.
     ///
@@ -136,7 +153,7 @@ impl Command {
         };
         reply.rewind(start);
         match failure {
-            Failure::Interrupted => return Err(Interrupted),
+            Failure::Interrupted(why) => return Err(why),
             Failure::Error(text) => reply.error(&*text),
         }
         Ok(())

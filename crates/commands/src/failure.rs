@@ -11,20 +11,20 @@ pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 #[derive(Debug)]
 pub(crate) enum Failure {
     /// The view cannot go on, or the request is over its memory budget. The caller sees to it.
-    Interrupted,
+    Interrupted(Interrupted),
     /// The client gets this error. A handler makes all its checks before its first write.
     Error(Cow<'static, str>),
 }
 
 impl From<Interrupted> for Failure {
-    fn from(_: Interrupted) -> Self {
-        Self::Interrupted
+    fn from(why: Interrupted) -> Self {
+        Self::Interrupted(why)
     }
 }
 
 impl From<OverBudget> for Failure {
     fn from(_: OverBudget) -> Self {
-        Self::Interrupted
+        Self::Interrupted(Interrupted::OverBudget)
     }
 }
 

@@ -152,11 +152,6 @@ pub trait Maintenance {
         Ok(false)
     }
 
-    /// Whether [`Engine::try_read`] is refusing lookups, since reads have waited for a disk of late.
-    fn is_disk_slow(&self) -> bool {
-        false
-    }
-
     /// Whether compaction has found the disk full of late. It tries again by itself.
     fn is_out_of_space(&self) -> bool {
         false

@@ -41,7 +41,7 @@ impl Client {
     }
 
     #[inline]
-    fn may(&self, command: &Command, args: &[&[u8]]) -> bool {
+    pub(crate) fn may(&self, command: &Command, args: &[&[u8]]) -> bool {
         !self.is_on_wrong_port(command) && self.role >= role_for(command, args)
     }
 

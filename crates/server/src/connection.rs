@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use crate::client::Client;
 use crate::input::Input;
 use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS, Stall};
+use crate::misses;
 use crate::naps::Visitor;
 use crate::relay::Listener;
 use crate::runner::Pause;
@@ -85,9 +86,10 @@ pub(crate) async fn serve(
                 tokio::task::yield_now().await;
                 continue;
             }
-            Pause::Disk(reads) => {
+            Pause::Disk(lookups) => {
                 send_at_once(&mut writer, session).await?;
-                reads.finish().await;
+                let service = session.service.as_ref().expect("the request has just run on it");
+                misses::read(&service.store, lookups).await;
                 continue;
             }
             Pause::Errand(errand) => {

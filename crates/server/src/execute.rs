@@ -1,14 +1,15 @@
 //! Runs one command, or one block, on the store.
 //!
 //! Nearly everything runs at once on the connection's own thread, at [`Pace::Quick`]. What would
-//! have to read the disk, wait for a lock or work for long is interrupted instead, and is run again
-//! at [`Pace::Patient`] on a thread of its own, where it holds up no other client.
+//! have to wait for the disk is interrupted instead, and [parked](crate::misses). What would work
+//! for long, or wait for a slow holder of a lock, is run again at [`Pace::Patient`] on a thread of
+//! its own, where it holds up no other client.
 
 use abreast_budget::OverBudget;
 use abreast_cluster::{Service, Unavailable};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Pace, Scope, Store, Transaction, Versioned};
+use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
@@ -16,6 +17,9 @@ use crate::errors;
 /// A patient job is interrupted only by a checkpoint that it outlasts or a key that expires under
 /// it. If that happens this often, it will go on happening.
 const PATIENT_ATTEMPTS: usize = 4;
+
+/// How often a quick transaction tries to lock its hot keys last, before it locks all in order.
+const STAGED_ATTEMPTS: usize = 2;
 
 /// A read is refused rather than show a key that expired longer ago than this, by the cluster clock.
 const MAX_OVERDUE_MS: u64 = 2000;
@@ -57,6 +61,8 @@ pub(crate) enum Outcome {
     Overloaded,
     /// It was refused memory, and wrote nothing.
     OverBudget(OverBudget),
+    /// It needs these from the disk. It wrote nothing, and holds no lock.
+    WouldBlock(Misses),
     /// It needs a thread of its own.
     TooSlow,
 }
@@ -117,7 +123,7 @@ fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for.
-fn read(
+pub(crate) fn read(
     job: &mut impl Job,
     store: &Store,
     sequencer: Option<&Sequencer>,
@@ -128,7 +134,10 @@ fn read(
     let (start, mut snapshot) = (reply.mark(), store.snapshot(pace));
     // A slow read is judged by when it began.
     let began_ms = (pace == Pace::Patient).then(now_ms);
-    job.run(&mut snapshot, reply)?;
+    match job.run(&mut snapshot, reply) {
+        Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
+        ran => ran?,
+    }
     if let Some(sequencer) = sequencer
         && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
         && !job.scope(store).is_everything()
@@ -146,8 +155,8 @@ fn read(
 }
 
 /// With a `full` service, the record has to fit in the room that it has left for deletions.
-fn transact<J: Job>(
-    job: &mut J,
+pub(crate) fn transact(
+    job: &mut impl Job,
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
@@ -160,37 +169,42 @@ fn transact<J: Job>(
         return Ok(Outcome::Refused(closed));
     }
     let start = reply.mark();
-    let rehearse = |job: &mut J, reply: &mut Reply<'_>| {
-        reply.rewind(start);
-        job.run(&mut store.rehearse(sequencer, now_ms(), pace)?, reply)
-    };
-    let attempt = |job: &mut J, reply: &mut Reply<'_>, in_stages: bool| {
+    if pace == Pace::Patient {
+        // A dry run, so that it does not wait for the disk with its locks held.
+        job.run(&mut store.rehearse(sequencer, now_ms(), pace)?, reply)?;
+    }
+    let mut attempt = |in_stages: bool| {
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
         let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
-        job.run_in_stages(&mut transaction, reply)?;
-        let fits = full.is_none_or(|service| service.take_room(transaction.record_bytes()));
-        Ok(if fits { transaction.commit() } else { Err(Refusal::TooLarge) })
-    };
-    let committed = match pace {
-        // Most jobs find all that they need in memory, and their hot keys soon free. One that is not
-        // in stages can make all the others give up, so if they followed it there would be no end.
-        Pace::Quick => attempt(job, reply, true).or_else(|Interrupted| {
-            rehearse(job, reply)?;
-            attempt(job, reply, true).or_else(|Interrupted| attempt(job, reply, false))
-        })?,
-        Pace::Patient | Pace::Ahead => {
-            rehearse(job, reply)?;
-            attempt(job, reply, false)?
+        match job.run_in_stages(&mut transaction, reply) {
+            Err(Interrupted::WouldBlock) => {
+                return Ok(Outcome::WouldBlock(transaction.into_misses()));
+            }
+            ran => ran?,
+        }
+        if full.is_some_and(|service| !service.take_room(transaction.record_bytes())) {
+            return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+        }
+        match transaction.commit() {
+            Ok(position) => Ok(Outcome::Tentative(position)),
+            Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
+            Err(Refusal::TooLarge) if full.is_some() => {
+                Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE))
+            }
+            Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
+            Err(Refusal::Outdated) => Err(Interrupted::Retry),
         }
     };
-    match committed {
-        Ok(position) => Ok(Outcome::Tentative(position)),
-        Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
-        Err(Refusal::TooLarge) if full.is_some() => Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE)),
-        Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
-        Err(Refusal::Outdated) => Err(Interrupted),
+    // Most jobs find their hot keys soon free. One that is not in stages can make all the others
+    // give up, so if they followed it there would be no end.
+    for _ in 0..if pace == Pace::Quick { STAGED_ATTEMPTS } else { 0 } {
+        match attempt(true) {
+            Err(Interrupted::Retry) => {}
+            outcome => return outcome,
+        }
     }
+    attempt(false)
 }
 
 #[cfg(test)]

@@ -95,6 +95,10 @@ impl Watched {
         });
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.keys().map(Vec::as_slice)
+    }
+
     /// The memory that it takes.
     pub(crate) fn size(&self) -> usize {
         self.size

@@ -6,14 +6,13 @@ use abreast_budget::{Account, OverBudget};
 use abreast_cluster::Service;
 use abreast_log::Position;
 use abreast_resp::Protocol;
-use abreast_store::Pace;
+use abreast_store::{Misses, Pace};
 
 use crate::admin::Errand;
 use crate::errors;
 use crate::execute::{Job, Outcome, execute};
 use crate::memory::QUICK_LIMIT;
 use crate::output::Output;
-use crate::read_ahead::DiskReads;
 
 /// How long an overloaded primary holds a client's writes back before it refuses them, and a node
 /// that is short of memory holds back large requests. A bulk load retries nothing, so it has to be
@@ -21,7 +20,7 @@ use crate::read_ahead::DiskReads;
 const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
 /// The CPU time that a request may use on a thread that has other clients.
-const QUICK_CPU: Duration = Duration::from_millis(5);
+pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
 /// Why the session stopped working through its input.
 pub(crate) enum Pause {
@@ -35,8 +34,8 @@ pub(crate) enum Pause {
     Memory,
     /// The next request needs a thread of its own.
     Thread,
-    /// The next requests need what these bring into memory.
-    Disk(DiskReads),
+    /// The next request is parked until these have been read from the disk.
+    Disk(Misses),
     /// It has had its thread for long enough.
     Turn,
     /// The next request waits for a position to be readable, for a time at most.
@@ -54,7 +53,12 @@ impl Pause {
     pub(crate) fn repeats_request(&self) -> bool {
         matches!(
             self,
-            Self::Overload | Self::Memory | Self::Thread | Self::Position(..) | Self::Election
+            Self::Overload
+                | Self::Memory
+                | Self::Thread
+                | Self::Disk(_)
+                | Self::Position(..)
+                | Self::Election
         )
     }
 }
@@ -66,6 +70,8 @@ pub(crate) struct Manner {
     pub(crate) patience: Pace,
     /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
     pub(crate) slow: bool,
+    /// If it misses memory it may be parked, rather than given a thread.
+    pub(crate) may_park: bool,
     /// It has probably waited for longer than its client likes, so it is refused.
     pub(crate) late: bool,
     /// It came inside an `AT`, so its reply goes out with its position.
@@ -125,7 +131,7 @@ impl Runner<'_> {
                 Pace::Patient => {
                     (self.account.budget().request_limit().saturating_sub(load.bytes), self.max_cpu)
                 }
-                Pace::Quick | Pace::Ahead => (QUICK_LIMIT, Some(QUICK_CPU)),
+                Pace::Quick => (QUICK_LIMIT, Some(QUICK_CPU)),
             };
             let run = || {
                 abreast_budget::limit_cpu(max_cpu);
@@ -137,6 +143,7 @@ impl Runner<'_> {
                 {
                     Outcome::TooSlow
                 }
+                Outcome::WouldBlock(_) if !how.may_park => Outcome::TooSlow,
                 outcome => outcome,
             }
         };
@@ -175,6 +182,7 @@ impl Runner<'_> {
                 reply.error(errors::over_budget(why));
                 return Ok(None);
             }
+            (Outcome::WouldBlock(misses), _) => return Err(Pause::Disk(misses)),
             (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
             (Outcome::TooSlow, None) => return Err(Pause::Thread),
         };

@@ -10,16 +10,16 @@ use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
 use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
-use abreast_store::Pace;
+use abreast_store::{Misses, Pace};
 
 use crate::admin::{self, HeldBackup};
 use crate::client::Client;
 use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
+use crate::misses::{DryRuns, MAX_PARKS};
 use crate::output::Output;
-use crate::read_ahead::DiskReads;
 use crate::registry::Activity;
-use crate::runner::{HeldBack, Load, Manner, Pause, Runner};
+use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner};
 use crate::{auth, client_command, errors, memory, sentinel, warming};
 
 /// A request with more arguments or more bytes is too much work for a thread that
@@ -71,6 +71,8 @@ pub(crate) struct Session {
     backup: HeldBackup,
     /// When the current request, an `AT`, gives up.
     deadline: Option<Instant>,
+    /// How often the current request has been parked for the disk.
+    parks: u8,
     max_wait: Duration,
     held_back: HeldBack,
     /// For `output`, `queue` and `watched`, and for the request that is running.
@@ -96,6 +98,7 @@ impl Session {
             watched,
             backup: HeldBackup::default(),
             deadline: None,
+            parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
             last_active: None,
@@ -113,7 +116,8 @@ impl Session {
         self.last_active = Some(now);
         let late = self.client.max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
-        let manner = Manner { patience, slow: patience == Pace::Patient, late, wrapped: false };
+        let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
+        let manner = Manner { patience, slow, may_park, late, wrapped: false };
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         match self.take_turn(input, manner, now + turn) {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
@@ -130,10 +134,8 @@ impl Session {
             if !memory::may_queue_replies(&self.account, backlog) {
                 return Pause::Output;
             }
-            if input.needs_parsing()
-                && let Some(reads) = self.parse_group(input, manner.late)
-            {
-                return Pause::Disk(reads);
+            if input.needs_parsing() {
+                self.parse_group(input, manner.late);
             }
             let Some(request) = input.peek() else {
                 let Some(error) = input.error() else { return Pause::Input };
@@ -145,10 +147,12 @@ impl Session {
             manner.slow = false;
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
-                self.deadline = None;
+                (self.deadline, self.parks, manner.may_park) = (None, 0, true);
             }
-            if let Err(pause) = handled {
-                return pause;
+            match handled {
+                Ok(()) => {}
+                Err(Pause::Disk(misses)) => return self.park(input, misses),
+                Err(pause) => return pause,
             }
             if input.backlog() == 0 {
                 return Pause::Input;
@@ -161,16 +165,51 @@ impl Session {
         }
     }
 
-    fn parse_group(&self, input: &mut Input, late: bool) -> Option<DiskReads> {
+    /// All the dry runs together may use as much as one quick request.
+    #[cold]
+    fn park(&mut self, input: &Input, misses: Misses) -> Pause {
+        self.parks += 1;
+        Pause::Disk(Account::new(self.account.budget()).track(memory::QUICK_LIMIT, || {
+            abreast_budget::limit_cpu(Some(QUICK_CPU));
+            self.gather_misses(input, misses)
+        }))
+    }
+
+    /// Adds to the current request's `misses` those of its block, and of the rest of its group.
+    fn gather_misses(&self, input: &Input, misses: Misses) -> Misses {
+        let service = self.service.as_ref().expect("the request has just run on it");
+        let mut dry_runs = DryRuns {
+            store: &service.store,
+            sequencer: service.sequencer.as_deref(),
+            now_ms: service.clock.now_ms(),
+            misses,
+        };
+        let requests = (self.queue.requests().chain(input.group()))
+            .map(|request| request.inside_at().unwrap_or(request))
+            .filter(|request| request.places.len() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
+        for request in requests {
+            match request.command {
+                _ if dry_runs.misses.is_full() || abreast_budget::check().is_err() => break,
+                Some(command) if self.client.may_touch_data(&request) => {
+                    request.with_args(|args| dry_runs.add_command(command, args));
+                }
+                Some(watch) if watch.name == "watch" && self.client.may(watch, &[]) => {
+                    request.with_args(|args| dry_runs.add_keys(args[1..].iter().copied()));
+                }
+                _ => {}
+            }
+        }
+        dry_runs.add_keys(self.watched.keys());
+        dry_runs.misses
+    }
+
+    fn parse_group(&self, input: &mut Input, late: bool) {
         let open_block = (self.multi != Multi::No).then_some(&self.queue);
         match &self.service {
             Some(service) if !late => {
-                warming::parse_group(input, &self.client, service, open_block)
+                warming::parse_group(input, &self.client, service, open_block);
             }
-            _ => {
-                warming::parse_group_to_refuse(input);
-                None
-            }
+            _ => warming::parse_group_to_refuse(input),
         }
     }
 

@@ -1,8 +1,6 @@
 //! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
 //! for memory would be most of what they cost, and much of it with a hot key locked.
 
-use std::sync::Arc;
-
 use abreast_cluster::Service;
 use abreast_commands::Access;
 use abreast_store::Upcoming;
@@ -11,7 +9,6 @@ use abreast_view::HashSecret;
 use crate::client::Client;
 use crate::input::{Input, Request};
 use crate::jobs::Queue;
-use crate::read_ahead::{DiskReads, read_ahead};
 
 /// A group ends here even inside a block, so that a connection's list of them stays small.
 const MAX_GROUP: usize = 64;
@@ -20,16 +17,14 @@ const MAX_ARGS: usize = 1024;
 
 /// Parses the next group of requests, and warms the store for those that `client` may make.
 /// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
-///
-/// If some of it has to come from a disk, the group should wait for the reads that are returned.
 pub(crate) fn parse_group(
     input: &mut Input,
     client: &Client,
-    service: &Arc<Service>,
+    service: &Service,
     mut open_block: Option<&Queue>,
-) -> Option<DiskReads> {
+) {
     let (mut upcoming, secret) = (service.store.upcoming(), service.store.hash_secret());
-    let (mut in_block, mut ended_block) = (open_block.is_some(), None);
+    let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
         match add(&mut upcoming, secret, client, request) {
@@ -41,7 +36,6 @@ pub(crate) fn parse_group(
                         .requests()
                         .take(MAX_GROUP)
                         .for_each(|request| _ = add(&mut upcoming, secret, client, request));
-                    ended_block = Some(block);
                 }
             }
             Some(Edge::ChangesUser) => break,
@@ -51,15 +45,7 @@ pub(crate) fn parse_group(
             break;
         }
     }
-    let cold = upcoming.fetch();
-    if cold.is_empty() {
-        return None;
-    }
-    let queued = ended_block.into_iter().flat_map(Queue::requests).take(MAX_GROUP);
-    let requests = (queued.chain(input.group()))
-        .map(|request| request.inside_at().unwrap_or(request))
-        .filter(|request| request.places.len() <= MAX_ARGS && client.may_touch_data(request));
-    read_ahead(service, client.server.budget, cold, requests)
+    upcoming.fetch();
 }
 
 /// Parses the next group of requests, which will not reach the store.

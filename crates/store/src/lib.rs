@@ -37,11 +37,12 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
 pub use abreast_engine::Backend;
+pub use cache::misses::{Answers, Misses};
 pub use cache::reader::Pace;
 pub use checkpoint::digest::Digest;
 pub use checkpoint::{end_of, inspect};
 pub use mvcc::install::Change;
-pub use mvcc::upcoming::{Cold, Upcoming};
+pub use mvcc::upcoming::Upcoming;
 pub use options::Options;
 pub use report::{Error, Event, Export, Stats};
 pub use txn::scope::Scope;
@@ -230,9 +231,16 @@ impl Store {
         Upcoming::new(&self.shared.memory)
     }
 
-    /// Whether reads of the engine have had to wait for a disk of late. Quick views then make none.
-    pub fn is_disk_slow(&self) -> bool {
-        self.shared.engine.load().as_ref().is_some_and(|engine| engine.is_disk_slow())
+    /// Starts to read all of `misses` from the engine, and returns. `done` is usually called on one
+    /// of the engine's threads, so it should only pass the answers on, for [`Self::fill`].
+    /// If the store is closed, `done` is dropped instead.
+    pub fn submit(&self, misses: Misses, done: impl FnOnce(Answers) + Send + 'static) {
+        misses.submit(&self.shared, done);
+    }
+
+    /// Caches what this store's [`Self::submit`] has read, except what a checkpoint has outdated.
+    pub fn fill(&self, answers: Answers) {
+        answers.fill(&self.shared);
     }
 
     /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.

@@ -64,7 +64,7 @@ fn a_read_that_meets_damage_is_not_taken_for_an_absent_key() {
     store.close();
     fail(&backend, Operation::Read, || Error::Corrupt("a flipped bit".into()));
     let (store, events) = open(&backend);
-    assert_eq!(read(&store), Err(Interrupted));
+    assert_eq!(read(&store), Err(Interrupted::Closed));
     assert!(matches!(events.recv().unwrap(), Event::Failed(error) if error.is_damage()));
 }
 

@@ -127,10 +127,10 @@ fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<()
     let run = |pace, rng: &mut StdRng| {
         let mut transaction = store.begin(sequencer, scope.clone(), 0, pace)?;
         transfer(&mut transaction, accounts, rng)?;
-        transaction.commit().map(drop).map_err(|_| Interrupted)
+        transaction.commit().map(drop).map_err(|_| Interrupted::Retry)
     };
     std::thread::sleep(Duration::from_micros(200));
-    run(Pace::Quick, rng).or_else(|Interrupted| {
+    run(Pace::Quick, rng).or_else(|_| {
         transfer(&mut store.rehearse(sequencer, 0, Pace::Patient)?, accounts, rng)?;
         run(Pace::Patient, rng)
     })

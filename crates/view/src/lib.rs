@@ -18,15 +18,27 @@ pub use map::MapView;
 // `&[]` has no real address, and glibc's AVX-512 `memcmp` takes over 100 ns to compare with that.
 pub const HEADER: &[u8] = b"\0".split_at(0).0;
 
-/// The view cannot go on here: it would have to wait for the disk, say, on a thread that must
-/// not. The command is abandoned, whatever it wrote is dropped, and the caller runs it again,
-/// unless [`abreast_budget::check`] says that it ran out of memory or time.
+/// Why a view cannot go on. The command is abandoned and whatever it wrote is dropped. The reason
+/// tells the caller whether to run it again, and where.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Interrupted;
+pub enum Interrupted {
+    /// It would have to wait for the disk, on a thread that must not. The view knows for what.
+    WouldBlock,
+    /// It is too much work for a thread that has other clients.
+    TooMuchWork,
+    /// A checkpoint has overwritten what its snapshot needs.
+    SnapshotTooOld,
+    /// It lost a race, for a lock or with a key's deadline, that another attempt may win.
+    Retry,
+    /// It was refused memory, and [`abreast_budget::check`] says why.
+    OverBudget,
+    /// The store or the log has closed, or failed.
+    Closed,
+}
 
 impl From<OverBudget> for Interrupted {
     fn from(_: OverBudget) -> Self {
-        Self
+        Self::OverBudget
     }
 }
 

@@ -34,6 +34,22 @@ pub(crate) enum Hint {
 }
 
 impl Hint {
+    /// Passes on the field of every member that `args` name, where each takes `step` arguments.
+    pub(crate) fn members(
+        self,
+        secret: &HashSecret,
+        args: Args,
+        step: usize,
+        mut each: impl FnMut(&[u8]),
+    ) {
+        let each = |member: &&[u8]| each(&member_field(secret, member));
+        match self {
+            Self::Member(at) => args[at..].iter().step_by(step).for_each(each),
+            Self::Scored => args[3..].iter().rev().step_by(step).for_each(each),
+            _ => {}
+        }
+    }
+
     /// Passes on the fields, or the places where scans will start. `args` must suit the command.
     pub(crate) fn fields(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
         let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);

@@ -49,7 +49,7 @@ impl<'a> StrictView<'a> {
     fn read(&mut self, key: Option<&[u8]>) -> Result<(), Interrupted> {
         self.touch(key);
         self.cost.reads += 1;
-        if self.cost.reads > self.max_reads { Err(Interrupted) } else { Ok(()) }
+        if self.cost.reads > self.max_reads { Err(Interrupted::TooMuchWork) } else { Ok(()) }
     }
 
     fn write(&mut self, key: Option<&[u8]>) -> &mut MapView {

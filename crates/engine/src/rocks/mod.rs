@@ -272,10 +272,6 @@ impl Maintenance for Rocks {
         Ok(self.most_unmerged() > STALL_AFTER)
     }
 
-    fn is_disk_slow(&self) -> bool {
-        !self.disk_speed.is_quick()
-    }
-
     fn is_out_of_space(&self) -> bool {
         self.no_space.is_recent()
     }

@@ -2,5 +2,6 @@
 
 pub(crate) mod demand;
 pub(crate) mod evict;
+pub(crate) mod misses;
 pub(crate) mod reader;
 pub(crate) mod sieve;

@@ -1,7 +1,10 @@
 //! Reading at one position.
 //!
 //! Every read is answered from memory. When memory cannot answer, the reader *fills* it from the
-//! engine and asks again, so there is no code that merges the two. Two races have to be ruled out:
+//! engine and asks again, so there is no code that merges the two. A quick reader takes only what
+//! the engine has at hand, and leaves the rest to its caller as [`Misses`].
+//!
+//! Two races have to be ruled out:
 //!
 //! - The engine must not be newer than the reader. A checkpoint waits for older readers, and if
 //!   one takes too long it raises `oldest_readable`, which interrupts that reader at its next step.
@@ -21,6 +24,7 @@ use arc_swap::Guard;
 use smallvec::SmallVec;
 
 use crate::Shared;
+use crate::cache::misses::Misses;
 use crate::key::{Cursor, Key, SHARDS, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::prefix::Prefix;
@@ -29,7 +33,7 @@ use crate::mvcc::shard::{Miss, Shard, touch};
 use crate::txn::scope::Locks;
 
 /// How many bytes a quick view may read: a few hundred microseconds' worth.
-const QUICK_BYTES: usize = 512 << 10;
+pub(super) const QUICK_BYTES: usize = 512 << 10;
 /// What a step counts as, besides its bytes.
 const STEP_BYTES: usize = 256;
 
@@ -37,7 +41,7 @@ const STEP_BYTES: usize = 256;
 const CANDIDATE_BYTES: usize = 96;
 
 /// What a read of the engine counts as.
-const FILL_BYTES: usize = 8 << 10;
+const FILL_BYTES: usize = 4 << 10;
 /// How many members a scan reads from the engine at a time: few at first, since most scans are
 /// short, and never so many that taking them in would hold their shard for long.
 const FILL_MEMBERS: RangeInclusive<usize> = 32..=256;
@@ -51,9 +55,6 @@ pub enum Pace {
     Quick,
     /// It has not. The view is interrupted only if it outlasts a checkpoint, or the store fails.
     Patient,
-    /// It has not, but the view only brings objects into memory, ahead of their use. It waits as a
-    /// patient one does, and works no longer than a quick one.
-    Ahead,
 }
 
 pub(crate) struct Reader<'a> {
@@ -68,13 +69,20 @@ pub(crate) struct Reader<'a> {
     pub(crate) valid_before_ms: u64,
     pace: Pace,
     bytes_read: usize,
+    /// The lookups that would have blocked, each with its shard's `checkpointed` at the time.
+    missed: Vec<(Lookup, Position)>,
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn new(store: &'a Shared, locks: Option<Locks<'a>>, pace: Pace) -> Self {
         let prefix = store.prefixes.current();
         let position = if locks.is_some() { Position::MAX } else { prefix.end.position };
-        Self { store, prefix, position, locks, valid_before_ms: u64::MAX, pace, bytes_read: 0 }
+        let (valid_before_ms, bytes_read, missed) = (u64::MAX, 0, Vec::new());
+        Self { store, prefix, position, locks, valid_before_ms, pace, bytes_read, missed }
+    }
+
+    pub(crate) fn into_misses(self) -> Misses {
+        Misses::new(self.missed, self.bytes_read)
     }
 
     /// Hashes a key.
@@ -99,20 +107,20 @@ impl<'a> Reader<'a> {
         if let Some(locks) = &self.locks {
             return Ok(read(locks.get(index)));
         }
-        let shard = self.store.memory.read_at(index, self.pace).ok_or(Interrupted)?;
+        let shard = self.store.memory.read_at(index, self.pace).ok_or(Interrupted::Retry)?;
         self.check_not_overtaken()?;
         Ok(read(&shard))
     }
 
     fn check_not_overtaken(&self) -> Result<(), Interrupted> {
         let oldest = self.store.oldest_readable.load(Ordering::SeqCst);
-        if self.position.0 >= oldest { Ok(()) } else { Err(Interrupted) }
+        if self.position.0 >= oldest { Ok(()) } else { Err(Interrupted::SnapshotTooOld) }
     }
 
     /// How many more bytes it may read.
     fn allowance(&self) -> usize {
         match self.pace {
-            Pace::Quick | Pace::Ahead => QUICK_BYTES.saturating_sub(self.bytes_read),
+            Pace::Quick => QUICK_BYTES.saturating_sub(self.bytes_read),
             Pace::Patient => usize::MAX,
         }
     }
@@ -120,7 +128,7 @@ impl<'a> Reader<'a> {
     fn spend(&mut self, bytes: usize) -> Result<(), Interrupted> {
         abreast_budget::step()?;
         self.bytes_read += STEP_BYTES + bytes;
-        if self.allowance() > 0 { Ok(()) } else { Err(Interrupted) }
+        if self.allowance() > 0 { Ok(()) } else { Err(Interrupted::TooMuchWork) }
     }
 
     pub(crate) fn get(
@@ -197,7 +205,7 @@ impl<'a> Reader<'a> {
         out: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
         if self.pace != Pace::Patient {
-            return Err(Interrupted);
+            return Err(Interrupted::TooMuchWork);
         }
         let (cursor, count) = (cursor.hashes().start, count.max(1));
         // Whatever exists is unsaved or in the engine. Memory comes first, since a checkpoint may
@@ -253,9 +261,9 @@ impl<'a> Reader<'a> {
         read: impl FnOnce(&dyn Engine) -> abreast_engine::Result<T>,
     ) -> Result<T, Interrupted> {
         let engine = self.store.engine.load();
-        read(&***engine.as_ref().ok_or(Interrupted)?).map_err(|error| {
+        read(&***engine.as_ref().ok_or(Interrupted::Closed)?).map_err(|error| {
             self.store.report(error.into());
-            Interrupted
+            Interrupted::Closed
         })
     }
 
@@ -298,7 +306,7 @@ impl<'a> Reader<'a> {
         })
     }
 
-    /// Reads from the engine and caches the result, unless a checkpoint came in between.
+    /// Reads from the engine and caches the result, or notes the lookup if that would block.
     fn fill_by(
         &mut self,
         key: Key<'_>,
@@ -306,19 +314,33 @@ impl<'a> Reader<'a> {
         read: impl FnOnce(&dyn Engine, &Lookup) -> abreast_engine::Result<Option<Found>>,
     ) -> Result<(), Interrupted> {
         let checkpointed = self.with_shard(key.shard(), |shard| shard.checkpointed)?;
-        if self.pace == Pace::Quick && self.locks.is_some() {
-            return Err(Interrupted);
-        }
-        self.spend(FILL_BYTES)?;
         let lookup = Lookup::new(key.into(), target);
-        let found = self.with_engine(|engine| read(engine, &lookup))?.ok_or(Interrupted)?;
+        let Some(found) = self.with_engine(|engine| read(engine, &lookup))? else {
+            self.missed.push((lookup, checkpointed));
+            self.spend(0)?;
+            return Err(Interrupted::WouldBlock);
+        };
+        self.take_in(&lookup, checkpointed, found)?;
+        self.spend(FILL_BYTES)
+    }
+
+    /// Caches the answer to a lookup that began when its shard was `checkpointed` so far, unless
+    /// a checkpoint has come in between.
+    pub(super) fn take_in(
+        &mut self,
+        lookup: &Lookup,
+        checkpointed: Position,
+        found: Found,
+    ) -> Result<(), Interrupted> {
+        let key = Key { bytes: lookup.key().bytes, hash: lookup.key().hash };
         self.store.fills.fetch_add(1, Ordering::Relaxed);
         self.check_not_overtaken()?;
         let mut locked_now;
         let shard = if let Some(locks) = &mut self.locks {
             locks.get_mut(key.shard())
         } else {
-            locked_now = self.store.memory.write_at(key.shard(), self.pace).ok_or(Interrupted)?;
+            locked_now =
+                self.store.memory.write_at(key.shard(), self.pace).ok_or(Interrupted::Retry)?;
             &mut *locked_now
         };
         if shard.checkpointed == checkpointed {

@@ -126,7 +126,7 @@ fn apply_group(group: &mut [(ShardGuard<'_>, &[Change<'_>])], context: Context<'
     let goals = group.iter().flat_map(|(shard, turn)| {
         turn.iter().map(|change| (&**shard, Tag::of(change.hash), change.goal()))
     });
-    trail::follow(goals, |_| {});
+    trail::follow(goals);
     for (shard, turn) in group {
         for change in *turn {
             let key = change.key().expect("a wipe is in no shard's turn");

@@ -52,10 +52,6 @@ enum Step<'a> {
     Collection(&'a Option<Collection>),
     Heads(&'a Branch),
     Node(&'a Node),
-    /// Memory does not have it, and the filter will say under this tag whether the engine may.
-    Filter(Tag),
-    /// The end: the engine will probably have to be read.
-    Cold,
 }
 
 #[derive(Clone, Copy)]
@@ -66,12 +62,8 @@ struct Trail<'a> {
     step: Step<'a>,
 }
 
-/// Brings all that the `goals` lead to into the cache, or at least asks for it. `cold` is told of
-/// those that are not in memory at all.
-pub(crate) fn follow<'a>(
-    goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>,
-    mut cold: impl FnMut(Tag),
-) {
+/// Brings all that the `goals` lead to into the cache, or at least asks for it.
+pub(crate) fn follow<'a>(goals: impl Iterator<Item = (&'a Shard, Tag, Goal)>) {
     let mut trails = SmallVec::<[Trail<'_>; 96]>::new();
     goals.for_each(|(shard, tag, goal)| trails.push(Trail::begin(shard, tag, goal)));
     let mut trails = &mut trails[..];
@@ -79,9 +71,7 @@ pub(crate) fn follow<'a>(
         let mut going_on = 0;
         for at in 0..trails.len() {
             let trail = trails[at];
-            if let Step::Cold = trail.step {
-                cold(trail.tag);
-            } else if let Some(step) = trail.next_step() {
+            if let Some(step) = trail.next_step() {
                 trails[going_on] = Trail { step, ..trail };
                 going_on += 1;
             }
@@ -113,7 +103,10 @@ impl<'a> Trail<'a> {
         match (self.step, self.goal) {
             (Step::HeaderSlot, goal) => {
                 let Some((_, at)) = headers.index.candidates(self.tag).next() else {
-                    return (!matches!(goal, Goal::Replace(_))).then(|| self.ask_filter(self.tag));
+                    if !matches!(goal, Goal::Replace(_)) {
+                        on_disk.prefetch(self.tag);
+                    }
+                    return None;
                 };
                 headers.chunks.prefetch_chunk(Address(at), intent);
                 Some(Step::Chunk(Address(at)))
@@ -128,7 +121,8 @@ impl<'a> Trail<'a> {
             }
             (Step::CollectionSlot, _) => {
                 let Some((_, number)) = collections.index.candidates(self.tag).next() else {
-                    return Some(self.ask_filter(self.tag.for_members()));
+                    on_disk.prefetch(self.tag.for_members());
+                    return None;
                 };
                 let slot = collections.slot(number as u32);
                 intent.prefetch(slot);
@@ -144,15 +138,7 @@ impl<'a> Trail<'a> {
             }
             (Step::Heads(_), _) => None,
             (Step::Node(node), _) => enter(node, intent),
-            (Step::Filter(tag), _) => on_disk.may_hold(tag).then_some(Step::Cold),
-            (Step::Cold, _) => None,
         }
-    }
-
-    #[inline]
-    fn ask_filter(&self, tag: Tag) -> Step<'a> {
-        self.shard.on_disk.prefetch(tag);
-        Step::Filter(tag)
     }
 }
 
@@ -161,7 +147,7 @@ fn enter(node: &Node, intent: Intent) -> Option<Step<'_>> {
     match node {
         Node::Page(page) => {
             page.rows.prefetch_for(intent);
-            (!page.complete).then_some(Step::Cold)
+            None
         }
         Node::Branch(branch) => {
             branch.prefetch_heads();

@@ -2,11 +2,9 @@
 
 use std::cell::Cell;
 
-use abreast_view::HashSecret;
 use arrayvec::ArrayVec;
-use smallvec::SmallVec;
 
-use crate::key::{Key, Tag, shard_of};
+use crate::key::{Tag, shard_of};
 use crate::mvcc::memory::Memory;
 use crate::mvcc::trail::{self, Goal};
 use crate::mvcc::tree;
@@ -27,14 +25,13 @@ pub struct Upcoming<'a> {
     of_busy_keys: Goals,
     /// The hash of the key of the last member that was added, and whether that key is busy.
     last_collection: (u64, bool),
-    cold: Cold,
 }
 
 impl<'a> Upcoming<'a> {
     #[inline]
     pub(crate) fn new(memory: &'a Memory) -> Self {
-        let (goals, of_busy_keys, cold) = (Goals::new(), Goals::new(), Cold::default());
-        Self { memory, goals, of_busy_keys, last_collection: (0, false), cold }
+        let (goals, of_busy_keys) = (Goals::new(), Goals::new());
+        Self { memory, goals, of_busy_keys, last_collection: (0, false) }
     }
 
     /// Adds a key that will be read and, if `written`, then written.
@@ -79,42 +76,18 @@ impl<'a> Upcoming<'a> {
         self.len() >= MOST_GOALS * 3 / 4
     }
 
-    /// Fetches what is left. Returns those of all the keys added that are not in memory at all.
-    pub fn fetch(&mut self) -> &Cold {
+    /// Fetches what is left.
+    pub fn fetch(&mut self) {
         for goals in [&mut self.goals, &mut self.of_busy_keys] {
             if !goals.is_empty() {
-                fetch(self.memory, goals, &mut self.cold);
+                fetch(self.memory, goals);
                 goals.clear();
             }
         }
-        &self.cold
     }
 }
 
-/// The upcoming keys for which the engine will probably have to be read.
-#[derive(Debug, Default)]
-pub struct Cold(SmallVec<[Tag; 16]>);
-
-impl Cold {
-    /// Each key of a group is looked for among them, and a block may have tens of thousands.
-    const MOST: usize = 1024;
-
-    fn add(&mut self, tag: Tag) {
-        self.0.extend((self.0.len() < Self::MOST).then_some(tag));
-    }
-
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Whether `key` is one, in the store that has `secret`. Very rarely it says so of another.
-    pub fn includes(&self, secret: &HashSecret, key: &[u8]) -> bool {
-        self.0.contains(&Key::new(secret, key).tag())
-    }
-}
-
-fn fetch(memory: &Memory, goals: &[(u64, Goal)], cold: &mut Cold) {
+fn fetch(memory: &Memory, goals: &[(u64, Goal)]) {
     let mut locked = ArrayVec::<_, MOST_GOALS>::new();
     for of_one_key in goals.chunk_by(|a, b| a.0 == b.0) {
         if let Some(shard) = memory.try_read(shard_of(of_one_key[0].0)) {
@@ -124,7 +97,7 @@ fn fetch(memory: &Memory, goals: &[(u64, Goal)], cold: &mut Cold) {
     let goals = locked.iter().flat_map(|(shard, goals)| {
         goals.iter().map(|&(hash, goal)| (&***shard, Tag::of(hash), goal))
     });
-    trail::follow(goals, |tag| cold.add(tag));
+    trail::follow(goals);
 }
 
 /// Notes a hash, and says whether it is among some that this thread has noted lately.

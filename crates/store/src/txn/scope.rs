@@ -58,7 +58,7 @@ impl Scope {
         match (self.everything, pace) {
             (false, _) => self.shards.sort_unstable(),
             (true, Pace::Patient) => self.shards = (0..SHARDS as u16).collect(),
-            (true, Pace::Quick | Pace::Ahead) => return Err(Interrupted),
+            (true, Pace::Quick) => return Err(Interrupted::TooMuchWork),
         }
         self.shards.dedup();
         let mut locks = Locks(SmallVec::new());
@@ -96,7 +96,8 @@ impl<'a> Locks<'a> {
     #[inline]
     fn acquire(&mut self, memory: &'a Memory, pace: Pace) -> Result<(), Interrupted> {
         let wait_for = |claim: &mut Claim<'a>| {
-            claim.shard = Some(memory.write_at(claim.index.into(), pace).ok_or(Interrupted)?);
+            claim.shard =
+                Some(memory.write_at(claim.index.into(), pace).ok_or(Interrupted::Retry)?);
             Ok(())
         };
         for attempt in 1..=POLITE_ATTEMPTS {

@@ -3,10 +3,10 @@
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
 
-use crate::Versioned;
 use crate::cache::reader::Reader;
 use crate::key::Cursor;
 use crate::mvcc::pages::Window;
+use crate::{Misses, Versioned};
 
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
 pub struct Snapshot<'a> {
@@ -21,6 +21,11 @@ impl<'a> Snapshot<'a> {
     /// The earliest deadline that it was asked about and took to lie in the future.
     pub fn valid_before_ms(&self) -> Option<u64> {
         Some(self.reader.valid_before_ms).filter(|&deadline| deadline != u64::MAX)
+    }
+
+    /// Drops it, and returns the lookups for which it [would block](Interrupted).
+    pub fn into_misses(self) -> Misses {
+        self.reader.into_misses()
     }
 
     /// The end of the prefix that it shows.

@@ -11,8 +11,9 @@
 //! its position, so the argument above still holds. But they are taken out of order, so the later
 //! stages wait only briefly, and if that fails the transaction is run again.
 //!
-//! Nor should a lock be held across a disk read. A transaction that misses the cache is dropped,
-//! and *rehearsed* on a snapshot, with no locks, to bring in what it needs.
+//! Nor should a lock be held while a disk is waited for. A quick transaction reads from the engine
+//! only what is at hand, and is otherwise dropped. A patient one is first *rehearsed* on a snapshot,
+//! with no locks, to bring in what it needs.
 
 use std::ops::ControlFlow;
 
@@ -25,7 +26,7 @@ use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::txn::scope::{Locks, Scope};
 use crate::txn::writes::{KeyWrites, Value, Writes};
-use crate::{Shared, Versioned};
+use crate::{Misses, Shared, Versioned};
 
 /// Reads and writes that become one record. Dropping it writes nothing.
 pub struct Transaction<'a> {
@@ -51,11 +52,11 @@ impl<'a> Transaction<'a> {
         // After this check a roll-back has to wait for our locks. Before it, replay may already
         // have been at work on these shards, and their newest versions would be no one's state.
         if sequencer.is_closed() {
-            return Err(Interrupted);
+            return Err(Interrupted::Closed);
         }
         let reader = Reader::new(store, locks, pace);
         let Mark { time_ms, clock_offset_ms, .. } = match pace {
-            Pace::Quick | Pace::Ahead => reader.prefix.end,
+            Pace::Quick => reader.prefix.end,
             Pace::Patient => sequencer.end(),
         };
         let (writes, change) = (Writes::take_spare(), Totals::default());
@@ -81,10 +82,15 @@ impl<'a> Transaction<'a> {
             // Its holder may want one of ours, or have no core. Either way, keep out of its way.
             *locks = None;
             drop(store.memory.read_at(taken, Pace::Quick));
-            return Err(Interrupted);
+            return Err(Interrupted::Retry);
         }
         // As at the start.
-        if self.sequencer.is_closed() { Err(Interrupted) } else { Ok(()) }
+        if self.sequencer.is_closed() { Err(Interrupted::Closed) } else { Ok(()) }
+    }
+
+    /// Drops it, with its locks, and returns the lookups for which it [would block](Interrupted).
+    pub fn into_misses(self) -> Misses {
+        self.reader.into_misses()
     }
 
     /// About how much the writes so far would add to the log. Deleting everything counts as nothing.
@@ -325,7 +331,7 @@ mod tests {
         let _holder = store.begin(&sequencer, scope(&["hot"]), 0, Pace::Patient).unwrap();
         let mut waiter = in_stages(&["cold", "hot"]).unwrap();
         assert!(waiter.has_locked(b"cold") && !waiter.has_locked(b"hot"));
-        assert_eq!(waiter.lock_more(), Err(Interrupted));
+        assert_eq!(waiter.lock_more(), Err(Interrupted::Retry));
         assert!(store.shared.memory.try_read(Key::public(b"cold").shard()).is_some());
     }
 }

@@ -1,0 +1,86 @@
+//! Two nodes in this process, and a client.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use abreast_cluster::{Node, Storage, Tuning, Url};
+
+pub(crate) struct Client(BufReader<TcpStream>);
+
+impl Client {
+    /// Sends inline commands, each of which has one line for a reply, and returns the last.
+    pub(crate) fn ask(&mut self, commands: &[&str]) -> String {
+        let mut reply = String::new();
+        for command in commands {
+            self.0.get_mut().write_all(format!("{command}\r\n").as_bytes()).unwrap();
+            reply.clear();
+            self.0.read_line(&mut reply).unwrap();
+        }
+        reply.trim_end().to_owned()
+    }
+
+    #[track_caller]
+    pub(crate) fn ask_until(&mut self, command: &str, reply: &str) {
+        eventually(|| self.ask(&[command]).starts_with(reply));
+    }
+}
+
+#[track_caller]
+pub(crate) fn eventually(mut is_so: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so() {
+        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Two nodes that take their disks to have `free` bytes, and a client of the primary.
+pub(crate) fn start(
+    dir: &Path,
+    free: &Arc<AtomicU64>,
+    memory: u64,
+    storage: &Storage,
+) -> ([Arc<Node>; 2], Client) {
+    let listen = || TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
+    let listener = listen();
+    let members = [("a", listen()), ("b", listen())].map(|(name, at)| (name.into(), address(&at)));
+    let coordinator = Url::File(dir.join("coordinator"));
+    abreast_cluster::init(coordinator.clone(), members.to_vec()).unwrap();
+    let nodes = members.map(|(name, peer_listen)| {
+        Node::start(abreast_cluster::Options {
+            dir: dir.join(&name),
+            name,
+            peer_listen,
+            client_address: address(&listener),
+            sentinel_address: None,
+            coordinator: coordinator.clone(),
+            memory,
+            replay: Default::default(),
+            peer_secret: None,
+            peer_tls: None,
+            storage: storage.clone(),
+            free_bytes: Some(Arc::clone(free)),
+            tuning: Tuning { segment_bytes: 1 << 20, ..Tuning::default() },
+        })
+        .unwrap()
+    });
+    let client = Client(BufReader::new(TcpStream::connect(address(&listener)).unwrap()));
+    let options = abreast_server::Options {
+        listener,
+        sentinel_listener: None,
+        threads: 1,
+        memory,
+        max_clients: 10,
+        max_delay: None,
+        max_cpu: None,
+        users: Default::default(),
+        tls: None,
+    };
+    abreast_server::start(Arc::clone(&nodes[0]), options).unwrap();
+    (nodes, client)
+}

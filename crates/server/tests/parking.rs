@@ -1,0 +1,48 @@
+//! Real connections, on nodes that keep next to nothing in memory and have half their keys at hand.
+
+mod common;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use abreast_cluster::Storage;
+use abreast_engine::InMemory;
+use common::{eventually, start};
+
+const KEYS: usize = 20;
+
+#[test]
+fn parked_requests_are_answered_in_order_and_take_effect_once() {
+    let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
+    let engine = Arc::new(InMemory::new(abreast_vfs::real()));
+    let (nodes, mut client) =
+        start(dir.path(), &free, 0, &Storage { engine, ..Storage::default() });
+    let items: Vec<_> = (0..3000).map(|item| item.to_string()).collect();
+    for key in 0..KEYS {
+        client.ask_until(&format!("SET a{key} {key}"), "+OK");
+        client.ask_until(&format!("SET b{key} {key}"), "+OK");
+        client.ask_until(&format!("RPUSH list{key} {}", items.join(" ")), ":");
+    }
+    let store = nodes[0].service().unwrap().store.clone();
+    let (written, padding) = (store.readable().position, "x".repeat(30_000));
+    let mut pads = 0..;
+    eventually(|| {
+        client.ask(&[&format!("SET pad{} {padding}", pads.next().unwrap())]);
+        store.checkpointed().position >= written && store.stats().evictions > 20 * KEYS as u64
+    });
+
+    let fills = store.stats().fills;
+    let (mut requests, mut replies) = (String::new(), Vec::new());
+    for key in 0..KEYS {
+        requests += &format!("INCR a{key}\r\nMULTI\r\nINCR b{key}\r\nINCR a{key}\r\nEXEC\r\n");
+        replies.extend([format!(":{}", key + 1), "+OK".into(), "+QUEUED".into(), "+QUEUED".into()]);
+        replies.extend(["*2".into(), format!(":{}", key + 1), format!(":{}", key + 2)]);
+        // It scans more than a request may be parked for.
+        requests += &format!("LREM list{key} 0 2999\r\n");
+        replies.push(":1".into());
+    }
+    let mut answered = vec![client.ask(&[&requests])];
+    answered.extend(replies[1..].iter().map(|_| client.ask(&[""])));
+    assert_eq!(answered, replies);
+    assert!(store.stats().fills > fills + KEYS as u64);
+}
