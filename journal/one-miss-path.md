@@ -39,6 +39,12 @@ of which each batch costs at most one for each command that is waiting.
 A wrong guess: that the prefetcher's hints would do for members. They name only the first, so the last row took 4 batches,
 and a command with nine cold members would have needed a thread. Now all the members that a command names are looked up together.
 
+## No survey after a start
+
+0.1 read every key after a start, to fill the store's own filter: five to six minutes at two billion objects. Now a store that starts with data asks
+the engine about every key that memory lacks. Its filter only tells `WATCH` which collections have been evicted, and takes a 128th of
+`--memory` instead of a 16th; the cache gets the difference. A store that starts empty keeps the whole filter, which needs no survey.
+
 ## Limits
 
 - The bounds (128 lookups a batch, eight batches a request) were chosen, not measured.

@@ -137,10 +137,11 @@ impl Store {
     ) -> Result<Arc<Self>, Error> {
         let engine = backend.open(dir)?;
         let mark = Metadata::load(&*engine, &options.hash_secret)?.mark;
+        let budget = options.budget(mark.position);
         let shared = Arc::new(Shared {
             memory: mvcc::memory::Memory::new(mark.position, options),
-            budget: options.budget(),
-            room: options.budget().into(),
+            budget,
+            room: budget.into(),
             prefixes: mvcc::prefix::Prefixes::new(mark).into(),
             engine: Some(Arc::new(engine.clone())).into(),
             oldest_readable: mark.position.0.into(),
@@ -167,10 +168,6 @@ impl Store {
         let (shortages, reports) = crossbeam_channel::bounded(0);
         let store =
             Self { shared, options, checkpoints, shortages: Some(shortages).into(), threads };
-        if mark.position > Position::ZERO {
-            let engine = engine.clone();
-            store.spawn("survey", move |shared| cache::evict::survey(shared, &*engine))?;
-        }
         let indexes = engine.clone();
         store.spawn("evict", move |shared| cache::evict::run(shared, &*indexes, options))?;
         let tables = engine.clone();
@@ -355,7 +352,7 @@ impl Store {
     /// write less in all, but pin more memory and make a start longer. So they shrink as the
     /// engine's indexes leave less.
     pub fn checkpoint_bytes(&self) -> u64 {
-        self.options.checkpoint_bytes(self.shared.room.load(Ordering::Relaxed))
+        self.options.checkpoint_bytes(self.shared.room.load(Ordering::Relaxed), self.shared.budget)
     }
 
     /// About the most disk that one of the engine's merges needs while it runs.

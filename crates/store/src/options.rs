@@ -1,5 +1,6 @@
 //! How a store is set up, and how it shares out its memory.
 
+use abreast_log::Position;
 use abreast_view::HashSecret;
 
 /// How a store is set up.
@@ -18,17 +19,18 @@ impl Options {
     }
 
     /// What is left after the filters, the counts of demand, the log's and the clients' buffers,
-    /// and the allocator's slack.
-    pub(crate) fn budget(self) -> u64 {
+    /// and the allocator's slack, in a store that is opened at `start`.
+    pub(crate) fn budget(self, start: Position) -> u64 {
         let buffers = (self.memory / 4).min((1 << 30) + self.memory / 10);
         // Threads, merges and the program itself take about 160 MiB, however small the node. A very
         // small one cannot spare that, and goes over its bound instead.
         let buffers = buffers.max(self.memory.saturating_sub(128 << 20).min(160 << 20));
-        self.memory - self.filter_bytes() - self.demand_bytes() - buffers
+        self.memory - self.filter_bytes(start) - self.demand_bytes() - buffers
     }
 
-    pub(crate) fn filter_bytes(self) -> u64 {
-        self.memory / 16
+    /// The filters of a store that starts with data hold only the collections that it evicts.
+    pub(crate) fn filter_bytes(self, start: Position) -> u64 {
+        self.memory / if start == Position::ZERO { 16 } else { 128 }
     }
 
     pub(crate) fn demand_bytes(self) -> u64 {
@@ -46,9 +48,9 @@ impl Options {
         (self.memory / 16).clamp(32 << 20, 64 << 20)
     }
 
-    /// With `room` left of the budget for the memory layer.
-    pub(crate) fn checkpoint_bytes(self, room: u64) -> u64 {
-        let share = room as f64 / self.budget().max(1) as f64;
+    /// With `room` left of the `budget` for the memory layer.
+    pub(crate) fn checkpoint_bytes(self, room: u64, budget: u64) -> u64 {
+        let share = room as f64 / budget.max(1) as f64;
         ((self.memory as f64 / 16.0 * share) as u64).clamp(1 << 20, 1536 << 20)
     }
 }

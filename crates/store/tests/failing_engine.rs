@@ -120,3 +120,18 @@ fn a_checkpoint_that_finds_the_disk_full_is_tried_again_and_loses_nothing() {
     });
     assert_eq!(checkpoint_a_collection(&backend), expected);
 }
+
+#[test]
+fn a_start_reads_nothing_until_it_is_asked() {
+    let backend = InMemory::new(SimDisk::new(1).vfs());
+    let (store, events) = open(&backend);
+    write_and_checkpoint(&store, b"value");
+    events.recv().unwrap();
+    store.close();
+    fail(&backend, Operation::Read, || io::Error::other("it was read").into());
+    let (store, events) = open(&backend);
+    write_and_checkpoint(&store, b"new");
+    assert!(matches!(events.recv().unwrap(), Event::Checkpointed { .. }));
+    store.close();
+    assert!(events.try_recv().is_err());
+}

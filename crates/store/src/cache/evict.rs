@@ -5,7 +5,6 @@
 //! that. A third passes over the collections. Each takes a little from every shard in turn, and
 //! drops only what the engine has. Only this thread frees, so no reader or writer pays for it.
 
-use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -14,7 +13,7 @@ use abreast_log::Position;
 
 use crate::cache::demand::Demand;
 use crate::cache::sieve::{Market, Sieve};
-use crate::key::{SHARDS, Tag, first_hash};
+use crate::key::SHARDS;
 use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::rows::Rows;
 use crate::mvcc::shard::Shard;
@@ -237,30 +236,11 @@ impl Hand {
             });
             if is_empty {
                 let gone = collections.remove(number);
-                sieve.note_gone(Some(gone.tag.for_members()), gone.newest);
+                sieve.on_disk.add(gone.tag.for_members());
+                sieve.note_gone(gone.newest);
             }
             self.number += VISITS_A_LAP as u32;
         }
         self.number < end
     }
-}
-
-/// Tells each shard which keys the engine held at the start. Until then it has to ask the engine
-/// about every key that it does not have, so a start need not wait for this.
-pub(crate) fn survey(store: &Shared, engine: &dyn Engine) -> Result<(), Error> {
-    for index in 0..SHARDS {
-        store.check_open()?;
-        let mut tags: Vec<Tag> = Vec::new();
-        engine.snapshot().keys(
-            first_hash(index)..first_hash(index + 1),
-            &mut |key, has_members| {
-                let tag = Tag::of(key.hash);
-                tags.push(tag);
-                tags.extend(has_members.then_some(tag.for_members()));
-                ControlFlow::Continue(())
-            },
-        )?;
-        store.memory.write(index).on_disk.finish_survey(&tags);
-    }
-    Ok(())
 }

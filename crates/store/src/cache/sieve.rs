@@ -94,8 +94,7 @@ impl Sieve<'_> {
     }
 
     /// Notes that something has gone, which was last written at `position`.
-    pub(crate) fn note_gone(&mut self, in_engine: Option<Tag>, position: Position) {
-        in_engine.into_iter().for_each(|tag| self.on_disk.add(tag));
+    pub(crate) fn note_gone(&mut self, position: Position) {
         *self.evicted_newest = position.max(*self.evicted_newest);
     }
 }
@@ -115,7 +114,10 @@ impl Judge for Sieve<'_> {
 
     fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>) {
         // Where the version is a deletion, the engine has nothing.
-        self.note_gone(version.value.map(|_| key.tag()), version.links.position);
+        if version.value.is_some() {
+            self.on_disk.add_header(key.tag());
+        }
+        self.note_gone(version.links.position);
         self.evicted += 1;
     }
 }

@@ -1,7 +1,10 @@
 //! Which of a shard's keys may be in the engine and not in memory.
 //!
-//! About a third of writes make a new key, and each must first learn that it is new. Asking the
-//! engine would take a trip to a thread that may block; this takes one cache miss.
+//! About a third of writes make a new key, and each must first learn that it is new. In a store that
+//! started empty, whatever is not in memory has been evicted, so a filter of the evictions tells
+//! that with one cache miss. A store that started with data would have to read all its keys first,
+//! so it asks the engine instead. Its filter is small, and only tells `WATCH` which collections
+//! have been evicted.
 
 use crate::key::Tag;
 use crate::mvcc::prefetch::prefetch;
@@ -13,13 +16,13 @@ pub(crate) struct Filter {
     /// Empty until the first key is added.
     words: Vec<u64>,
     size: usize,
-    /// It covers the keys that the engine held at the start, as well as those evicted since.
-    surveyed: bool,
+    /// The engine was empty at the start, so this covers every key that memory lacks.
+    is_complete: bool,
 }
 
 impl Filter {
     pub(crate) fn new(bytes: usize, engine_is_empty: bool) -> Self {
-        Self { words: Vec::new(), size: (bytes / 8).max(1), surveyed: engine_is_empty }
+        Self { words: Vec::new(), size: (bytes / 8).max(1), is_complete: engine_is_empty }
     }
 
     fn locate(&self, tag: Tag) -> (usize, u64) {
@@ -47,20 +50,30 @@ impl Filter {
         self.words[word] |= bits;
     }
 
-    /// Adds everything that the engine held at the start.
-    pub(crate) fn finish_survey(&mut self, tags: &[Tag]) {
-        tags.iter().for_each(|tag| self.add(*tag));
-        self.surveyed = true;
+    /// Adds an evicted header, unless [`may_hold`](Self::may_hold) says yes to everything anyway.
+    pub(crate) fn add_header(&mut self, tag: Tag) {
+        if self.is_complete {
+            self.add(tag);
+        }
     }
 
     #[inline]
     pub(crate) fn prefetch(&self, tag: Tag) {
-        self.words.get(self.locate(tag).0).into_iter().for_each(prefetch);
+        if self.is_complete {
+            self.words.get(self.locate(tag).0).into_iter().for_each(prefetch);
+        }
     }
 
+    /// Whether the engine has to be asked for something that memory lacks.
     #[inline]
     pub(crate) fn may_hold(&self, tag: Tag) -> bool {
+        !self.is_complete || self.may_have_evicted(tag)
+    }
+
+    /// Whether `tag` may have been [added](Self::add) since the start.
+    #[inline]
+    pub(crate) fn may_have_evicted(&self, tag: Tag) -> bool {
         let (word, bits) = self.locate(tag);
-        !self.surveyed || self.words.get(word).is_some_and(|word| word & bits == bits)
+        self.words.get(word).is_some_and(|word| word & bits == bits)
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Memory {
     pub(crate) thermometer: Thermometer,
     bytes: CachePadded<AtomicIsize>,
     /// A shard tells the total of its growth in steps of this size, so that writers seldom meet
-    /// there. The total is then right to within a fraction of the filters' size.
+    /// there. The total is then right to within a 64th of the node's memory.
     step: isize,
 }
 
@@ -30,11 +30,11 @@ impl Memory {
     pub(crate) fn new(checkpointed: Position, options: Options) -> Self {
         let share = |bytes: u64| bytes as usize / SHARDS;
         let (filter_bytes, chunk_bytes) =
-            (share(options.filter_bytes()), share(options.chunk_bytes()));
+            (share(options.filter_bytes(checkpointed)), share(options.chunk_bytes()));
         let filter = || Filter::new(filter_bytes, checkpointed == Position::ZERO);
         let shards =
             (0..SHARDS).map(|_| Lock::new(Shard::new(checkpointed, filter(), chunk_bytes)));
-        let step = (filter_bytes / 4).max(256) as isize;
+        let step = share(options.memory / 64).max(256) as isize;
         Self {
             shards: shards.collect(),
             secret: options.hash_secret,

@@ -114,7 +114,7 @@ impl Shard {
         let header = self.headers.get(key, Position::MAX);
         header.map_or(has_forgotten, |version| version.links.position > position)
             || self.collections.find(key).is_some_and(|(_, found)| found.newest > position)
-            || has_forgotten && self.on_disk.may_hold(key.tag().for_members())
+            || has_forgotten && self.on_disk.may_have_evicted(key.tag().for_members())
     }
 
     /// The keys whose header may differ from the engine's.
@@ -245,15 +245,18 @@ mod tests {
 
     #[test]
     fn an_eviction_counts_as_a_change_only_to_keys_that_it_may_have_taken() {
-        let mut shard = Shard::new(Position(3), Filter::new(1024, true), 1024);
-        let [kept, spilled, absent] = [b"a", b"b", b"c"].map(|key| Key::public(key));
-        shard.fill_header(kept, Some(b"value"));
-        shard.fill_header(spilled, Some(b"count"));
-        shard.on_disk.add(spilled.tag().for_members());
-        shard.evicted_newest = Position(10);
-        let changed = |since| [kept, spilled, absent].map(|key| shard.changed_since(key, since));
-        assert_eq!(changed(Position(2)), [true, true, true]);
-        assert_eq!(changed(Position(5)), [false, true, true]);
-        assert_eq!(changed(Position(10)), [false, false, false]);
+        for started_empty in [true, false] {
+            let mut shard = Shard::new(Position(3), Filter::new(1024, started_empty), 1024);
+            let [kept, spilled, absent] = [b"a", b"b", b"c"].map(|key| Key::public(key));
+            shard.fill_header(kept, Some(b"value"));
+            shard.fill_header(spilled, Some(b"count"));
+            shard.on_disk.add(spilled.tag().for_members());
+            shard.evicted_newest = Position(10);
+            let changed =
+                |since| [kept, spilled, absent].map(|key| shard.changed_since(key, since));
+            assert_eq!(changed(Position(2)), [true, true, true]);
+            assert_eq!(changed(Position(5)), [false, true, true]);
+            assert_eq!(changed(Position(10)), [false, false, false]);
+        }
     }
 }
