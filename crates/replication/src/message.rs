@@ -3,6 +3,8 @@
 //! Any message may be lost, repeated or overtaken. Each states how things stand, not how they
 //! changed, and is said again with the next heartbeat, so there are no queues of retries.
 
+use std::collections::BTreeMap;
+
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,11 @@ pub struct StreamId {
     pub(crate) receiver: Incarnation,
     pub(crate) number: u64,
 }
+
+/// The last committed record that each member is known to have held, in any of its processes.
+/// Every report passes it on, so it lasts for as long as any node runs. A disk that was restored
+/// from an old copy looks sound to its own node, and only this shows that it has gone back.
+pub(crate) type Holdings = BTreeMap<Name, LogId>;
 
 /// A message and its sender. The driver only encodes and decodes it, in any serde format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,7 +48,7 @@ pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
     Config(Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
-    Report(u64, Report),
+    Report(u64, Report, Holdings),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),

@@ -257,3 +257,26 @@ fn two_lost_disks_stop_the_cluster() {
         world.run_until_whole().map(drop)
     });
 }
+
+/// The copies are of the present epoch, so neither node can tell that anything is missing.
+#[test]
+fn two_old_disks_stop_the_cluster_if_a_third_node_remembers_what_they_held() {
+    story(3, |world| {
+        (0..2).for_each(|machine| world.inject(CopyDisk(machine)));
+        // Only the first two get the last writes.
+        world.inject(HoldStreams(2, ms(3000)));
+        world.run_for(ms(500))?;
+        (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Old)));
+        (0..2).for_each(|machine| world.inject(Start(machine)));
+        world.run_for(ms(5000))?;
+        let Some(Trouble::DisksLost { mut lost, after }) = trouble(world, 0) else {
+            panic!("it went on")
+        };
+        lost.sort();
+        assert_eq!(lost, [name_of(0), name_of(1)]);
+
+        world.forgive_after(after);
+        assert_eq!(command(world, 0, Command::AcceptLoss), Ok(()));
+        world.run_until_whole().map(drop)
+    });
+}

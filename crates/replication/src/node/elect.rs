@@ -181,8 +181,8 @@ impl Node {
         }
         // Every disk has been seen, so what is committed is here unless two of them lost it.
         let best = self.best(present());
-        let lost = present().filter(|(_, report)| report.lost).map(|(name, _)| *name);
-        let lost: Vec<Name> = lost.collect();
+        let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
+        let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         if lost.len() >= 2 || best.1 < self.config.floor {
             return Err(Trouble::DisksLost { lost, after });
         }

@@ -39,7 +39,7 @@ use self::lead::Leader;
 use self::log::Log;
 use self::operate::Operation;
 use self::peers::Peer;
-use crate::message::Message;
+use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
     Config, Halt, Incarnation, Input, Name, Output, Report, Start, StoreHealth, Time, Timing,
@@ -63,6 +63,7 @@ pub struct Node {
     coordinator: Coordinator,
     /// Every other member of `config`.
     peers: Vec<Peer>,
+    holdings: Holdings,
 
     state: State,
     /// The last epoch that this process led and has stopped leading.
@@ -124,6 +125,7 @@ impl Node {
             config: Config::empty(),
             coordinator: Coordinator::default(),
             peers: Vec::new(),
+            holdings: Holdings::new(),
             state: State::Backup,
             resigned: Epoch::default(),
             watch: Watch::default(),

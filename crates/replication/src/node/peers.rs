@@ -6,7 +6,7 @@ use super::feed::Feed;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::Message;
-use crate::{Envelope, Incarnation, Name, Output, Report, Role, StreamId, Time};
+use crate::{Envelope, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
 /// One process of another member. All of it is forgotten when the config names a later one.
 #[derive(Debug)]
@@ -77,6 +77,7 @@ impl Node {
                 self.peers.remove(index);
             }
         }
+        self.holdings.retain(|name, _| self.config.member(*name).is_some());
         for member in &self.config.members {
             if member.name != self.name && self.peer(member.name).is_none() {
                 self.peers.push(Peer::new(member.name, member.incarnation));
@@ -117,10 +118,11 @@ impl Node {
         (peer.heard, peer.unreachable) = (self.now, false);
         match message {
             Message::Config(_) => unreachable!("adopted above"),
-            Message::Report(number, _) if number <= peer.report_number => {}
-            Message::Report(number, report) => {
+            Message::Report(number, ..) if number <= peer.report_number => {}
+            Message::Report(number, report, holdings) => {
                 (peer.report_number, peer.report) = (number, Some(report));
                 self.watch_report(from, &report);
+                holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
             }
             Message::Follow(stream, request) => self.on_follow(index, stream, &request),
             Message::Ping { stream, clock, confirms } => {
@@ -134,6 +136,19 @@ impl Node {
             Message::Commit { stream, through } => self.on_commit(stream, through),
             Message::Refuse(stream) => self.on_stream_failed(stream),
         }
+    }
+
+    fn note_holding(&mut self, name: Name, held: LogId) {
+        if self.config.member(name).is_some() {
+            let known = self.holdings.entry(name).or_default();
+            *known = held.max(*known);
+        }
+    }
+
+    /// Whether the member's disk is known to lack committed records that it once had.
+    pub(super) fn has_lost_data(&self, name: Name, report: &Report) -> bool {
+        let has_gone_back = self.holdings.get(&name).is_some_and(|held| report.durable < *held);
+        report.lost || (has_gone_back && !report.trusted)
     }
 
     pub(super) fn is_stalled(&self) -> bool {
@@ -175,6 +190,9 @@ impl Node {
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;
         }
+        if let Some(committed) = self.log.history.id_at(self.log.committed) {
+            self.note_holding(self.name, committed);
+        }
         self.numbered += 1;
         self.reported = Some((report, self.now + self.timing.heartbeat));
         for index in 0..self.peers.len() {
@@ -182,7 +200,7 @@ impl Node {
             if theirs.is_none_or(|theirs| theirs.version < report.version) {
                 self.send(name, Message::Config(Box::new(self.config.clone())));
             }
-            self.send(name, Message::Report(self.numbered, report));
+            self.send(name, Message::Report(self.numbered, report, self.holdings.clone()));
         }
     }
 }
