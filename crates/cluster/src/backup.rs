@@ -43,7 +43,9 @@ pub enum BackupError {
     #[error("this node could not hold a checkpoint for the backup: see the status, or try another")]
     NoCheckpoint,
     /// Its digest is missing or differs.
-    #[error("this node's data could not be shown to match the primary's: run `abreast verify`")]
+    #[error(
+        "this node's data was not confirmed by the primary and an independent node: run `abreast verify`"
+    )]
     Unconfirmed,
     /// The folder has no manifest.
     #[error("this is not a backup, or it was never finished: it has no {MANIFEST}")]
@@ -216,8 +218,9 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
         if mark.position == position {
             let verification = requests::gather_digests(shared, position).await;
             let primary = requests::primary(shared).await?;
-            let (digest, confirmed_by) =
-                confirm(verification, shared.name, primary).ok_or(BackupError::Unconfirmed)?;
+            let (digest, confirmed_by) = confirm(verification, shared.name, primary)
+                .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))
+                .ok_or(BackupError::Unconfirmed)?;
             let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, files);
             return Ok(Backup { manifest, vfs: Arc::clone(shared.folder.vfs()), links });
         }

@@ -240,22 +240,25 @@ fn with_two_nodes_gone_only_an_operator_goes_on_and_they_can_still_rejoin() {
     });
 }
 
+/// The first two machines come back together with `loss`, and only an operator can go on.
+fn lose_two_disks(world: &mut World, loss: Loss) -> Outcome {
+    (0..2).for_each(|machine| world.inject(LoseDisk(machine, loss)));
+    (0..2).for_each(|machine| world.inject(Start(machine)));
+    world.run_for(ms(5000))?;
+    let Some(Trouble::DisksLost { mut lost, after }) = trouble(world, 2) else {
+        panic!("it went on")
+    };
+    lost.sort();
+    assert_eq!(lost, [name_of(0), name_of(1)]);
+
+    world.forgive_after(after);
+    assert_eq!(command(world, 0, Command::AcceptLoss), Ok(()));
+    world.run_until_whole().map(drop)
+}
+
 #[test]
 fn two_lost_disks_stop_the_cluster() {
-    story(3, |world| {
-        (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
-        (0..2).for_each(|machine| world.inject(Start(machine)));
-        world.run_for(ms(5000))?;
-        let Some(Trouble::DisksLost { mut lost, after }) = trouble(world, 2) else {
-            panic!("it went on")
-        };
-        lost.sort();
-        assert_eq!(lost, [name_of(0), name_of(1)]);
-
-        world.forgive_after(after);
-        assert_eq!(command(world, 0, Command::AcceptLoss), Ok(()));
-        world.run_until_whole().map(drop)
-    });
+    story(3, |world| lose_two_disks(world, Loss::Empty));
 }
 
 /// The copies are of the present epoch, so neither node can tell that anything is missing.
@@ -266,17 +269,6 @@ fn two_old_disks_stop_the_cluster_if_a_third_node_remembers_what_they_held() {
         // Only the first two get the last writes.
         world.inject(HoldStreams(2, ms(3000)));
         world.run_for(ms(500))?;
-        (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Old)));
-        (0..2).for_each(|machine| world.inject(Start(machine)));
-        world.run_for(ms(5000))?;
-        let Some(Trouble::DisksLost { mut lost, after }) = trouble(world, 0) else {
-            panic!("it went on")
-        };
-        lost.sort();
-        assert_eq!(lost, [name_of(0), name_of(1)]);
-
-        world.forgive_after(after);
-        assert_eq!(command(world, 0, Command::AcceptLoss), Ok(()));
-        world.run_until_whole().map(drop)
+        lose_two_disks(world, Loss::Old)
     });
 }

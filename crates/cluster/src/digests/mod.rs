@@ -160,21 +160,25 @@ impl Digests {
         // A backup whose replay went wrong may not have said so yet.
         let replays_alike =
             |other: &Bulletin| self.own.changes.compare(&other.changes).all(|(_, agree)| agree);
-        let votes: Vec<(Digest, &Lineage)> = (self.bulletins(jury))
+        let votes: Vec<_> = (self.bulletins(jury))
             .filter(|other| other.is_witness && replays_alike(other))
             .chain([&self.own])
-            .filter_map(|voter| Some((voter.states.find(at)?, &voter.lineage)))
+            .filter_map(|voter| vote(voter, at))
             .collect();
         let silent = jury.others.len() + 1 - votes.len();
-        let support = |digest: Digest| {
-            let voters = |agree| votes.iter().filter(move |vote| (vote.0 == digest) == agree);
-            let lineages = |agree| voters(agree).map(|vote| vote.1).collect::<Vec<_>>();
-            lineage::witnesses(&lineages(true), &lineages(false))
-        };
+        let support = |digest| support(&votes, digest);
         let digests = || votes.iter().map(|(digest, _)| *digest);
         let leader = digests().max_by_key(|digest| support(*digest))?;
         let runner_up = digests().filter(|digest| *digest != leader).map(support).max();
         (support(leader) > runner_up.unwrap_or(0) + silent).then_some(leader)
+    }
+
+    /// Whether this node's state digest at `at` is undisputed, or has a witness that is no mere copy.
+    pub(crate) fn is_corroborated(&self, at: LogId) -> bool {
+        let voters = self.others.values().chain([&self.own]);
+        let votes: Vec<_> = voters.filter_map(|voter| vote(voter, at)).collect();
+        let is_upheld = |own| votes.iter().all(|vote| vote.0 == own) || support(&votes, own) >= 2;
+        self.own.states.find(at).is_some_and(is_upheld)
     }
 
     /// Counts the slices that have newly matched: the primary's, or on the primary any backup's.
@@ -201,6 +205,20 @@ impl Digests {
     fn bulletins(&self, jury: &Jury) -> impl Iterator<Item = &Bulletin> {
         jury.others.iter().filter_map(|name| self.others.get(name))
     }
+}
+
+/// A state digest, and where the store that gave it came from.
+type Vote<'a> = (Digest, &'a Lineage);
+
+fn vote(voter: &Bulletin, at: LogId) -> Option<Vote<'_>> {
+    Some((voter.states.find(at)?, &voter.lineage))
+}
+
+/// How many independent witnesses `digest` has among `votes`.
+fn support(votes: &[Vote<'_>], digest: Digest) -> usize {
+    let voters = |agree| votes.iter().filter(move |vote| (vote.0 == digest) == agree);
+    let lineages = |agree| voters(agree).map(|vote| vote.1).collect::<Vec<_>>();
+    lineage::witnesses(&lineages(true), &lineages(false))
 }
 
 #[cfg(test)]

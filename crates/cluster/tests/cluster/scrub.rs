@@ -4,7 +4,7 @@
 use std::fs;
 use std::time::Duration;
 
-use abreast_cluster::{MemberStatus, StoreHealth, Timing, Tuning};
+use abreast_cluster::{BackupError, MemberStatus, StoreHealth, Timing, Tuning};
 use abreast_log::{Batch, Mark, Point, Record, Slice, Write};
 use abreast_store::{Options, Store};
 use abreast_view::HEADER;
@@ -157,6 +157,8 @@ fn the_one_right_store_outlives_three_wrong_ones_and_a_restart_and_can_be_truste
 
     fail_to_verify(&cluster);
     await_suspects(&cluster, &[0]);
+    let archive = cluster.runtime.block_on(cluster.node(1).backup());
+    assert!(matches!(archive, Err(BackupError::Unconfirmed)), "{archive:?}");
     cluster.kill(0);
     cluster.launch(0);
     cluster.write(100);
