@@ -95,7 +95,9 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
         set_health(shared, verdict)?;
     }
     let coverage = shared.outlets.digests.lock().update_coverage(&jury, clock::wall_ms());
-    if let Some(Err(error)) = coverage.map(|coverage| shared.folder.set_coverage(&coverage)) {
+    // This thread also makes room, so it must not wait for any.
+    let save = |coverage| shared.folder.set_coverage(&shared.options.storage.vfs, &coverage);
+    if let Some(Err(error)) = coverage.map(save) {
         tracing::warn!("the scrub's progress could not be saved: {error}");
     }
     Ok(())

@@ -206,8 +206,9 @@ impl Folder {
         Ok(self.read_note(COVERAGE)?.unwrap_or_default())
     }
 
-    pub(crate) fn set_coverage(&self, coverage: &Coverage) -> io::Result<()> {
-        write_json(&self.vfs, &self.store().join(COVERAGE), coverage)
+    /// It writes through `vfs`, since the folder's own waits for room on a full disk.
+    pub(crate) fn set_coverage(&self, vfs: &Arc<dyn Vfs>, coverage: &Coverage) -> io::Result<()> {
+        write_json(vfs, &self.store().join(COVERAGE), coverage)
     }
 
     /// Reads a file about the store that the node can do without. None if it is missing or damaged.
