@@ -68,21 +68,27 @@ fn a_read_that_meets_damage_is_not_taken_for_an_absent_key() {
     assert!(matches!(events.recv().unwrap(), Event::Failed(error) if error.is_damage()));
 }
 
-/// Three checkpoints of a collection: it is made, it loses and gains members, and it is replaced.
+/// Three checkpoints of collections, which are made, lose and gain members, and are replaced.
 /// Returns the digests that nodes would compare, and that of what the engine ends up with.
-fn checkpoint_a_collection(backend: &InMemory) -> Vec<Digest> {
+fn checkpoint_collections(backend: &InMemory) -> Vec<Digest> {
     let (store, events) = open(backend);
     let mut digests = Vec::new();
+    // Enough for some to lie in whichever partition fails.
+    let keys: Vec<_> = (0..32_u32).map(u32::to_be_bytes).collect();
     for round in 0..3_u32 {
         let end = Mark { position: store.readable().position.next(), ..Mark::default() };
         let fields: Vec<_> = (round * 500..round * 500 + 2000).map(u32::to_be_bytes).collect();
-        let members = fields.iter().map(|field| {
-            let value = (u32::from(field[3]) % 3 != round).then_some(&[7; 100][..]);
-            Write::Object { key: b"set", field, value }
+        let writes = keys.iter().flat_map(|key| {
+            let members = fields.iter().map(move |field| {
+                // A page with a deletion stays dirty anyway, so most have none.
+                let value =
+                    (round != 1 || u32::from_be_bytes(*field) > 600).then_some(&[7; 100][..]);
+                Write::Object { key, field, value }
+            });
+            let clear = (round == 2).then_some(Write::ClearMembers { key });
+            let header = Write::Object { key, field: HEADER, value: Some(b"header") };
+            clear.into_iter().chain([header]).chain(members)
         });
-        let clear = (round == 2).then_some(Write::ClearMembers { key: b"set" });
-        let header = Write::Object { key: b"set", field: HEADER, value: Some(b"header") };
-        let writes = clear.into_iter().chain([header]).chain(members);
         let changes: Vec<_> = writes.map(|write| store.change(end.position, write)).collect();
         let batch = Batch::new([Record::default()], end, Point::Checkpoint);
         store.install(batch.header(), &changes);
@@ -104,7 +110,7 @@ fn checkpoint_a_collection(backend: &InMemory) -> Vec<Digest> {
 /// Copying a checkpoint marks members as clean, so a second attempt could leave them out.
 #[test]
 fn a_checkpoint_that_finds_the_disk_full_is_tried_again_and_loses_nothing() {
-    let expected = checkpoint_a_collection(&InMemory::new(SimDisk::new(1).vfs()));
+    let expected = checkpoint_collections(&InMemory::new(SimDisk::new(1).vfs()));
     let backend = InMemory::new(SimDisk::new(1).vfs());
     // Each checkpoint fails once while it is written, and then once while it is committed.
     let mut failures = [Operation::Write, Operation::Commit].into_iter().cycle().peekable();
@@ -118,7 +124,7 @@ fn a_checkpoint_that_finds_the_disk_full_is_tried_again_and_loses_nothing() {
         }
         Ok(())
     });
-    assert_eq!(checkpoint_a_collection(&backend), expected);
+    assert_eq!(checkpoint_collections(&backend), expected);
 }
 
 #[test]
