@@ -33,14 +33,17 @@ Deletions are admitted by their size, and not only by their command. In each 0.1
 
 ## Results
 
-`abreast up` with four nodes and `--memory 512MiB`, under `abreast bench load --ceiling`, on a crowded machine. Each is one run. No node exited in any, and `verify` passed after each.
+`abreast up` with four nodes and `--memory 512MiB` unless it says otherwise, under `abreast bench load --ceiling`, on a crowded machine. Each is one run. No node exited in any, and `verify` passed after each.
 
 | disk | what filled it | reads on all four, and `DEL`, sampled every 3 s | writes again |
 | --- | --- | --- | --- |
 | tmpfs, 2 GB | the load, which went on for 55 s more | all served | 3.5 s after `FLUSHALL` |
+| tmpfs, 9 GB, `--memory 2GiB`, as when 0.1's nodes exited together | the load, after 175 s; four compactions met `ENOSPC` | all served | by itself, once compaction had freed room |
+| tmpfs, 5 GB, `--memory 64MiB` | another program, 13 times in 100 s, with the reserves emptied each time; 23 compactions met `ENOSPC` | all served afterwards | by the next sample |
 | tmpfs, 5 GB | another program, twice, with all nodes killed before the second time | all served; reads 1.4 s after the restart | 3.5 s after `FLUSHALL` |
 | ext4, 5 GB, 5% for root | another program, as root | all served | no: `FLUSHALL` left 328 MiB free, and writes need about 512 |
 | ext4, 4 GB | a program that took every free byte without end; then the nodes were killed, and their reserves deleted | one backup refused reads, and `DEL` was refused after 6 s; the restarted nodes waited | 2.5 s after the program's files were deleted |
 
 **What is left.** A program that never stops taking wins the race for what the reserve releases to a checkpoint. A node that waits for room at its start answers nothing meanwhile.
 A compaction that does not fit is tried again every second, and each time fills the disk for a moment. A file system that cannot allocate, or that compresses or shares blocks, holds no real reserve.
+No run is known to have met `ENOSPC` in RocksDB's manifest. That it recovers from that by itself is from a reading of its code.
