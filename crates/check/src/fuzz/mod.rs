@@ -18,6 +18,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command as Process;
+use std::slice;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,6 +40,8 @@ const NODES: usize = 3;
 const ROUNDS_A_CLUSTER: u64 = 16;
 /// Or once a node's folder is this large, so that a long run needs no more disk than a short one.
 const MAX_FOLDER: u64 = 1 << 30;
+/// Writes of up to this size may be repeated over many checkpoints.
+const MAX_REPEATED_SIZE: u64 = 1 << 20;
 
 /// What to fuzz, and for how long.
 #[derive(Clone, Debug, clap::Args)]
@@ -207,7 +210,15 @@ struct Round<'a> {
 impl Round<'_> {
     fn play(&mut self) -> Result<()> {
         let build = self.planner.build();
-        self.send(&[build])?;
+        self.send(slice::from_ref(&build))?;
+        // Some costs add up over checkpoints, as each leaves files that a compaction must merge.
+        if build.size() < MAX_REPEATED_SIZE && self.rng.random_ratio(1, 8) {
+            for _ in 0..words::extent(&mut self.rng, 24) {
+                self.verify()?;
+                self.planner.data += build.data();
+                self.send(slice::from_ref(&build))?;
+            }
+        }
         for _ in 0..self.rng.random_range(2..8) {
             match self.rng.random_range(0..12) {
                 0 => self.restart()?,

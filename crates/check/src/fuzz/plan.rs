@@ -57,7 +57,9 @@ struct Draft<'a> {
 
 impl<'a> Planner<'a> {
     pub(super) fn new(mut rng: StdRng, commands: &'a [Command]) -> Self {
-        let (keys, members) = (Family::draw(&mut rng, 1 << 17), Family::draw(&mut rng, 4 << 20));
+        let longest_member = (32 << 20) / magnitude(&mut rng, 32);
+        let keys = Family::draw(&mut rng, 1 << 17);
+        let members = Family::draw(&mut rng, longest_member);
         let types = [(); 2].map(|()| rng.random_range(0..TYPES.len()));
         Self { rng, commands, keys, types, members, population: 1, data: 0 }
     }
