@@ -47,8 +47,12 @@ pub(crate) fn raise_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
-pub(crate) fn file_limit() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+/// How many file descriptors clients may take. The rest are for the store's files, the peers and the
+/// callers of the other ports. Running out of those would stop the node.
+pub(crate) fn descriptors_for_clients() -> usize {
+    const LEAST_KEPT: usize = 768;
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit.saturating_sub(LEAST_KEPT).clamp(limit / 8, limit / 4 * 3)
 }
 
 /// Starts listening for Ctrl-C and SIGTERM, and resolves on the first.

@@ -154,8 +154,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         sentinel_listener,
         threads,
         memory: memory.as_u64(),
-        // The rest are for the store's files: running out of those would stop the node.
-        max_clients: args.max_clients.min(machine::file_limit() / 4 * 3),
+        max_clients: args.max_clients.min(machine::descriptors_for_clients()),
         max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),
         max_cpu: (args.max_cpu_ms > 0).then(|| Duration::from_millis(args.max_cpu_ms)),
         users: users.clone(),

@@ -18,6 +18,8 @@ use crate::{intake, peers, relay, requests, transfer};
 
 /// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
 const MAX_CALLERS: usize = 256;
+/// Each takes six file descriptors, and a node that runs out of those has to stop.
+const MAX_STRANGERS: usize = 32;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// The threads of incoming connections. Dropping it ends them, and waits for that.
@@ -36,7 +38,8 @@ impl Callers {
     fn make_room(&mut self) -> bool {
         self.0.retain(|caller| !caller.worker.is_finished());
         let is_stranger = |caller: &Caller| !caller.proven.load(Ordering::Relaxed);
-        if self.0.len() == MAX_CALLERS
+        let strangers = self.0.iter().filter(|caller| is_stranger(caller)).count();
+        if (self.0.len() == MAX_CALLERS || strangers >= MAX_STRANGERS)
             && let Some(oldest) = self.0.iter().position(is_stranger)
         {
             self.0.remove(oldest).worker.join();

@@ -110,7 +110,8 @@ pub(crate) async fn serve(
             Pause::Thread => unreachable!("it has just had one"),
         }
         if closing && session.output.backlog() == 0 {
-            drop((state, input_account));
+            // The client counts towards `--max-clients` for as long as it has a descriptor.
+            let _client = free_buffers(state, input_account);
             return close(reader, writer).await;
         }
 
@@ -178,6 +179,11 @@ fn waits_for_client(pause: &Pause, session: &Session) -> bool {
     let waits_for_node =
         matches!(pause, Pause::Overload | Pause::Memory) || session.output.waiting_for().is_some();
     !waits_for_node || !session.output.ready().is_empty()
+}
+
+/// Gives back all that a connection holds but its client.
+fn free_buffers(state: Box<State>, _input_account: Account) -> Client {
+    state.session.client
 }
 
 /// Releases the replies that have committed, and keeps the session on the node's current service.

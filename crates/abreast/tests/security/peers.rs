@@ -2,11 +2,14 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::process::Stdio;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::common::{PATIENCE, wait_until};
+use crate::common::{Connection, PATIENCE, eventually, wait_until};
+use crate::tls::Running;
 use crate::{start_guarded, write};
 
 fn frame(payload: &[u8]) -> Vec<u8> {
@@ -91,4 +94,36 @@ fn silent_callers_cannot_keep_others_out() {
     let address = cluster.ports.peer(0);
     let _silent: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
     assert!(exchange(address, &frame(&[99])).contains("peer protocol"));
+}
+
+#[test]
+fn callers_on_every_port_cannot_use_up_a_nodes_file_descriptors() {
+    // This process needs more of them than the node is given.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let mut cluster = start_guarded(2, &[]);
+    cluster.kill(0);
+    let node = cluster.node_command(0);
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", "ulimit -n 1024 && exec \"$0\" \"$@\""]).arg(node.get_program());
+    limited.args(node.get_args()).envs(node.get_envs().filter_map(|(name, to)| Some((name, to?))));
+    let mut node = Running(limited.stderr(Stdio::null()).spawn().unwrap());
+    let signed_in = || {
+        let mut client = Connection::open(cluster.ports.client(0)).ok()?;
+        (client.try_ask("AUTH sesame-d").ok()? == "OK").then_some(client)
+    };
+    let mut admin = eventually("it listens", signed_in);
+    wait_until("it serves", || admin.ask("EXISTS a") == "0");
+
+    // These say that they are leaving, and stay.
+    let leave = |mut client: Connection| client.try_ask("QUIT").map(|_| client);
+    let _lingering: Vec<_> = (0..1000).map_while(|_| leave(signed_in()?).ok()).collect();
+    let call = |address| (0..300).flat_map(move |_| TcpStream::connect(address));
+    let _silent: Vec<_> =
+        call(cluster.ports.http(0)).take(128).chain(call(cluster.ports.peer(0))).collect();
+    assert!(exchange(cluster.ports.peer(0), &frame(&[99])).contains("peer protocol"));
+    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", node.0.id())).unwrap().count();
+    assert!(descriptors < 900, "{descriptors}");
+    assert_eq!(admin.ask("PING"), "PONG");
+    assert_eq!(node.0.try_wait().unwrap(), None);
 }
