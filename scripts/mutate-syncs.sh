@@ -20,11 +20,14 @@ if ! output=$(run_tests); then
 fi
 
 status=0
-# The log's BlockFile only passes its callers' syncs on, and those are tried one by one.
 sites=$(git grep -nE '\.(sync\(\)|sync_dir\()' -- 'crates/*/src/*.rs' \
-    ':!crates/vfs/src/sim' ':!crates/log/src/disk/file.rs' ':!crates/sim' | cut -d: -f1,2)
+    ':!crates/vfs/src/sim' ':!crates/sim' | cut -d: -f1,2)
 for site in $sites; do
-    if excuse=$(sed -n "$((${site#*:} - 1))p" "${site%:*}" | grep -o 'Not crash-tested:.*'); then
+    line_before=$(sed -n "$((${site#*:} - 1))p" "${site%:*}")
+    if grep -qE 'fn sync(_dir)?\(' <<<"$line_before"; then
+        # A wrapper only passes its callers' syncs on, and those are tried one by one.
+        continue
+    elif excuse=$(grep -o 'Not crash-tested:.*' <<<"$line_before"); then
         echo "exempt    $site  $excuse"
     elif output=$(ABREAST_SKIP_SYNC=$site run_tests); then
         echo "SURVIVED  $site"
