@@ -32,7 +32,7 @@ I first took the `FLUSHALL`s' cost for that of the generations. The profile show
 
 **Not mended: RocksDB holds large objects whole.** A merge keeps one block of each file, and a file's first and last names stay in memory and in the manifest.
 Sixteen sets of one 20 MiB member each, with a checkpoint after each, took a 64 MiB node to 2,579 MiB, and 1,829 stayed. Writing 60 strings of 60 MB took one to 1,155 MiB.
-It needs long values stored in pieces, and long members under a digest. The fuzzer's bound on memory was not raised for it.
+It needs long values stored in pieces, and long members under a digest. The fuzzer's bound on memory was not raised for it, so **a long run still fails**, as with `--seed 1 --round 106`.
 
 ## Does the fuzzer find the known bugs?
 
@@ -43,4 +43,10 @@ These rounds fail on 0.1 (`b716c52`), each with `--seed 1` unless another is nam
 | a read-only user's block of reads | 2, which `make test` plays | memory |
 | a long key with many members | 11; 17 | memory; disk |
 | one key named many times | 18 | CPU time |
-| blocks of slow writes | seed 2, round 8 | a bystander waited 106 s |
+| a collection that cannot be deleted | seed 2, round 18 | `UNLINK` was refused |
+| blocks of slow writes | seed 2, round 33 | a bystander waited 58 s |
+
+Hash flooding (CPU time) and a block of writes (65,536 `COPY`s; memory) were found by an earlier draft, whose rounds differ. The code that draws them is still there.
+
+**A mistake in the fuzzer.** It first added up the offsets of all `SETRANGE`s as data, even on one key. A block of 31,000 was then allowed hours, and ran on 0.1 for 13 minutes without failing.
+Padding now counts once for each key, and that round (seed 2, round 9) fails after 113 s.

@@ -33,12 +33,11 @@ impl Request {
         self.words.iter().map(|word| word.len() as u64 + ARGUMENT).sum()
     }
 
-    /// What it can add to the size of the data. `SETRANGE` adds the padding that it asks for too.
-    pub(super) fn data(&self) -> u64 {
-        let command = self.words.iter().take(4).position(|word| **word == *b"setrange");
-        let offset = command.and_then(|at| str::from_utf8(self.words.get(at + 2)?).ok());
-        let padding = offset.and_then(|text| text.parse().ok()).filter(|&len| len <= MAX_RECORD);
-        if self.writes { self.size() + padding.unwrap_or(0) } else { 0 }
+    /// If it is a `SETRANGE` that can succeed, its key and how long that will at least be.
+    pub(super) fn padding(&self) -> Option<(&Word, u64)> {
+        let command = self.words.iter().take(4).position(|word| **word == *b"setrange")?;
+        let offset = str::from_utf8(self.words.get(command + 2)?).ok()?.parse().ok()?;
+        (offset <= MAX_RECORD).then_some((&self.words[command + 1], offset))
     }
 }
 
@@ -87,9 +86,15 @@ impl Burst {
         self.requests.iter().map(Request::size).sum()
     }
 
-    /// What it can add to the size of the data.
+    /// What it can add to the size of the data: its writes, and the padding that those ask for.
     pub(super) fn data(&self) -> u64 {
-        u64::from(self.connections) * self.requests.iter().map(Request::data).sum::<u64>()
+        let mut longest = BTreeMap::new();
+        for (key, len) in self.requests.iter().filter_map(Request::padding) {
+            longest.entry(key).and_modify(|most| *most = len.max(*most)).or_insert(len);
+        }
+        let most = if self.is_block { MAX_RECORD } else { u64::MAX };
+        let writes = self.requests.iter().filter(|request| request.writes).map(Request::size);
+        u64::from(self.connections) * writes.sum::<u64>() + most.min(longest.values().sum())
     }
 
     /// What each of its connections may cost, when there is this much `data`.

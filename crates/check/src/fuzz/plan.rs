@@ -110,8 +110,12 @@ impl<'a> Planner<'a> {
         let is_block = self.rng.random_ratio(1, 3);
         let connections = if self.rng.random_ratio(1, 6) { extent(&mut self.rng, 16) } else { 1 };
         let data = (self.data as usize).max(1 << 10) * connections;
-        let most = if is_block { 1 << 17 } else { (MAX_PIPELINE_WORK / data).min(1 << 12) };
-        let mut requests = self.requests(most, MAX_SIZE / connections);
+        let first = self.request();
+        // A pipeline of `SETRANGE`s makes its own data. It may be longer, or they would never add up.
+        let padding = first.padding().map_or(0, |(_, len)| len as usize) * connections;
+        let pipeline = MAX_PIPELINE_WORK / data.max(padding / 8);
+        let most = if is_block { 1 << 17 } else { pipeline.min(1 << 12) };
+        let mut requests = self.requests(first, most, MAX_SIZE / connections);
         if is_block {
             requests.insert(0, Request::of("multi"));
             let end = *["exec", "exec", "at 0 0 exec"].choose(&mut self.rng).expect("it has some");
@@ -146,9 +150,8 @@ impl<'a> Planner<'a> {
         burst
     }
 
-    /// Up to `most` requests: various ones, or one over and over, or one on key after key.
-    fn requests(&mut self, most: usize, max_size: usize) -> Vec<Request> {
-        let first = self.request();
+    /// Up to `most` requests: the `first` over and over, or on key after key, or others after it.
+    fn requests(&mut self, first: Request, most: usize, max_size: usize) -> Vec<Request> {
         let count = extent(&mut self.rng, most.min(max_size / first.size() as usize));
         match self.rng.random_range(0..5) {
             0 | 1 => repeat_n(first, count).collect(),
