@@ -249,6 +249,10 @@ impl File for Retrying<Box<dyn File>> {
         self.inner.read_exact_at(buffer, offset)
     }
 
+    fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        self.inner.try_read_exact_at(buffer, offset)
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
     }

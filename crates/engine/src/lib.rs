@@ -10,6 +10,7 @@
 
 mod error;
 mod lookup;
+mod lsm;
 mod memory;
 mod rocks;
 
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub use error::{Error, Result};
 pub use lookup::{Bytes, FieldRange, Found, Key, Lookup, Members, Target};
+pub use lsm::Lsm;
 pub use memory::{InMemory, Operation};
 pub use rocks::RocksDb;
 
@@ -41,14 +43,17 @@ fn partition_of(hash: u64, count: usize) -> usize {
     ((u128::from(hash) * count as u128) >> u64::BITS) as usize
 }
 
+/// Gives a key its [hash](Key::hash), so that an engine need not store that.
+pub type Hasher = Arc<dyn Fn(&[u8]) -> u64 + Send + Sync>;
+
 /// A kind of engine, which knows how to open a folder.
 pub trait Backend: std::fmt::Debug + Send + Sync {
     /// Opens the engine in `dir`, or creates it, and finishes what a crash interrupted.
     /// It syncs `dir`, since a killed process may have left names there that are not durable.
-    fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>>;
+    fn open(&self, dir: &Path, hasher: Hasher) -> Result<Arc<dyn Engine>>;
 
     /// Opens an [export](Engine::export) without changing it.
-    fn open_read_only(&self, dir: &Path) -> Result<Arc<dyn Engine>>;
+    fn open_read_only(&self, dir: &Path, hasher: Hasher) -> Result<Arc<dyn Engine>>;
 }
 
 /// Is given the answers to a batch of lookups, in their order.
@@ -133,8 +138,17 @@ pub trait Snapshot: Send + Sync {
     fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()>;
 }
 
+/// Is told how many more bytes a compaction has read. It may sleep, and says whether to go on.
+pub type Pacer<'a> = dyn FnMut(u64) -> ControlFlow<()> + 'a;
+
 /// How the store steers an engine's compaction. An engine that does none needs none of this.
 pub trait Maintenance {
+    /// Does one compaction, if one is due, and says whether one was. Several threads may call it at
+    /// once, and one should every now and then, since it also deletes the files that are not needed.
+    fn compact(&self, _is_short_of_room: bool, _pacer: &mut Pacer<'_>) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Lets compaction keep up with a checkpoint of `bytes` in every `interval`.
     fn pace_compaction(&self, _bytes: u64, _interval: Duration) {}
 

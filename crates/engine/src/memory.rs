@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Backend, Completion, Engine, Error, Found, Ingest, Key, KeyVisitor, Lookup, Maintenance,
-    Members, ObjectVisitor, Result, Snapshot, Stats, Target, Writer, hashes_of,
+    Backend, Completion, Engine, Error, Found, Hasher, Ingest, Key, KeyVisitor, Lookup,
+    Maintenance, Members, ObjectVisitor, Result, Snapshot, Stats, Target, Writer, hashes_of,
 };
 
 const FILE: &str = "objects";
@@ -67,14 +67,14 @@ impl fmt::Debug for InMemory {
 }
 
 impl Backend for InMemory {
-    fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
+    fn open(&self, dir: &Path, hasher: Hasher) -> Result<Arc<dyn Engine>> {
         self.vfs.ensure_dir(dir)?;
         // The last process may have died between a checkpoint's rename and its sync.
         self.vfs.sync_dir(dir)?;
-        self.open_read_only(dir)
+        self.open_read_only(dir, hasher)
     }
 
-    fn open_read_only(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
+    fn open_read_only(&self, dir: &Path, _: Hasher) -> Result<Arc<dyn Engine>> {
         let path = dir.join(FILE);
         let state = match self.vfs.exists(&path)? {
             true => State::decode(&self.vfs.read(&path)?)?,

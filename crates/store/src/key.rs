@@ -48,6 +48,11 @@ impl<'a> Key<'a> {
     }
 }
 
+/// How a store with `secret` hashes keys, for opening its engine.
+pub fn hasher(secret: HashSecret) -> abreast_engine::Hasher {
+    std::sync::Arc::new(move |key| Key::new(&secret, key).hash)
+}
+
 impl<'a> From<Key<'a>> for abreast_engine::Key<'a> {
     fn from(Key { bytes, hash }: Key<'a>) -> Self {
         Self { hash, bytes }

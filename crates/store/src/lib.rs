@@ -41,6 +41,7 @@ pub use cache::misses::{Answers, Misses};
 pub use cache::reader::Pace;
 pub use checkpoint::digest::Digest;
 pub use checkpoint::{end_of, inspect};
+pub use key::hasher;
 pub use mvcc::install::Change;
 pub use mvcc::upcoming::Upcoming;
 pub use options::Options;
@@ -109,6 +110,10 @@ struct Shared {
     disk_bytes: AtomicU64,
     /// The checkpoint under way has found the disk full.
     is_out_of_space: AtomicBool,
+    /// The same, for each thread that compacts.
+    compaction_is_out_of_space: [AtomicBool; checkpoint::compaction::THREADS],
+    /// As its owner last said.
+    is_short_of_room: AtomicBool,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
     fills: CachePadded<AtomicU64>,
@@ -135,7 +140,7 @@ impl Store {
         options: Options,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Arc<Self>, Error> {
-        let engine = backend.open(dir)?;
+        let engine = backend.open(dir, key::hasher(options.hash_secret))?;
         let mark = Metadata::load(&*engine, &options.hash_secret)?.mark;
         let budget = options.budget(mark.position);
         let shared = Arc::new(Shared {
@@ -154,6 +159,8 @@ impl Store {
             saved_bytes: 0.into(),
             disk_bytes: engine.stats().disk_bytes.into(),
             is_out_of_space: false.into(),
+            compaction_is_out_of_space: Default::default(),
+            is_short_of_room: false.into(),
             overfull: false.into(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
@@ -170,6 +177,12 @@ impl Store {
             Self { shared, options, checkpoints, shortages: Some(shortages).into(), threads };
         let indexes = engine.clone();
         store.spawn("evict", move |shared| cache::evict::run(shared, &*indexes, options))?;
+        for thread in 0..checkpoint::compaction::THREADS {
+            let engine = engine.clone();
+            store.spawn("compact", move |shared| {
+                checkpoint::compaction::run(shared, &*engine, thread)
+            })?;
+        }
         let tables = engine.clone();
         store.spawn("reclaim", move |_| {
             checkpoint::reclaim::run(&*tables, &reports);
@@ -369,12 +382,18 @@ impl Store {
     /// Whether a checkpoint or a compaction has found the disk full, and is trying again.
     pub fn is_out_of_space(&self) -> bool {
         self.shared.is_out_of_space.load(Ordering::Relaxed)
+            || self
+                .shared
+                .compaction_is_out_of_space
+                .iter()
+                .any(|flag| flag.load(Ordering::Relaxed))
             || self.shared.engine.load().as_ref().is_some_and(|engine| engine.is_out_of_space())
     }
 
     /// Tells the store whether its disk is short of room, as its owner should several times a
     /// second. If it is, the store frees what has been deleted, in the background.
     pub fn note_shortage(&self, is_short: bool) {
+        self.shared.is_short_of_room.store(is_short, Ordering::Relaxed);
         self.shortages.lock().iter().for_each(|reports| _ = reports.try_send(is_short));
     }
 

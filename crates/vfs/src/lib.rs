@@ -92,6 +92,19 @@ pub trait File: Debug + Send + Sync {
     /// Fills `buffer` from `offset` on. Fails if the file ends sooner.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
+    /// The same if that needs no wait for the disk, and otherwise returns false.
+    fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool>;
+
+    /// Hints that these bytes will soon be read, so that the disk can start on them.
+    fn prefetch(&self, _offset: u64, _len: u64) {}
+
+    /// Hints that reading ahead would be wasted.
+    fn expect_random_reads(&self) {}
+
+    /// Hints that these bytes should go to the disk now, and not all at once with the next sync.
+    /// It makes nothing durable.
+    fn start_writeback(&self, _offset: u64, _len: u64) {}
+
     /// Writes all of `bytes` at `offset`. After a failure, some of them may have been written.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 

@@ -2,12 +2,14 @@
 #![allow(clippy::disallowed_methods, reason = "this is where syncs reach the system")]
 
 use std::fs::{self, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise};
+use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::{File, Open, Vfs};
 
@@ -91,6 +93,35 @@ struct RealFile(fs::File);
 impl File for RealFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
+    }
+
+    fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let slices = &mut [IoSliceMut::new(buffer)];
+        match rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) {
+            Ok(read) => Ok(read == buffer.len()),
+            // Some file systems cannot tell. One that lives in memory never has to wait.
+            Err(Errno::OPNOTSUPP) if rustix::fs::fstatfs(&self.0)?.f_type == libc::TMPFS_MAGIC => {
+                self.read_exact_at(buffer, offset).map(|()| true)
+            }
+            // If the failure is real, a read that waits will report it.
+            Err(_) => Ok(false),
+        }
+    }
+
+    fn prefetch(&self, offset: u64, len: u64) {
+        _ = fadvise(&self.0, offset, len.try_into().ok(), Advice::WillNeed);
+    }
+
+    fn expect_random_reads(&self) {
+        _ = fadvise(&self.0, 0, None, Advice::Random);
+    }
+
+    #[expect(unsafe_code, reason = "no library that we use wraps this call")]
+    fn start_writeback(&self, offset: u64, len: u64) {
+        let (file, flags) = (self.0.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+        // SAFETY: the file is open, and the call touches no memory. It does not wait, so it leaves
+        // any error of the disk for the next sync to report.
+        unsafe { libc::sync_file_range(file, offset as _, len as _, flags) };
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -56,7 +56,7 @@ impl Member {
         let recovery =
             Recovery { folder: &folder, config: &self.config, segment_bytes: SEGMENT_BYTES };
         let (checkpoint, writer) = recovery.run(|dir| {
-            engine.open(dir)?;
+            engine.open(dir, abreast_store::hasher(self.hash_secret))?;
             abreast_store::end_of(&*engine, dir, &self.hash_secret).map(|mark| (mark, mark))
         })?;
         Ok(Started { folder, checkpoint, writer })

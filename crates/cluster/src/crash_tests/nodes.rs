@@ -114,7 +114,9 @@ fn recover(
     assert!(end >= *durable, "the log ends at {end}, but {durable} was durable");
     *durable = end;
     let mut keys = BTreeSet::new();
-    let engine = storage(vfs).engine.open_read_only(&node.folder.store())?;
+    let engine = storage(vfs)
+        .engine
+        .open_read_only(&node.folder.store(), abreast_store::hasher(member.hash_secret))?;
     engine.snapshot().keys(ALL_HASHES, &mut |key, _| {
         keys.insert(key.bytes.to_vec());
         ControlFlow::Continue(())

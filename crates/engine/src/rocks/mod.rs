@@ -49,7 +49,7 @@ const STALL_AFTER: u64 = 64;
 pub struct RocksDb;
 
 impl Backend for RocksDb {
-    fn open(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
+    fn open(&self, dir: &Path, _: crate::Hasher) -> Result<Arc<dyn Engine>> {
         let opened = match Rocks::open(dir) {
             Err(Error::NoSpace) => remove_partial_tables(dir).and_then(|()| Rocks::open(dir)),
             opened => opened,
@@ -57,7 +57,7 @@ impl Backend for RocksDb {
         Ok(Arc::new(opened?))
     }
 
-    fn open_read_only(&self, dir: &Path) -> Result<Arc<dyn Engine>> {
+    fn open_read_only(&self, dir: &Path, _: crate::Hasher) -> Result<Arc<dyn Engine>> {
         Ok(Arc::new(Rocks::open_read_only(dir)?))
     }
 }

@@ -70,7 +70,9 @@ fn digest_after(changes: &[(Object, Option<&[u8]>)]) -> Digest {
     let dir = tempfile::tempdir().unwrap();
     replay_with(dir.path(), Strategy::default(), None);
     {
-        let engine = abreast_store::default_backend().open(dir.path()).unwrap();
+        let engine = abreast_store::default_backend()
+            .open(dir.path(), abreast_store::hasher(HashSecret::PUBLIC))
+            .unwrap();
         let ingest = engine.begin(engine.metadata().unwrap().unwrap()).unwrap();
         let key = |bytes| Key { hash: HashSecret::PUBLIC.hash_key(bytes), bytes };
         let mut changes = changes.to_vec();

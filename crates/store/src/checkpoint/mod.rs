@@ -12,6 +12,7 @@
 //! Meanwhile the store serves reads, and backpressure bounds its memory.
 
 mod changes;
+pub(crate) mod compaction;
 pub(crate) mod digest;
 pub(crate) mod metadata;
 mod output;
@@ -37,7 +38,7 @@ use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::output::Output;
 use crate::checkpoint::schedule::{MOST_THREADS, Schedule};
 use crate::checkpoint::thrift::{Thrift, WORTHWHILE_BYTES};
-use crate::key::{SHARDS, shards_of};
+use crate::key::{SHARDS, hasher, shards_of};
 use crate::mvcc::prefix::Prefix;
 use crate::{Error, Event, Shared};
 
@@ -281,14 +282,14 @@ pub fn inspect(
     dir: &Path,
     secret: &HashSecret,
 ) -> Result<(Mark, Digest), Error> {
-    let engine = backend.open_read_only(dir)?;
+    let engine = backend.open_read_only(dir, hasher(*secret))?;
     let mark = Metadata::load(&*engine, secret)?.mark;
     Ok((mark, digest_all(&*engine.snapshot(), secret, &|| Ok(()))?))
 }
 
 /// The end of the exported checkpoint in `dir`. It opens every file, but reads none through.
 pub fn end_of(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<Mark, Error> {
-    Ok(Metadata::load(&*backend.open_read_only(dir)?, secret)?.mark)
+    Ok(Metadata::load(&*backend.open_read_only(dir, hasher(*secret))?, secret)?.mark)
 }
 
 /// Digests every object, for as long as `go_on` allows.

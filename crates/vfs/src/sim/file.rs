@@ -64,6 +64,12 @@ impl File for SimFile {
         Ok(())
     }
 
+    /// Half of all places are never cached, so that callers have to take both paths.
+    fn try_read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let is_cached = offset.count_ones().is_multiple_of(2);
+        if is_cached { self.read_exact_at(buffer, offset).map(|()| true) } else { Ok(false) }
+    }
+
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.assert_aligned(bytes, offset);
         let mut state = self.disk.enter(Access::Change);

@@ -1,16 +1,20 @@
-//! Every engine against the in-memory one, on random checkpoints, lookups, scans and restarts.
+//! Every engine against the in-memory one, on random checkpoints, compactions, lookups, scans and restarts.
+
+mod faults;
+mod space;
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use abreast_engine::{
-    ALL_HASHES, Backend, Bytes, Engine, Found, InMemory, Key, Lookup, RocksDb, Snapshot, Target,
-    hashes_of,
+    ALL_HASHES, Backend, Bytes, Engine, Found, Hasher, InMemory, Key, Lookup, Lsm, Result, RocksDb,
+    Snapshot, Target, hashes_of,
 };
 use abreast_vfs::sim::SimDisk;
 use abreast_view::Direction;
 use rand::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 type OwnedKey = (u64, Vec<u8>);
 
@@ -25,15 +29,31 @@ fn borrowed((hash, bytes): &OwnedKey) -> Key<'_> {
     Key { hash: *hash, bytes }
 }
 
-/// Keys share hashes, lie at the edges of partitions, and have lengths around 255.
+const KEY_COUNT: u8 = 60;
+
+/// Keys share hashes and partitions, and lie at the edges of those.
+fn hash(key: &[u8]) -> u64 {
+    match u64::from(key.first().map_or(0, |first| !first)) {
+        0..3 => ALL_HASHES.end - 1,
+        3..6 => (1 << 63) - 1,
+        number @ 6..30 => (number / 3 - 2) << 60,
+        number => (number % 4) << 60 | number << 50,
+    }
+}
+
+fn hasher() -> Hasher {
+    Arc::new(hash)
+}
+
+/// One is empty, and some have lengths around 255.
+fn key_numbered(number: u8) -> OwnedKey {
+    let len = [1, 9, 254, 255, 256, 20, 2][usize::from(number) % 7];
+    let bytes = vec![!number; if number == 0 { 0 } else { len }];
+    (hash(&bytes), bytes)
+}
+
 fn any_key(rng: &mut StdRng) -> OwnedKey {
-    let number = rng.random_range(0..60_u64);
-    let hash = match number / 3 {
-        0 => ALL_HASHES.end - 1,
-        1 => (1 << 63) - 1,
-        group => (group - 2) << 60 | ((group - 2) / 16) << 20,
-    };
-    (hash, vec![0xff - number as u8 % 2; [0, 1, 9, 254, 255, 256, 20][number as usize % 7]])
+    key_numbered(rng.random_range(0..KEY_COUNT))
 }
 
 /// Some fields are prefixes of others, and some share a long prefix.
@@ -80,37 +100,56 @@ fn any_lookup(rng: &mut StdRng) -> Lookup {
     Lookup::new(borrowed(&any_key(rng)), target)
 }
 
-fn ingest(engine: &dyn Engine, changes: &[Change], round: u8, wipe: bool, commits: bool) {
-    let ingest = engine.begin(vec![round]).unwrap();
+fn ingest(
+    engine: &dyn Engine,
+    changes: &[Change],
+    round: u8,
+    wipe: bool,
+    commits: bool,
+) -> Result<()> {
+    let ingest = engine.begin(vec![round])?;
     for partition in 0..engine.partitions() {
         let hashes = hashes_of(partition, engine.partitions());
-        let mut writer = ingest.writer(partition, wipe).unwrap();
+        let mut writer = ingest.writer(partition, wipe)?;
         for change in changes.iter().filter(|change| hashes.contains(&change.key.0)) {
             let key = borrowed(&change.key);
             if change.clears {
-                writer.clear_members(key).unwrap();
+                writer.clear_members(key)?;
             }
             for (field, value) in &change.objects {
-                writer.put(key, field, value.as_deref()).unwrap();
+                writer.put(key, field, value.as_deref())?;
             }
         }
-        writer.finish(false).unwrap();
+        writer.finish(false)?;
     }
-    if commits {
-        ingest.commit().unwrap();
-    }
+    if commits { ingest.commit() } else { Ok(()) }
 }
 
+fn compact_all(engine: &dyn Engine, is_short_of_room: bool) -> Result<()> {
+    while engine.compact(is_short_of_room, &mut |_| ControlFlow::Continue(()))? {}
+    Ok(())
+}
+
+fn model_engine() -> Arc<dyn Engine> {
+    InMemory::new(SimDisk::new(0).vfs()).open("/model".as_ref(), hasher()).unwrap()
+}
+
+type Contents = Vec<(u64, [Vec<u8>; 3])>;
+
 /// All that a snapshot shows of `hashes`.
-fn contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Vec<(u64, [Vec<u8>; 3])> {
+fn try_contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Result<Contents> {
     let mut found = Vec::new();
     let mut note = |key: Key<'_>, field: &[u8], value: &[u8]| {
         found.push((key.hash, [key.bytes, field, value].map(<[u8]>::to_vec)));
         ControlFlow::Continue(())
     };
-    snapshot.scan(hashes.clone(), &mut note).unwrap();
-    snapshot.keys(hashes, &mut |key, has_members| note(key, &[], &[has_members.into()])).unwrap();
-    found
+    snapshot.scan(hashes.clone(), &mut note)?;
+    snapshot.keys(hashes, &mut |key, has_members| note(key, &[], &[has_members.into()]))?;
+    Ok(found)
+}
+
+fn contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Contents {
+    try_contents(snapshot, hashes).unwrap()
 }
 
 fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
@@ -128,19 +167,25 @@ fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
 fn compare(backend: &dyn Backend, seed: u64) {
     let (rng, folder) = (&mut StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
     let (dir, copy) = (folder.path().join("engine"), folder.path().join("copy"));
-    let model = InMemory::new(SimDisk::new(seed).vfs()).open("/model".as_ref()).unwrap();
-    let mut engine = backend.open(&dir).unwrap();
+    let model = model_engine();
+    let mut engine = backend.open(&dir, hasher()).unwrap();
     for round in 0..40 {
         let (changes, before) = (any_checkpoint(rng), contents(&*model.snapshot(), ALL_HASHES));
         let (wipe, commits) = (rng.random_ratio(1, 30), rng.random_ratio(9, 10));
         let snapshot = engine.snapshot();
-        ingest(&*engine, &changes, round, wipe, commits);
-        ingest(&*model, &changes, round, wipe, commits);
+        let (compacts, is_short) = (rng.random_bool(0.4), rng.random_bool(0.1));
+        std::thread::scope(|scope| {
+            for _ in 0..if compacts { 2 } else { 0 } {
+                scope.spawn(|| compact_all(&*engine, is_short).unwrap());
+            }
+            ingest(&*engine, &changes, round, wipe, commits).unwrap();
+        });
+        ingest(&*model, &changes, round, wipe, commits).unwrap();
         assert!(contents(&*snapshot, ALL_HASHES) == before, "a snapshot changed with seed {seed}");
         drop(snapshot);
         if rng.random_ratio(1, 8) {
             drop(engine);
-            engine = backend.open(&dir).unwrap();
+            engine = backend.open(&dir, hasher()).unwrap();
         }
         assert_eq!(engine.metadata().unwrap(), model.metadata().unwrap());
         let lookups: Vec<_> = (0..100).map(|_| any_lookup(rng)).collect();
@@ -153,7 +198,7 @@ fn compare(backend: &dyn Backend, seed: u64) {
         assert!(slice(&*engine) == slice(&*model), "a scan with seed {seed}");
     }
     engine.export(&copy).unwrap();
-    let copy = backend.open_read_only(&copy).unwrap();
+    let copy = backend.open_read_only(&copy, hasher()).unwrap();
     assert!(contents(&*copy.snapshot(), ALL_HASHES) == contents(&*model.snapshot(), ALL_HASHES));
 }
 
@@ -169,4 +214,9 @@ fn compare_with_many_seeds(backend: &dyn Backend) {
 #[test]
 fn rocksdb_matches_the_model() {
     compare_with_many_seeds(&RocksDb);
+}
+
+#[test]
+fn the_lsm_tree_matches_the_model() {
+    compare_with_many_seeds(&Lsm(abreast_vfs::real()));
 }

@@ -1,0 +1,128 @@
+//! How a block is stored: as a Zstandard frame, with a checksum in place of its magic number.
+//!
+//! Blocks are too small to compress well by themselves, so they share a dictionary that is trained
+//! on a sample of earlier blocks. Each run names its dictionary, and compaction moves it to the newest.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::{self, CParameter, DCtx, DDict};
+
+use crate::{Error, Result};
+
+const LEVEL: i32 = 1;
+const MAGIC: [u8; 4] = zstd_safe::MAGICNUMBER.to_le_bytes();
+const DICTIONARY_BYTES: usize = 32 << 10;
+/// How much a dictionary is trained on. Training takes about a fifth of a second.
+const SAMPLE_BYTES: usize = 3 << 19;
+/// A larger block holds one large value, which needs no dictionary.
+const LARGEST_SAMPLE: usize = 4 << 10;
+
+/// The empty one stands for none.
+pub(super) struct Dictionary {
+    /// The hash of `bytes`.
+    pub(super) id: u64,
+    pub(super) bytes: Vec<u8>,
+    prepared: DDict<'static>,
+}
+
+impl Dictionary {
+    pub(super) fn new(bytes: Vec<u8>) -> Arc<Self> {
+        Arc::new(Self { id: xxh3_64(&bytes), prepared: DDict::create(&bytes), bytes })
+    }
+
+    /// Checks the `stored` block, which it then spoils, and decompresses it into `block`. Returns
+    /// false instead if the block has more than `most_bytes`.
+    pub(super) fn decode(
+        &self,
+        stored: &mut [u8],
+        seed: u64,
+        most_bytes: usize,
+        block: &mut Vec<u8>,
+    ) -> Result<bool> {
+        thread_local!(static CONTEXT: RefCell<DCtx<'static>> = DCtx::create().into());
+        let damaged = || Error::corrupt("a block fails its checksum");
+        let (head, body) = stored.split_first_chunk_mut().ok_or_else(damaged)?;
+        if std::mem::replace(head, MAGIC) != checksum(body, seed) {
+            return Err(damaged());
+        }
+        let size = zstd_safe::get_frame_content_size(stored).ok().flatten().ok_or_else(damaged)?;
+        if size > most_bytes as u64 {
+            return Ok(false);
+        }
+        block.clear();
+        block.reserve(size as usize);
+        CONTEXT
+            .with_borrow_mut(|zstd| zstd.decompress_using_ddict(block, stored, &self.prepared))
+            .map_err(|code| Error::corrupt(zstd_safe::get_error_name(code)))?;
+        Ok(true)
+    }
+}
+
+/// The seed differs for each place in each file, so a block that lands elsewhere fails too.
+fn checksum(body: &[u8], seed: u64) -> [u8; 4] {
+    (xxh3_64_with_seed(body, seed) as u32).to_le_bytes()
+}
+
+pub(super) struct Encoder {
+    zstd: Compressor<'static>,
+    frame: Vec<u8>,
+}
+
+impl Encoder {
+    pub(super) fn new(dictionary: &Dictionary) -> Result<Self> {
+        let mut zstd = Compressor::with_dictionary(LEVEL, &dictionary.bytes)?;
+        zstd.set_parameter(CParameter::DictIdFlag(false))?;
+        Ok(Self { zstd, frame: Vec::new() })
+    }
+
+    /// Appends `block` to `out`, as it is stored.
+    pub(super) fn encode(&mut self, block: &[u8], seed: u64, out: &mut Vec<u8>) -> Result<()> {
+        self.frame.clear();
+        self.frame.reserve(zstd_safe::compress_bound(block.len()));
+        self.zstd.compress_to_buffer(block, &mut self.frame)?;
+        let body = &self.frame[MAGIC.len()..];
+        out.extend_from_slice(&checksum(body, seed));
+        out.extend_from_slice(body);
+        Ok(())
+    }
+}
+
+/// Samples the blocks that checkpoints write, and makes a dictionary whenever it has enough.
+#[derive(Default)]
+pub(super) struct Trainer {
+    /// One block in this many is sampled.
+    stride: AtomicU64,
+    /// The blocks end to end, and their sizes.
+    sample: Mutex<(Vec<u8>, Vec<usize>)>,
+}
+
+impl Trainer {
+    /// The next dictionary will come when about as much again has been written as the store's
+    /// `disk_bytes`. So a new store has one soon, and any store follows a change in its data.
+    pub(super) fn schedule(&self, disk_bytes: u64) {
+        self.stride.store((2 * disk_bytes / SAMPLE_BYTES as u64).clamp(4, 4096), Relaxed);
+    }
+
+    /// `random` decides whether the block is taken.
+    pub(super) fn offer(&self, block: &[u8], random: u64) {
+        if random.is_multiple_of(self.stride.load(Relaxed)) && block.len() <= LARGEST_SAMPLE {
+            let (bytes, sizes) = &mut *self.sample.lock();
+            if bytes.len() < SAMPLE_BYTES {
+                bytes.extend_from_slice(block);
+                sizes.push(block.len());
+            }
+        }
+    }
+
+    /// Training fails on data that has nothing to learn from, and then the old dictionary will do.
+    pub(super) fn train_if_due(&self) -> Option<Arc<Dictionary>> {
+        let full = Some(self.sample.lock()).filter(|sample| sample.0.len() >= SAMPLE_BYTES);
+        let (bytes, sizes) = full.map(|mut sample| std::mem::take(&mut *sample))?;
+        zstd::dict::from_continuous(&bytes, &sizes, DICTIONARY_BYTES).ok().map(Dictionary::new)
+    }
+}

@@ -1,0 +1,147 @@
+//! A run's sparse index, which says in which block an object would be.
+//!
+//! Each block has a *fence*: the hash of its first key. That settles nearly every search. A block
+//! that continues a key's members also has a *separator*: the shortest field that lies above the
+//! block before and not above this one. Neither holds a key or more than a few bytes of a field, so
+//! the index takes the same little memory whatever clients store. Where they cannot settle a
+//! search, because two keys share a hash or fields share a long prefix, the search reads blocks.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+/// A separator that is this long may have been cut.
+const SEPARATOR_BYTES: usize = 24;
+/// How many fences, on average, a search has to look among.
+const FENCES_A_SLOT: usize = 4;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Fence {
+    hash: u64,
+    /// The block's offset, above 16 bits that count its objects.
+    place: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Index {
+    fences: Vec<Fence>,
+    /// Where the last block ends.
+    end: u64,
+    /// For each block whose fence is the hash that the block before ends with: its number, and its
+    /// separator.
+    separators: Vec<(u32, ArrayVec<u8, SEPARATOR_BYTES>)>,
+    /// The hashes that more than one of the run's keys have.
+    collisions: Vec<u64>,
+    /// Divides the partition's hashes evenly into slots, and has the first fence of each.
+    #[serde(skip)]
+    directory: Vec<u32>,
+}
+
+impl Index {
+    /// Notes that the next block starts with `field`, of the same hash as the `previous` field.
+    pub(super) fn push_separator(&mut self, previous: &[u8], field: &[u8]) {
+        let len = (shared_prefix(previous, field) + 1).min(SEPARATOR_BYTES);
+        self.separators.push((self.fences.len() as u32, field.iter().copied().take(len).collect()));
+    }
+
+    pub(super) fn push_collision(&mut self, hash: u64) {
+        self.collisions.push(hash);
+    }
+
+    pub(super) fn push_block(&mut self, hash: u64, objects: u16, size: usize) {
+        self.fences.push(Fence { hash, place: self.end << 16 | u64::from(objects) });
+        self.end += size as u64;
+    }
+
+    /// Makes it ready for searches, once it has been built or read.
+    pub(super) fn prepare(&mut self) {
+        self.fences.shrink_to_fit();
+        self.separators.shrink_to_fit();
+        self.directory = vec![0; self.fences.len() / FENCES_A_SLOT + 2];
+        for at in 0..self.fences.len() {
+            let next = self.slot(self.fences[at].hash) + 1;
+            self.directory[next] += 1;
+        }
+        (1..self.directory.len()).for_each(|at| self.directory[at] += self.directory[at - 1]);
+    }
+
+    fn slot(&self, hash: u64) -> usize {
+        crate::partition_of(hash << super::PARTITIONS.ilog2(), self.directory.len() - 1)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.fences.len()
+    }
+
+    /// Where a block starts in the file, or for the one after the last, where the blocks end.
+    pub(super) fn offset(&self, block: usize) -> u64 {
+        self.fences.get(block).map_or(self.end, |fence| fence.place >> 16)
+    }
+
+    pub(super) fn bytes_in(&self, blocks: Range<usize>) -> u64 {
+        self.offset(blocks.end) - self.offset(blocks.start)
+    }
+
+    pub(super) fn objects_in(&self, block: usize) -> u64 {
+        self.fences[block].place & 0xffff
+    }
+
+    pub(super) fn has_collision(&self, hash: u64) -> bool {
+        self.collisions.binary_search(&hash).is_ok()
+    }
+
+    /// The blocks that could hold a key with `hash`, which lies in the run's partition. Higher hashes
+    /// are in no earlier block than the first of these.
+    pub(super) fn blocks_of(&self, hash: u64) -> Range<usize> {
+        let slot = self.slot(hash);
+        let first = self.directory[slot] as usize;
+        let near = &self.fences[first..self.directory[slot + 1] as usize];
+        let equal = first + near.partition_point(|fence| fence.hash < hash);
+        let end = first + near.partition_point(|fence| fence.hash <= hash);
+        let starts_here = equal < end && self.separators_from(equal).is_none();
+        (if starts_here { equal } else { equal.saturating_sub(1) })..end
+    }
+
+    /// The separators of `block` and all later ones, if it has one.
+    fn separators_from(&self, block: usize) -> Option<&[(u32, ArrayVec<u8, SEPARATOR_BYTES>)]> {
+        let at = self.separators.binary_search_by_key(&block, |(of, _)| *of as usize).ok()?;
+        Some(&self.separators[at..])
+    }
+
+    /// The one of `blocks`, which are [those of](Self::blocks_of) `hash` and not none, that could hold
+    /// `field`. It may ask whether a block starts at or before that object.
+    pub(super) fn locate<E>(
+        &self,
+        blocks: Range<usize>,
+        (hash, field): (u64, &[u8]),
+        mut starts_by: impl FnMut(usize) -> Result<bool, E>,
+    ) -> Result<usize, E> {
+        let Range { start: mut low, end: mut high } = blocks;
+        if high - low == 1 {
+            return Ok(low);
+        }
+        let separators = self.separators_from(low + 1).expect("each further block has one");
+        let has_collision = self.has_collision(hash);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let separator = &separators[middle - blocks.start - 1].1;
+            let is_unclear = has_collision || separator.is_full() && field.starts_with(separator);
+            match if is_unclear { starts_by(middle)? } else { **separator <= *field } {
+                true => low = middle,
+                false => high = middle,
+            }
+        }
+        Ok(low)
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        size_of_val(&self.fences[..])
+            + size_of_val(&self.separators[..])
+            + size_of_val(&self.directory[..])
+    }
+}
+
+pub(super) fn shared_prefix(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}

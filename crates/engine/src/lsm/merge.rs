@@ -1,0 +1,231 @@
+//! Reads several runs in step, key by key, for compactions and for scans of a snapshot.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::block::{self, Entry};
+use super::run::Run;
+use crate::{Hasher, Key, Result};
+
+/// A cursor reads little at first, since most scans are short, and twice as much each time.
+const READ_BYTES: Range<u64> = 2 << 10..256 << 10;
+
+/// Where a cursor stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum At {
+    /// Before the objects of its key.
+    Key,
+    Object,
+    End,
+}
+
+/// Reads one run from front to back.
+struct Cursor<'a> {
+    run: &'a Run,
+    hasher: &'a Hasher,
+    /// What the file holds of some blocks. The first of them is the next to be decoded.
+    stored: Vec<u8>,
+    stored_from: u64,
+    ahead: Range<usize>,
+    read_bytes: u64,
+    block: Vec<u8>,
+    /// Where in `block` the next entry starts.
+    next: usize,
+    at: At,
+    hash: u64,
+    key: Vec<u8>,
+    is_cleared: bool,
+    field: Vec<u8>,
+    value: Option<Range<usize>>,
+}
+
+impl<'a> Cursor<'a> {
+    /// At the first key whose hash is at least `hash`.
+    fn new(run: &'a Run, hasher: &'a Hasher, hash: u64) -> Result<Self> {
+        let first = run.index.blocks_of(hash).start;
+        let (stored, block, key, field) = Default::default();
+        let mut cursor = Self {
+            run,
+            hasher,
+            stored,
+            stored_from: 0,
+            ahead: first..first,
+            read_bytes: READ_BYTES.start,
+            block,
+            next: 0,
+            at: At::End,
+            hash: 0,
+            key,
+            is_cleared: false,
+            field,
+            value: None,
+        };
+        cursor.advance()?;
+        while cursor.at == At::Object || cursor.at == At::Key && cursor.hash < hash {
+            cursor.advance()?;
+        }
+        Ok(cursor)
+    }
+
+    fn key(&self) -> Key<'_> {
+        Key { hash: self.hash, bytes: &self.key }
+    }
+
+    fn next_block(&mut self) -> Result<bool> {
+        let (index, number) = (&self.run.index, self.ahead.start);
+        if number == index.len() {
+            return Ok(false);
+        }
+        if self.ahead.is_empty() {
+            let fits = |end: &usize| index.bytes_in(number..*end) <= self.read_bytes;
+            self.ahead.end =
+                (number + 2..=index.len()).take_while(fits).last().unwrap_or(number + 1);
+            self.stored_from = index.offset(number);
+            // A huge value's buffers are not kept.
+            self.stored.clear();
+            self.stored.shrink_to(READ_BYTES.end as usize);
+            self.stored.resize(index.bytes_in(self.ahead.clone()) as usize, 0);
+            self.run.file.read_exact_at(&mut self.stored, self.stored_from)?;
+            self.read_bytes = READ_BYTES.end.min(2 * self.read_bytes);
+        }
+        let [start, end] =
+            [number, number + 1].map(|at| (index.offset(at) - self.stored_from) as usize);
+        self.block.clear();
+        self.block.shrink_to(READ_BYTES.end as usize);
+        (self.next, self.ahead.start) = (0, number + 1);
+        self.run.decode(number, &mut self.stored[start..end], usize::MAX, &mut self.block)
+    }
+
+    /// Moves to the next object of its key, or else to the next key.
+    fn advance(&mut self) -> Result<()> {
+        loop {
+            let starts_block = self.next == 0;
+            match block::take(&self.block, &mut self.next)? {
+                None if self.next_block()? => continue,
+                None => self.at = At::End,
+                Some(Entry::Object { shared, suffix, value }) => {
+                    block::next_field(&mut self.field, shared, &self.block[suffix]);
+                    (self.at, self.value) = (At::Object, value);
+                }
+                Some(Entry::Key { bytes, is_cleared }) => {
+                    let bytes = &self.block[bytes];
+                    if starts_block && self.at != At::End && *bytes == *self.key {
+                        continue;
+                    }
+                    bytes.clone_into(&mut self.key);
+                    (self.at, self.hash, self.is_cleared) =
+                        (At::Key, (self.hasher)(bytes), is_cleared);
+                }
+            }
+            return Ok(());
+        }
+    }
+
+    /// Moves past its key's objects, and reads none of the blocks that they fill.
+    fn skip_objects(&mut self) -> Result<()> {
+        let index = &self.run.index;
+        if self.at == At::Object && !index.has_collision(self.hash) {
+            let last = index.blocks_of(self.hash).end - 1;
+            if last > self.ahead.start {
+                (self.ahead, self.next) = (last..last, self.block.len());
+            }
+        }
+        while self.at == At::Object {
+            self.advance()?;
+        }
+        Ok(())
+    }
+}
+
+/// The newest version of each object in some runs, tombstones included.
+pub(super) struct Merge<'a> {
+    /// Newest first.
+    cursors: Vec<Cursor<'a>>,
+    hash: u64,
+    key: Vec<u8>,
+    /// The cursors that have the current key.
+    holders: Vec<usize>,
+    /// The first of them that clears it. The members of the later ones do not count.
+    clearer: Option<usize>,
+    /// The cursors that have the object that was returned last.
+    used: Vec<usize>,
+}
+
+impl<'a> Merge<'a> {
+    /// Before the first key whose hash is at least `hash`, which lies in the runs' partition.
+    pub(super) fn new(runs: &'a [Arc<Run>], hasher: &'a Hasher, hash: u64) -> Result<Self> {
+        let cursors =
+            runs.iter().map(|run| Cursor::new(run, hasher, hash)).collect::<Result<_>>()?;
+        let (key, holders, used) = Default::default();
+        Ok(Self { cursors, hash, key, holders, clearer: None, used })
+    }
+
+    pub(super) fn key(&self) -> Key<'_> {
+        Key { hash: self.hash, bytes: &self.key }
+    }
+
+    /// Whether the key's members in any older runs than these are deleted.
+    pub(super) fn is_cleared(&self) -> bool {
+        self.clearer.is_some()
+    }
+
+    /// How much of the runs' files it has passed.
+    pub(super) fn bytes_read(&self) -> u64 {
+        self.cursors.iter().map(|cursor| cursor.run.index.offset(cursor.ahead.start)).sum()
+    }
+
+    /// Moves to the next key, and says whether there is one.
+    pub(super) fn next_key(&mut self) -> Result<bool> {
+        self.advance_used()?;
+        self.holders.iter().try_for_each(|&at| self.cursors[at].skip_objects())?;
+        let waiting = (0..self.cursors.len()).filter(|&at| self.cursors[at].at == At::Key);
+        find_least(waiting, |at| self.cursors[at].key(), &mut self.holders);
+        let Some(&first) = self.holders.first() else { return Ok(false) };
+        self.hash = self.cursors[first].hash;
+        self.key.clone_from(&self.cursors[first].key);
+        self.clearer = self.holders.iter().copied().find(|&at| self.cursors[at].is_cleared);
+        self.holders.iter().try_for_each(|&at| self.cursors[at].advance())?;
+        Ok(true)
+    }
+
+    /// The key with its next field, and that object's value unless it is deleted.
+    pub(super) fn next_object(&mut self) -> Result<Option<Object<'_>>> {
+        self.advance_used()?;
+        for &at in self.holders.iter().filter(|&&at| self.clearer.is_some_and(|by| at > by)) {
+            if !self.cursors[at].field.is_empty() {
+                self.cursors[at].skip_objects()?;
+            }
+        }
+        let waiting = self.holders.iter().copied().filter(|&at| self.cursors[at].at == At::Object);
+        find_least(waiting, |at| &self.cursors[at].field, &mut self.used);
+        let newest = self.used.first().map(|&at| &self.cursors[at]);
+        Ok(newest
+            .map(|it| (self.key(), &it.field[..], it.value.clone().map(|value| &it.block[value]))))
+    }
+
+    fn advance_used(&mut self) -> Result<()> {
+        self.used.drain(..).try_for_each(|at| self.cursors[at].advance())
+    }
+}
+
+pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<&'a [u8]>);
+
+/// Puts all of `places` that have the least `rank` in `least`, in order. There are too few runs for a
+/// heap to be quicker.
+#[inline]
+fn find_least<T: Ord>(
+    places: impl Iterator<Item = usize>,
+    rank: impl Fn(usize) -> T,
+    least: &mut Vec<usize>,
+) {
+    least.clear();
+    for at in places {
+        match least.first().map_or(Ordering::Equal, |&first| rank(at).cmp(&rank(first))) {
+            Ordering::Greater => continue,
+            Ordering::Less => least.clear(),
+            Ordering::Equal => {}
+        }
+        least.push(at);
+    }
+}

@@ -1,0 +1,244 @@
+//! Answers one lookup from a partition's runs.
+//!
+//! The newest run that has an object, or a clear of its key, decides. The filters rule out nearly
+//! all the others, so an object that exists costs one block and one that does not costs none. A scan
+//! merges a key's members from each run that has any.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use abreast_view::Direction;
+
+use super::block::{self, Entry};
+use super::filter::{Filter, Item};
+use super::run::{OnMiss, Run, candidates};
+use crate::{Bytes, Error, Found, Key, Lookup, Members, Result, Target};
+
+/// A search that must not block gives up after this many blocks, as it would on a heap of tombstones.
+const MOST_QUICK_BLOCKS: usize = 128;
+
+/// Why a search has no answer.
+enum Stop {
+    WouldBlock,
+    Failed(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// Returns `None` if it gave up, which it never does with [`OnMiss::Wait`].
+pub(super) fn answer(runs: &[Arc<Run>], lookup: &Lookup, on_miss: OnMiss) -> Result<Option<Found>> {
+    let search = Search { runs, key: lookup.key(), on_miss, blocks_read: 0.into() };
+    let found = match &lookup.target {
+        Target::Object(field) => search.object(field).map(Found::Object),
+        Target::Members { from, direction, limit } => {
+            search.members(from.as_ref(), *direction, *limit).map(Found::Members)
+        }
+    };
+    match found {
+        Ok(found) => Ok(Some(found)),
+        Err(Stop::WouldBlock) => Ok(None),
+        Err(Stop::Failed(error)) => Err(error),
+    }
+}
+
+struct Search<'a> {
+    runs: &'a [Arc<Run>],
+    key: Key<'a>,
+    on_miss: OnMiss,
+    blocks_read: Cell<usize>,
+}
+
+impl Search<'_> {
+    fn read(&self, run: &Run, number: usize) -> Result<Vec<u8>, Stop> {
+        let (mut block, count) = (Vec::new(), self.blocks_read.get());
+        self.blocks_read.set(count + 1);
+        let may_go_on = self.on_miss == OnMiss::Wait || count < MOST_QUICK_BLOCKS;
+        match may_go_on && run.read(number, self.on_miss, &mut block)? {
+            true => Ok(block),
+            false => Err(Stop::WouldBlock),
+        }
+    }
+
+    /// The one of the key's `blocks` that could hold `field`.
+    fn locate(&self, run: &Run, blocks: Range<usize>, field: &[u8]) -> Result<usize, Stop> {
+        run.index.locate(blocks, (self.key.hash, field), |number| {
+            let (block, at) = (self.read(run, number)?, &mut 0);
+            let Some(Entry::Key { bytes, .. }) = block::take(&block, at)? else {
+                return Err(Error::corrupt("a block starts with no key").into());
+            };
+            let first_key = Key { bytes: &block[bytes], ..self.key };
+            let first_field = match block::take(&block, at)? {
+                Some(Entry::Object { suffix, .. }) => &block[suffix],
+                _ => &[],
+            };
+            // A key's first block also stands for the fields below its first.
+            let continues = first_key == self.key && self.ends_with_key(run, number - 1)?;
+            Ok(first_key < self.key
+                || first_key == self.key && (!continues || first_field <= field))
+        })
+    }
+
+    /// Whether a block before the one that starts with the key has it too.
+    fn ends_with_key(&self, run: &Run, number: usize) -> Result<bool, Stop> {
+        Ok(!run.index.has_collision(self.key.hash)
+            || block::find_key(&self.read(run, number)?, self.key.bytes)?.is_some())
+    }
+
+    /// The block of `run` that could hold `field`, or an empty one.
+    fn block_for(&self, run: &Run, field: &[u8]) -> Result<Vec<u8>, Stop> {
+        let blocks = run.index.blocks_of(self.key.hash);
+        if blocks.is_empty() {
+            Ok(Vec::new())
+        } else {
+            self.read(run, self.locate(run, blocks, field)?)
+        }
+    }
+
+    /// The first of `runs` that clears the key's members.
+    fn first_clear(&self, runs: &[Arc<Run>]) -> Result<Option<usize>, Stop> {
+        let may_clear = Filter::test_for(Item::clear(self.key.hash));
+        for (at, run) in runs.iter().enumerate() {
+            if run.about.has_clears
+                && may_clear(&run.filter)
+                && let Some((_, true)) =
+                    block::find_key(&self.block_for(run, &[])?, self.key.bytes)?
+            {
+                return Ok(Some(at));
+            }
+        }
+        Ok(None)
+    }
+
+    fn object(&self, field: &[u8]) -> Result<Option<Vec<u8>>, Stop> {
+        for at in candidates(self.runs, Item::object(self.key.hash, field)) {
+            let (mut block, mut found) = (self.block_for(&self.runs[at], field)?, None);
+            block::each_object(&block, self.key.bytes, |other, value| {
+                found = (other == field).then_some(value);
+                other < field
+            })?;
+            let Some(value) = found else { continue };
+            if value.is_some() && !field.is_empty() && self.first_clear(&self.runs[..at])?.is_some()
+            {
+                return Ok(None);
+            }
+            // In place, since the value may be huge.
+            return Ok(value.map(|value| {
+                block.truncate(value.end);
+                block.drain(..value.start);
+                block
+            }));
+        }
+        Ok(None)
+    }
+
+    fn members(
+        &self,
+        from: Option<&Bytes>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Members, Stop> {
+        let mut members = Members::starting(from, direction);
+        let mut cursors = self.open_cursors(from, direction)?;
+        let comes_first =
+            |a: &[u8], b: &[u8]| if direction == Direction::Forward { a < b } else { a > b };
+        let mut field = Vec::new();
+        loop {
+            // Of equal fields this takes the first, which is the newest.
+            let heads = cursors.iter().filter_map(MemberCursor::head);
+            let Some(next) = heads.reduce(|a, b| if comes_first(b.0, a.0) { b } else { a }) else {
+                return Ok(members);
+            };
+            if next.1.is_some_and(|value| !members.offer((next.0, value), direction, limit)) {
+                return Ok(members);
+            }
+            next.0.clone_into(&mut field);
+            for cursor in &mut cursors {
+                if cursor.head().is_some_and(|(other, _)| other == field) {
+                    cursor.rows.pop();
+                    cursor.refill(self, from, direction)?;
+                }
+            }
+        }
+    }
+
+    /// A cursor for each run that may have members of the key, back to its last clear.
+    fn open_cursors(
+        &self,
+        from: Option<&Bytes>,
+        direction: Direction,
+    ) -> Result<Vec<MemberCursor<'_>>, Stop> {
+        let runs = &self.runs[..self.first_clear(self.runs)?.map_or(self.runs.len(), |at| at + 1)];
+        let (mut cursors, mut is_waiting) = (Vec::new(), false);
+        for run in candidates(runs, Item::members(self.key.hash)).map(|at| &*runs[at]) {
+            let mut blocks = run.index.blocks_of(self.key.hash);
+            if let Some(from) = from.filter(|_| !blocks.is_empty()) {
+                let first = self.locate(run, blocks.clone(), from)?;
+                blocks = match direction {
+                    Direction::Forward => first..blocks.end,
+                    Direction::Backward => blocks.start..first + 1,
+                };
+            }
+            let (block, fields, rows) = Default::default();
+            let mut cursor = MemberCursor { run, blocks, block, fields, rows };
+            match cursor.refill(self, from, direction) {
+                // The other runs' blocks can come from the disk at the same time.
+                Err(Stop::WouldBlock) if self.on_miss == OnMiss::Prefetch => is_waiting = true,
+                outcome => outcome?,
+            }
+            cursors.push(cursor);
+        }
+        if is_waiting { Err(Stop::WouldBlock) } else { Ok(cursors) }
+    }
+}
+
+/// Walks over one key's members in one run, in either direction.
+struct MemberCursor<'a> {
+    run: &'a Run,
+    /// Those that it has yet to read.
+    blocks: Range<usize>,
+    block: Vec<u8>,
+    fields: Vec<u8>,
+    /// What is left of `block`, the next last: where in `fields` a field lies, and its value.
+    rows: Vec<(Range<usize>, Option<Range<usize>>)>,
+}
+
+impl MemberCursor<'_> {
+    fn head(&self) -> Option<(&[u8], Option<&[u8]>)> {
+        let (field, value) = self.rows.last()?.clone();
+        Some((&self.fields[field], value.map(|value| &self.block[value])))
+    }
+
+    /// Reads on until it has a row or has reached the end.
+    fn refill(
+        &mut self,
+        search: &Search<'_>,
+        from: Option<&Bytes>,
+        direction: Direction,
+    ) -> Result<(), Stop> {
+        let is_forward = direction == Direction::Forward;
+        while self.rows.is_empty()
+            && let Some(number) =
+                if is_forward { self.blocks.next() } else { self.blocks.next_back() }
+        {
+            self.block = search.read(self.run, number)?;
+            self.fields.clear();
+            block::each_object(&self.block, search.key.bytes, |field, value| {
+                if !field.is_empty() && from.is_none_or(|from| (field >= &**from) == is_forward) {
+                    let start = self.fields.len();
+                    self.fields.extend_from_slice(field);
+                    self.rows.push((start..self.fields.len(), value));
+                }
+                true
+            })?;
+            if is_forward {
+                self.rows.reverse();
+            }
+        }
+        Ok(())
+    }
+}
