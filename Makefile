@@ -1,4 +1,4 @@
-# Everything is built in the release profile, so that RocksDB is compiled once.
+# Everything is built in the release profile, so that the tests run the code as it is shipped.
 
 .PHONY: up test lint build tools test-tools
 
@@ -15,10 +15,10 @@ lint: tools
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 
-# To compile RocksDB and etcd's client, and redis-cli to try the cluster with.
+# To compile the C libraries and etcd's client, and redis-cli to try the cluster with.
 tools:
 	@command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
-	@scripts/install-packages.sh g++ libclang-dev protobuf-compiler redis-tools
+	@scripts/install-packages.sh build-essential protobuf-compiler redis-tools
 
 # The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
 # Debian starts a service for each of the first two. The tests start their own, and need neither.

@@ -52,8 +52,7 @@ impl Room {
         };
         let mut is_at_work = store.is_out_of_space();
         if room.is_short() {
-            // The folder may be gone, while another store takes this one's place.
-            let written = store.passing_bytes().unwrap_or(0);
+            let written = store.passing_bytes();
             (room, is_at_work) =
                 (room.compacting(written.min(compaction)), is_at_work || written > 0);
         }

@@ -12,19 +12,16 @@ mod error;
 mod lookup;
 mod lsm;
 mod memory;
-mod rocks;
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use error::{Error, Result};
 pub use lookup::{Bytes, FieldRange, Found, Key, Lookup, Members, Target};
 pub use lsm::Lsm;
 pub use memory::{InMemory, Operation};
-pub use rocks::RocksDb;
 
 /// No key may have this hash, so that a half-open range can cover every key.
 pub const RESERVED_HASH: u64 = u64::MAX;
@@ -60,7 +57,7 @@ pub trait Backend: std::fmt::Debug + Send + Sync {
 pub type Completion = Box<dyn FnOnce(Vec<Lookup>, Result<Vec<Found>>) + Send>;
 
 /// An open engine. Any number of threads may read it, while one at a time ingests.
-pub trait Engine: Maintenance + Send + Sync {
+pub trait Engine: Send + Sync {
     /// How many equal ranges the hashes are divided into. See [`hashes_of`].
     fn partitions(&self) -> usize;
 
@@ -88,6 +85,10 @@ pub trait Engine: Maintenance + Send + Sync {
     /// a file of that name in a later export from this engine has the same bytes.
     fn export(&self, dir: &Path) -> Result<BTreeSet<String>>;
 
+    /// Does one compaction, if one is due, and says whether one was. Several threads may call it at
+    /// once, and one should every now and then, since it also deletes the files that are not needed.
+    fn compact(&self, is_short_of_room: bool, pacer: &mut Pacer<'_>) -> Result<bool>;
+
     /// Sizes, for operators and for the memory budget. It may visit every file's entry.
     fn stats(&self) -> Stats;
 }
@@ -97,9 +98,6 @@ pub trait Ingest: Sync {
     /// Starts the changes to one partition, after deleting all of it if `wipe` is set. Each
     /// partition must be started and finished exactly once.
     fn writer(&self, partition: usize, wipe: bool) -> Result<Box<dyn Writer + '_>>;
-
-    /// The size of the partitions that have been finished.
-    fn bytes(&self) -> u64;
 
     /// Makes all of the checkpoint durable and visible or, after a crash, either all or none.
     /// While it runs, a lookup may see each partition as of either checkpoint.
@@ -115,13 +113,8 @@ pub trait Writer {
     /// Sets an object, or deletes it.
     fn put(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) -> Result<()>;
 
-    /// Keeps the file from running ahead of the disk, where the log's syncs would queue behind it.
-    fn share_disk(&mut self) -> Result<()> {
-        Ok(())
-    }
-
-    /// Ends the partition. `will_be_read` asks for it to be left in the page cache.
-    fn finish(self: Box<Self>, will_be_read: bool) -> Result<()>;
+    /// Ends the partition.
+    fn finish(self: Box<Self>) -> Result<()>;
 }
 
 /// Is given a key, a field and a value, and says whether to go on.
@@ -141,48 +134,6 @@ pub trait Snapshot: Send + Sync {
 /// Is told how many more bytes a compaction has read. It may sleep, and says whether to go on.
 pub type Pacer<'a> = dyn FnMut(u64) -> ControlFlow<()> + 'a;
 
-/// How the store steers an engine's compaction. An engine that does none needs none of this.
-pub trait Maintenance {
-    /// Does one compaction, if one is due, and says whether one was. Several threads may call it at
-    /// once, and one should every now and then, since it also deletes the files that are not needed.
-    fn compact(&self, _is_short_of_room: bool, _pacer: &mut Pacer<'_>) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Lets compaction keep up with a checkpoint of `bytes` in every `interval`.
-    fn pace_compaction(&self, _bytes: u64, _interval: Duration) {}
-
-    /// Has the engine spare the disk's operations, rather than spare the log's syncs a wait.
-    fn set_thrifty(&self, _thrifty: bool) -> Result<()> {
-        Ok(())
-    }
-
-    /// Has the engine leave the disk alone for a moment, since a sync of the log was slow.
-    fn make_way_for_log(&self) {}
-
-    /// Whether compaction is so far behind that the next checkpoint should wait: a write stall.
-    /// Fails if a compaction has, for any reason but a full disk.
-    fn is_overloaded(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether compaction has found the disk full of late. It tries again by itself.
-    fn is_out_of_space(&self) -> bool {
-        false
-    }
-
-    /// Frees what has been deleted from a partition, unless the disk fills meanwhile.
-    fn reclaim(&self, _partition: usize) {}
-
-    /// Abandons the [`reclaim`](Self::reclaim) that may be under way, and allows no more.
-    fn stop_reclaiming(&self) {}
-
-    /// The size of the files that compactions are writing, or have replaced and not yet deleted.
-    fn compaction_bytes(&self) -> Result<u64> {
-        Ok(0)
-    }
-}
-
 /// An engine's sizes, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
@@ -192,4 +143,8 @@ pub struct Stats {
     pub memory_bytes: u64,
     /// The part of `disk_bytes` that has yet to be compacted.
     pub compaction_debt_bytes: u64,
+    /// What the compactions under way have written so far, beyond `disk_bytes`.
+    pub compaction_output_bytes: u64,
+    /// Compaction is so far behind that the next checkpoint should wait: a write stall.
+    pub is_stalled: bool,
 }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Backend, Completion, Engine, Error, Found, Hasher, Ingest, Key, KeyVisitor, Lookup,
-    Maintenance, Members, ObjectVisitor, Result, Snapshot, Stats, Target, Writer, hashes_of,
+    Backend, Completion, Engine, Error, Found, Hasher, Ingest, Key, KeyVisitor, Lookup, Members,
+    ObjectVisitor, Pacer, Result, Snapshot, Stats, Target, Writer, hashes_of,
 };
 
 const FILE: &str = "objects";
@@ -132,8 +132,6 @@ impl MapEngine {
     }
 }
 
-impl Maintenance for MapEngine {}
-
 impl Engine for MapEngine {
     fn partitions(&self) -> usize {
         PARTITIONS
@@ -188,6 +186,10 @@ impl Engine for MapEngine {
         Ok(BTreeSet::new())
     }
 
+    fn compact(&self, _: bool, _: &mut Pacer<'_>) -> Result<bool> {
+        Ok(false)
+    }
+
     fn stats(&self) -> Stats {
         Stats { disk_bytes: self.backend.vfs.size(&self.path).unwrap_or(0), ..Stats::default() }
     }
@@ -227,10 +229,6 @@ impl Ingest for MapIngest<'_> {
             self.next.lock().keys.retain(|(hash, ..), _| !hashes.contains(hash));
         }
         Ok(Box::new(MapWriter { ingest: self, hashes, last: None }))
-    }
-
-    fn bytes(&self) -> u64 {
-        0
     }
 
     fn commit(&self) -> Result<()> {
@@ -279,7 +277,7 @@ impl Writer for MapWriter<'_> {
         Ok(())
     }
 
-    fn finish(self: Box<Self>, _: bool) -> Result<()> {
+    fn finish(self: Box<Self>) -> Result<()> {
         self.ingest.engine.backend.attempt(Operation::Write)
     }
 }

@@ -16,6 +16,7 @@
 
 mod cache;
 mod checkpoint;
+mod governor;
 mod key;
 mod mvcc;
 mod options;
@@ -41,6 +42,7 @@ pub use cache::misses::{Answers, Misses};
 pub use cache::reader::Pace;
 pub use checkpoint::digest::Digest;
 pub use checkpoint::{end_of, inspect};
+pub use governor::{Backlog, Bucket};
 pub use key::hasher;
 pub use mvcc::install::Change;
 pub use mvcc::upcoming::Upcoming;
@@ -55,7 +57,7 @@ use crate::checkpoint::metadata::Metadata;
 
 /// The engine that nodes run on.
 pub fn default_backend() -> Arc<dyn Backend> {
-    Arc::new(abreast_engine::RocksDb)
+    Arc::new(abreast_engine::Lsm(abreast_vfs::real()))
 }
 
 /// With this many checkpoints due, they no longer make way for clients.
@@ -75,16 +77,14 @@ pub trait Versioned: View {
 /// One node's objects.
 pub struct Store {
     shared: Arc<Shared>,
-    options: Options,
     /// Taken on closing, which ends the checkpoint thread.
     checkpoints: Mutex<Option<Sender<checkpoint::Request>>>,
-    /// The same, for the thread that frees room.
-    shortages: Mutex<Option<Sender<bool>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 /// What the store's users and its background threads share.
 struct Shared {
+    options: Options,
     memory: mvcc::memory::Memory,
     /// What `memory` and the engine's indexes may hold together.
     budget: u64,
@@ -114,6 +114,10 @@ struct Shared {
     compaction_is_out_of_space: [AtomicBool; checkpoint::compaction::THREADS],
     /// As its owner last said.
     is_short_of_room: AtomicBool,
+    governor: Mutex<governor::Governor>,
+    /// The governor's times count from this.
+    opened: Instant,
+    compaction_bucket: Mutex<Bucket>,
     /// Memory is well over its budget, and the evictor is at work on it.
     overfull: AtomicBool,
     fills: CachePadded<AtomicU64>,
@@ -144,6 +148,7 @@ impl Store {
         let mark = Metadata::load(&*engine, &options.hash_secret)?.mark;
         let budget = options.budget(mark.position);
         let shared = Arc::new(Shared {
+            options,
             memory: mvcc::memory::Memory::new(mark.position, options),
             budget,
             room: budget.into(),
@@ -161,6 +166,9 @@ impl Store {
             is_out_of_space: false.into(),
             compaction_is_out_of_space: Default::default(),
             is_short_of_room: false.into(),
+            governor: Mutex::default(),
+            opened: Instant::now(),
+            compaction_bucket: Mutex::default(),
             overfull: false.into(),
             fills: CachePadded::default(),
             evictions: CachePadded::default(),
@@ -171,10 +179,7 @@ impl Store {
         // Bounded by those who heed `is_congested`.
         let (checkpoints, requests) = crossbeam_channel::unbounded();
         let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
-        // A report that nobody is waiting for is dropped, so none is stale.
-        let (shortages, reports) = crossbeam_channel::bounded(0);
-        let store =
-            Self { shared, options, checkpoints, shortages: Some(shortages).into(), threads };
+        let store = Self { shared, checkpoints, threads };
         let indexes = engine.clone();
         store.spawn("evict", move |shared| cache::evict::run(shared, &*indexes, options))?;
         for thread in 0..checkpoint::compaction::THREADS {
@@ -183,11 +188,6 @@ impl Store {
                 checkpoint::compaction::run(shared, &*engine, thread)
             })?;
         }
-        let tables = engine.clone();
-        store.spawn("reclaim", move |_| {
-            checkpoint::reclaim::run(&*tables, &reports);
-            Ok(())
-        })?;
         store.spawn("checkpoint", move |shared| {
             checkpoint::run(shared, &*engine, &requests);
             Ok(())
@@ -255,7 +255,12 @@ impl Store {
 
     /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.
     pub fn make_way_for_log(&self) {
-        self.shared.engine.load().iter().for_each(|engine| engine.make_way_for_log());
+        self.shared.governor.lock().note_slow_sync(self.shared.opened.elapsed());
+    }
+
+    /// How long background work that reads or writes the disk should wait before its next `bytes`.
+    pub fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {
+        self.shared.delay(bucket, backlog, bytes)
     }
 
     /// A view of the readable prefix.
@@ -325,7 +330,6 @@ impl Store {
             let _ = checkpoints.send(checkpoint::Request {
                 prefix,
                 point: batch.point,
-                made: Instant::now(),
                 published_bytes,
             });
         }
@@ -365,7 +369,7 @@ impl Store {
     /// write less in all, but pin more memory and make a start longer. So they shrink as the
     /// engine's indexes leave less.
     pub fn checkpoint_bytes(&self) -> u64 {
-        self.options.checkpoint_bytes(self.shared.room.load(Ordering::Relaxed), self.shared.budget)
+        self.shared.checkpoint_bytes()
     }
 
     /// About the most disk that one of the engine's merges needs while it runs.
@@ -374,9 +378,13 @@ impl Store {
         engine.as_ref().map_or(0, |engine| engine.stats().disk_bytes / engine.partitions() as u64)
     }
 
-    /// The disk that merges take at present, beyond what the data does. It reads the folder.
-    pub fn passing_bytes(&self) -> Result<u64, Error> {
-        self.shared.engine.load_full().map_or(Ok(0), |engine| Ok(engine.compaction_bytes()?))
+    /// The disk that compactions take at present, beyond what the data does.
+    pub fn passing_bytes(&self) -> u64 {
+        self.shared
+            .engine
+            .load()
+            .as_ref()
+            .map_or(0, |engine| engine.stats().compaction_output_bytes)
     }
 
     /// Whether a checkpoint or a compaction has found the disk full, and is trying again.
@@ -387,14 +395,12 @@ impl Store {
                 .compaction_is_out_of_space
                 .iter()
                 .any(|flag| flag.load(Ordering::Relaxed))
-            || self.shared.engine.load().as_ref().is_some_and(|engine| engine.is_out_of_space())
     }
 
     /// Tells the store whether its disk is short of room, as its owner should several times a
     /// second. If it is, the store frees what has been deleted, in the background.
     pub fn note_shortage(&self, is_short: bool) {
         self.shared.is_short_of_room.store(is_short, Ordering::Relaxed);
-        self.shortages.lock().iter().for_each(|reports| _ = reports.try_send(is_short));
     }
 
     /// Figures for operators.
@@ -426,8 +432,6 @@ impl Store {
     pub fn close(&self) {
         self.shared.closed.store(true, Ordering::Relaxed);
         self.checkpoints.lock().take();
-        self.shortages.lock().take();
-        self.shared.engine.load().iter().for_each(|engine| engine.stop_reclaiming());
         let current = std::thread::current().id();
         for thread in self.threads.lock().drain(..).filter(|t| t.thread().id() != current) {
             thread.join().expect("one of the store's threads panicked");
@@ -455,6 +459,24 @@ impl std::fmt::Debug for Store {
 impl Shared {
     fn check_open(&self) -> Result<(), Error> {
         if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    fn checkpoint_bytes(&self) -> u64 {
+        self.options.checkpoint_bytes(self.room.load(Ordering::Relaxed), self.budget)
+    }
+
+    fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {
+        let (mut governor, now) = (self.governor.lock(), self.opened.elapsed());
+        governor.note_log(now, self.published_bytes.load(Ordering::Relaxed));
+        governor.delay(now, bucket, backlog, bytes)
+    }
+
+    /// Waits until the governor allows `bytes` more of `backlog`.
+    fn pace(&self, bucket: &Mutex<Bucket>, backlog: Backlog, bytes: u64) -> Result<(), Error> {
+        /// Shorter waits are put off until they add up.
+        const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
+        let delay = self.delay(&mut bucket.lock(), backlog, bytes);
+        if delay < SHORTEST_SLEEP { self.check_open() } else { self.pause(delay) }
     }
 
     fn is_piled_up(&self) -> bool {

@@ -62,7 +62,7 @@ fn a_table_is_written_for_no_less_than_two_mebibytes_of_log() {
         let dir = tempfile::tempdir().unwrap();
         let (checkpoints, memory) = pile_up(dir.path(), mebibytes * 1024, 1010);
         let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
-        let tables = files.filter(|path| path.extension().is_some_and(|end| end == "sst")).count();
+        let tables = files.filter(|path| path.extension().is_some_and(|end| end == "run")).count();
         let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
         // The first checkpoint has one table, which holds only its position.
         assert!(log_bytes / (tables - 1) >= 2 * MEBIBYTE, "{tables} for {log_bytes} bytes");

@@ -34,7 +34,7 @@ fn damage_that_is_met_only_after_the_start() {
     let (cluster, backup) = cluster_with_a_stopped_backup();
     let files = fs::read_dir(cluster.node_dir(backup).join("store")).unwrap();
     let tables = files.map(|entry| entry.unwrap().path());
-    for table in tables.filter(|path| path.extension().is_some_and(|end| end == "sst")) {
+    for table in tables.filter(|path| path.extension().is_some_and(|end| end == "run")) {
         let mut bytes = fs::read(&table).unwrap();
         if bytes.len() > 50_000 {
             bytes[100] ^= 1;

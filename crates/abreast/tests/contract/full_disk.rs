@@ -108,7 +108,7 @@ fn nodes_with_no_reserve_left_wait_for_room_and_lose_nothing() {
     // A reserve grows back only while much is free.
     fill(&disk);
     (0..3).for_each(|node| fs::remove_file(cluster.node_dir(node).join("reserve")).unwrap());
-    let partial = cluster.node_dir(stopped).join("store/999999.sst");
+    let partial = cluster.node_dir(stopped).join("store/999999.run");
     fs::write(&partial, [7; 4096]).unwrap();
     fill(&disk);
 

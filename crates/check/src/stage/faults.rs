@@ -306,7 +306,7 @@ impl Scene<'_> {
         let (disk, start) = (self.cluster.disk(node), Instant::now());
         let before = disk::files(&disk);
         let is_new_table = |path: &std::path::PathBuf| {
-            path.extension().is_some_and(|kind| kind == "sst") && !before.contains(path)
+            path.extension().is_some_and(|kind| kind == "run") && !before.contains(path)
         };
         while !disk::files(&disk).iter().any(is_new_table) {
             if start.elapsed() > Duration::from_secs(10) {

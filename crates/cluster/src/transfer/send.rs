@@ -1,4 +1,4 @@
-//! The sending end, and its pace.
+//! The sending end.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,38 +8,37 @@ use std::time::Duration;
 
 use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
-use abreast_store::{Export, Store};
+use abreast_store::{Backlog, Bucket, Export, Store};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
-use crate::clock;
 use crate::link::{Link, Purpose};
 use crate::peers::Contact;
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-/// Keeps a transfer from taking the disk and the network that the primary's writes need.
-#[derive(Debug)]
-struct Pace {
-    /// In bytes a second.
-    rate: u64,
-    total: u64,
-    sent: u64,
+/// One round of a transfer, which must not take the disk and the network that writes need.
+struct Round<'a> {
+    store: &'a Store,
+    mark: Mark,
+    unsent_bytes: u64,
     room_for_log: u64,
+    bucket: Bucket,
 }
 
-impl Pace {
-    /// How long the next `bytes` should take, with `log_bytes` of log behind the checkpoint so far.
-    ///
-    /// If that log outgrew its room, the transfer would need another round. So it goes at
-    /// full speed whenever it would not otherwise end with half of the room to spare.
-    fn allot(&mut self, bytes: u64, log_bytes: u64) -> Duration {
-        self.sent += bytes;
-        let done = self.sent as f64 / self.total as f64;
-        let used = log_bytes as f64 / self.room_for_log as f64;
-        // The first tenth is for the log that was already there.
-        let is_on_course = used < 0.1 + 0.4 * done;
-        Duration::from_secs_f64(if is_on_course { bytes as f64 / self.rate as f64 } else { 0.0 })
+impl Round<'_> {
+    /// How long to wait before the next `bytes`. If the log behind the checkpoint outgrew its room,
+    /// the transfer would need another round. So it should end with half of that room to spare.
+    fn delay(&mut self, shared: &Shared, bytes: u64) -> Duration {
+        let log_bytes = shared.tail.log.bytes_after(self.mark.position);
+        let backlog = Backlog {
+            bytes: self.unsent_bytes,
+            slack_bytes: (self.room_for_log / 2).saturating_sub(log_bytes),
+            patience: Duration::MAX,
+            least_rate: shared.options.tuning.rebuild_rate,
+        };
+        self.unsent_bytes -= bytes;
+        self.store.delay(&mut self.bucket, backlog, bytes)
     }
 }
 
@@ -106,15 +105,15 @@ async fn send_round(
         }
     }
     let sizes = new.iter().map(|name| vfs.size(&dir.join(name)));
-    let (rate, total) = (shared.options.tuning.rebuild_rate, sizes.sum::<io::Result<u64>>()?);
+    let total = sizes.sum::<io::Result<u64>>()?;
     link.sender.send(&Part::Begin(mark.position, total)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let mut pace = Pace { rate, total, sent: 0, room_for_log: shared.room_for_log() };
+    let (room_for_log, bucket) = (shared.room_for_log(), Bucket::default());
+    let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket };
     for name in new {
         let path = dir.join(&name);
-        send_file(shared, link, (&path, name), mark, &mut pace).await?;
-        // Now it need take no room once the store has merged it away. No sooner: the store cuts
-        // pieces off such a file, even an open one, unless it has another name.
+        send_file(shared, link, (&path, name), &mut round).await?;
+        // Now it need take no room once the store has compacted it away.
         vfs.remove_file(&path)?;
     }
     link.sender.send(&Part::End(mark)).await?;
@@ -125,8 +124,7 @@ async fn send_file(
     shared: &Shared,
     link: &mut Link,
     (path, name): (&Path, String),
-    mark: Mark,
-    pace: &mut Pace,
+    round: &mut Round<'_>,
 ) -> io::Result<()> {
     let file = shared.folder.vfs().open(path, Open::Read)?;
     let size = file.size()?;
@@ -134,14 +132,12 @@ async fn send_file(
     let mut chunk = vec![0; CHUNK_SIZE.min(size) as usize];
     for offset in (0..size).step_by(CHUNK_SIZE as usize) {
         let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
-        let began = clock::now();
-        file.read_exact_at(chunk, offset)?;
-        link.sender.send_data(chunk).await?;
-        let allotted = pace.allot(chunk.len() as u64, shared.tail.log.bytes_after(mark.position));
         // With no lease there are no writes to spare, and they may be waiting for this.
         if shared.driver.lock().machine.primary() == Some(shared.name) {
-            tokio::time::sleep(allotted.saturating_sub(clock::now() - began)).await;
+            tokio::time::sleep(round.delay(shared, chunk.len() as u64)).await;
         }
+        file.read_exact_at(chunk, offset)?;
+        link.sender.send_data(chunk).await?;
     }
     Ok(())
 }
@@ -157,24 +153,4 @@ fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
         shared.fail(error.into());
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Seconds that 100 GB take at 100 MB/s, on a link ten times as fast, with 64 GB for the log.
-    fn seconds_taken(log_rate: f64) -> f64 {
-        let (rate, total) = (100_000_000, 100_000_000_000);
-        let mut pace = Pace { rate, total, sent: 0, room_for_log: 64_000_000_000 };
-        (0..100_000).fold(0.0, |seconds, _| {
-            seconds + pace.allot(1_000_000, (seconds * log_rate) as u64).as_secs_f64().max(0.001)
-        })
-    }
-
-    #[test]
-    fn a_transfer_keeps_to_its_rate_unless_the_log_would_outgrow_its_room() {
-        assert_eq!(seconds_taken(10e6).round(), 1000.0);
-        assert_eq!((seconds_taken(100e6) * 100e6 / 1e9).round(), 32.0);
-    }
 }

@@ -67,7 +67,7 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     eventually(|| (cluster.node(primary).status().log_bytes < 512 << 10).then_some(()));
     let files = fs::read_dir(cluster.dir(primary).join("store")).unwrap();
     let tables = files.map(|entry| entry.unwrap().path());
-    let tables = tables.filter(|path| path.extension().is_some_and(|end| end == "sst"));
+    let tables = tables.filter(|path| path.extension().is_some_and(|end| end == "run"));
     let largest = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     File::options().write(true).open(largest).unwrap().write_all(b"rot").unwrap();
 

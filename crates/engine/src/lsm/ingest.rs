@@ -43,10 +43,6 @@ impl Ingest for Checkpoint<'_> {
         Ok(Box::new(PartitionWriter { checkpoint: self, partition, wipe, writer, older, garbage }))
     }
 
-    fn bytes(&self) -> u64 {
-        self.finished.lock().iter().flat_map(|change| &change.run).map(|run| run.about.size).sum()
-    }
-
     fn commit(&self) -> Result<()> {
         let (tree, mut changes) = (self.tree, self.finished.lock());
         assert_eq!(changes.len(), PARTITIONS, "every partition was finished");
@@ -130,7 +126,7 @@ impl Writer for PartitionWriter<'_, '_> {
         self.writer.put((key, field, item), value)
     }
 
-    fn finish(self: Box<Self>, _: bool) -> Result<()> {
+    fn finish(self: Box<Self>) -> Result<()> {
         let Self { checkpoint, partition, wipe, writer, older, garbage } = *self;
         let (run, draft) = writer.finish(checkpoint.number)?.unzip();
         let garbage = older.iter().map(|run| run.about.checkpoint).zip(garbage).collect();

@@ -54,8 +54,8 @@ use self::manifest::Manifest;
 use self::merge::Merge;
 use self::run::{OnMiss, Run, Runs};
 use crate::{
-    Backend, Completion, Engine, Error, Found, Hasher, Ingest, KeyVisitor, Lookup, Maintenance,
-    ObjectVisitor, Pacer, Result, Snapshot, Stats, hashes_of, partition_of,
+    Backend, Completion, Engine, Error, Found, Hasher, Ingest, KeyVisitor, Lookup, ObjectVisitor,
+    Pacer, Result, Snapshot, Stats, hashes_of, partition_of,
 };
 
 /// A compaction needs spare room for one partition, and a checkpoint costs a sync for each.
@@ -251,9 +251,13 @@ impl Engine for Tree {
     }
 
     fn stats(&self) -> Stats {
-        let mut stats =
-            Stats { compaction_debt_bytes: self.unread_bytes.load(Relaxed), ..Stats::default() };
+        let mut stats = Stats {
+            compaction_debt_bytes: self.unread_bytes.load(Relaxed),
+            compaction_output_bytes: self.output_bytes.load(Relaxed),
+            ..Stats::default()
+        };
         for (partition, runs) in self.current().iter().enumerate() {
+            stats.is_stalled |= runs.len() >= STALL_AT_RUNS;
             let due = compaction::due(partition, runs, false).unwrap_or(0);
             for (at, run) in runs.iter().enumerate() {
                 stats.disk_bytes += run.about.size;
@@ -263,9 +267,7 @@ impl Engine for Tree {
         }
         stats
     }
-}
 
-impl Maintenance for Tree {
     fn compact(&self, is_short_of_room: bool, pacer: &mut Pacer<'_>) -> Result<bool> {
         if let Some(dictionary) = self.trainer.train_if_due() {
             self.dictionary.store(dictionary);
@@ -277,14 +279,6 @@ impl Maintenance for Tree {
         let may_put_off = was_due && outcome.is_ok() && !is_short_of_room;
         self.delete_replaced(if may_put_off { WORTH_SAVING_BYTES } else { 0 })?;
         outcome.map(|()| was_due)
-    }
-
-    fn is_overloaded(&self) -> Result<bool> {
-        Ok(self.partitions.iter().any(|runs| runs.load().len() >= STALL_AT_RUNS))
-    }
-
-    fn compaction_bytes(&self) -> Result<u64> {
-        Ok(self.output_bytes.load(Relaxed))
     }
 }
 

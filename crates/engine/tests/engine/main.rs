@@ -8,7 +8,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use abreast_engine::{
-    ALL_HASHES, Backend, Bytes, Engine, Found, Hasher, InMemory, Key, Lookup, Lsm, Result, RocksDb,
+    ALL_HASHES, Backend, Bytes, Engine, Found, Hasher, InMemory, Key, Lookup, Lsm, Result,
     Snapshot, Target, hashes_of,
 };
 use abreast_vfs::sim::SimDisk;
@@ -120,7 +120,7 @@ fn ingest(
                 writer.put(key, field, value.as_deref())?;
             }
         }
-        writer.finish(false)?;
+        writer.finish()?;
     }
     if commits { ingest.commit() } else { Ok(()) }
 }
@@ -209,11 +209,6 @@ fn compare_with_many_seeds(backend: &dyn Backend) {
             scope.spawn(move || (first..seeds).step_by(8).for_each(|seed| compare(backend, seed)));
         }
     });
-}
-
-#[test]
-fn rocksdb_matches_the_model() {
-    compare_with_many_seeds(&RocksDb);
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn digest_after(changes: &[(Object, Option<&[u8]>)]) -> Digest {
                     writer.put(key(bytes), field, value).unwrap();
                 }
             }
-            writer.finish(false).unwrap();
+            writer.finish().unwrap();
         }
         ingest.commit().unwrap();
     }

@@ -5,7 +5,7 @@
 //! engine takes in one atomic step together with the position. They are digested on the way, so
 //! the digest that nodes compare is of what memory held and what the disk now holds.
 //!
-//! A set of files costs some forty syncs, however small. So small checkpoints that have piled up
+//! A set of files costs some thirty syncs, however small. So small checkpoints that have piled up
 //! share one set. Each is still copied and digested by itself, as it is on every other node.
 //!
 //! A checkpoint that finds the disk full deletes its files and starts again, for as long as it takes.
@@ -16,8 +16,6 @@ pub(crate) mod compaction;
 pub(crate) mod digest;
 pub(crate) mod metadata;
 mod output;
-pub(crate) mod reclaim;
-mod schedule;
 mod scrub;
 pub(crate) mod thrift;
 
@@ -31,28 +29,33 @@ use abreast_engine::{Backend, Engine, Ingest, Snapshot, hashes_of};
 use abreast_log::{Mark, Point, Position};
 use abreast_view::HashSecret;
 use crossbeam_channel::Receiver;
+use parking_lot::Mutex;
 
 use crate::checkpoint::changes::{Changes, Span};
 use crate::checkpoint::digest::Digest;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::output::Output;
-use crate::checkpoint::schedule::{MOST_THREADS, Schedule};
 use crate::checkpoint::thrift::{Thrift, WORTHWHILE_BYTES};
 use crate::key::{SHARDS, hasher, shards_of};
 use crate::mvcc::prefix::Prefix;
-use crate::{Error, Event, Shared};
+use crate::{Backlog, Bucket, Error, Event, Shared};
 
 /// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// The pause before a step that found the disk full is tried again.
 const NO_SPACE_PAUSE: Duration = Duration::from_millis(250);
+/// How many threads write one checkpoint. Unless it is urgent, most of them are waiting for their turn.
+const THREADS: usize = 8;
+/// What checkpoints and compactions tell the governor, for when little log arrives. No disk minds
+/// that many bytes a second.
+const PATIENCE: Duration = Duration::from_secs(30);
+const LEAST_RATE: u64 = 16 << 20;
 const VERIFY_THREADS: usize = 4;
 
 /// A checkpoint that the log has asked for.
 pub(crate) struct Request {
     pub(crate) prefix: Arc<Prefix>,
     pub(crate) point: Point,
-    pub(crate) made: Instant,
     /// The size of all that the store had published by then.
     pub(crate) published_bytes: u64,
 }
@@ -87,19 +90,16 @@ fn take_all(
     requests: &Receiver<Request>,
     scan: impl Fn(Point, Mark),
 ) -> Result<(), Error> {
-    let (mut last_made, mut thrift) = (Instant::now(), Thrift::default());
+    let mut thrift = Thrift::default();
     for first in requests {
-        engine.set_thrifty(thrift.wait_for_company(store)?)?;
+        thrift.wait_for_company(store)?;
         let group = gather(store, first, requests);
-        let Request { point, made, .. } = group[group.len() - 1];
-        let interval = made - std::mem::replace(&mut last_made, made);
-        let set = Set::new(store, &group, interval);
+        let (point, set) = (group[group.len() - 1].point, Set::new(store, &group));
         let (ingest, digests) = retry_if_full(store, || {
             let ingest = engine.begin(Metadata::new(set.end, &store.memory.secret).encode())?;
             let written = set.write(&*ingest, engine.partitions());
             Ok((ingest, written.inspect_err(|_| changes::mark_dirty_again(store, set.saved))?))
         })?;
-        engine.pace_compaction(ingest.bytes(), interval);
         thrift.note_ingestion(take(store, engine, &*ingest, group)?);
         store.disk_bytes.store(engine.stats().disk_bytes, Ordering::Relaxed);
         for (&mark, digest) in set.ends.iter().zip(digests) {
@@ -144,7 +144,7 @@ fn take(
     // The earlier prefixes are let go, or they would count as readers to wait for.
     let (count, last) = (group.len(), group.into_iter().next_back().expect("it has a request"));
     let mark = last.prefix.end;
-    while engine.is_overloaded()? {
+    while engine.stats().is_stalled {
         store.pause(Duration::from_millis(20))?;
     }
     let started = Instant::now();
@@ -177,16 +177,18 @@ struct Set<'a> {
     /// Where each checkpoint ends, and where the last does.
     ends: Vec<Mark>,
     end: Mark,
-    schedule: Schedule,
+    /// The size of the log that they cover.
+    log_bytes: u64,
+    shards_done: AtomicUsize,
+    bucket: Mutex<Bucket>,
 }
 
 impl<'a> Set<'a> {
-    /// For the `group` that arrived during `interval`.
-    fn new(store: &'a Shared, group: &[Request], interval: Duration) -> Self {
+    fn new(store: &'a Shared, group: &[Request]) -> Self {
         let (saved, last) = (store.checkpointed.lock().position, &group[group.len() - 1]);
         let (ends, end) = (group.iter().map(|it| it.prefix.end).collect(), last.prefix.end);
-        let schedule = Schedule::new(end.position.0 - saved.0, interval, last.made);
-        Self { store, saved, ends, end, schedule }
+        let log_bytes = last.published_bytes - store.saved_bytes.load(Ordering::Relaxed);
+        Self { store, saved, ends, end, log_bytes, shards_done: 0.into(), bucket: Mutex::default() }
     }
 
     /// Whether to go flat out, since writers will soon have to wait or a full digest already does.
@@ -194,12 +196,24 @@ impl<'a> Set<'a> {
         self.store.is_piled_up() || self.store.is_verify_due()
     }
 
-    fn arrived_since(&self) -> u64 {
-        self.store.prefixes.current().end.position.0 - self.end.position.0
+    /// Waits for the governor before another shard. All the log that is not saved is the backlog, and
+    /// it should be done a little sooner than one more checkpoint's worth arrives.
+    fn wait_for_turn(&self) -> Result<(), Error> {
+        let step = self.log_bytes / SHARDS as u64;
+        let done = step * self.shards_done.fetch_add(1, Ordering::Relaxed) as u64;
+        let slack_bytes = self.log_bytes / self.ends.len() as u64 * 85 / 100;
+        let backlog = Backlog {
+            bytes: self.store.unsaved_bytes().saturating_sub(done),
+            slack_bytes: if self.is_urgent() { 0 } else { slack_bytes },
+            patience: PATIENCE,
+            least_rate: LEAST_RATE,
+        };
+        self.store.pace(&self.bucket, backlog, step)
     }
 
     /// Writes what changed in all, and digests what changed in each.
     fn write(&self, ingest: &dyn Ingest, partitions: usize) -> Result<Vec<Digest>, Error> {
+        self.shards_done.store(0, Ordering::Relaxed);
         let next = AtomicUsize::new(0);
         let work = || -> Result<Vec<_>, Error> {
             let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -207,15 +221,7 @@ impl<'a> Set<'a> {
             mine.map(|partition| self.write_partition(ingest, partition, partitions)).collect()
         };
         std::thread::scope(|scope| {
-            let mut workers = vec![scope.spawn(work)];
-            while next.load(Ordering::Relaxed) < partitions
-                && !workers.iter().all(|w| w.is_finished())
-            {
-                let unhurried = self.schedule.threads(self.arrived_since());
-                let wanted = if self.is_urgent() { MOST_THREADS } else { unhurried };
-                workers.extend((workers.len()..wanted).map(|_| scope.spawn(work)));
-                std::thread::sleep(Duration::from_millis(2));
-            }
+            let workers: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
             let mut totals = vec![Digest::default(); self.ends.len()];
             for worker in workers {
                 for digests in worker.join().expect("a checkpoint thread panicked")? {
@@ -241,12 +247,8 @@ impl<'a> Set<'a> {
         let mut digests = vec![Digest::default(); self.ends.len()];
         let mut changes = Changes::new(store.memory.secret);
         for index in shards {
-            store.check_open()?;
+            self.wait_for_turn()?;
             let urgent = self.is_urgent();
-            if !urgent {
-                writer.share_disk()?;
-                self.schedule.wait_for_next_shard(self.arrived_since());
-            }
             let (mut output, mut from) = (Output::new(&mut *writer, self.ends.len()), saved);
             for (&Mark { position: to, .. }, digest) in self.ends.iter().zip(&mut digests) {
                 let wiped = store.memory.take_turn(index, urgent, |shard| shard.wiped_at(to));
@@ -260,9 +262,7 @@ impl<'a> Set<'a> {
             }
             output.finish()?;
         }
-        // A scan of any collection in the file will want it, once memory no longer holds everything.
-        // Until then, reading it would only hold up the log's syncs.
-        writer.finish(store.evictions.load(Ordering::Relaxed) > 0)?;
+        writer.finish()?;
         Ok(digests)
     }
 }

@@ -27,12 +27,12 @@ impl Thrift {
         self.next_set_by = Some(Instant::now() + LONGEST_WAIT.min(took * WAIT_RATIO));
     }
 
-    /// Lets more checkpoints join the one that is due, if it is time for thrift. Says whether it is.
-    pub(crate) fn wait_for_company(&mut self, store: &Shared) -> Result<bool, Error> {
+    /// Lets more checkpoints join the one that is due, if it is time for thrift.
+    pub(crate) fn wait_for_company(&mut self, store: &Shared) -> Result<(), Error> {
         // Those that pile up during the wait do not count, or thrift would be its own cause.
         self.piled_up_at = store.is_piled_up().then(Instant::now).or(self.piled_up_at);
         if self.piled_up_at.is_none_or(|then| then.elapsed() >= LASTS) {
-            return Ok(false);
+            return Ok(());
         }
         while self.next_set_by.is_some_and(|limit| Instant::now() < limit)
             && store.unsaved_bytes() < WORTHWHILE_BYTES
@@ -41,6 +41,6 @@ impl Thrift {
         {
             store.pause(Duration::from_millis(5))?;
         }
-        Ok(true)
+        Ok(())
     }
 }
