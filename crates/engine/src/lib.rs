@@ -119,15 +119,15 @@ pub trait Writer {
 
 /// Is given a key, a field and a value, and says whether to go on.
 pub type ObjectVisitor<'a> = dyn FnMut(Key<'_>, &[u8], &[u8]) -> ControlFlow<()> + 'a;
-/// Is given a key and whether it has members, and says whether to go on.
-pub type KeyVisitor<'a> = dyn FnMut(Key<'_>, bool) -> ControlFlow<()> + 'a;
+/// Is given a key, and says whether to go on.
+pub type KeyVisitor<'a> = dyn FnMut(Key<'_>) -> ControlFlow<()> + 'a;
 
 /// The objects as of one checkpoint. Reading it blocks for the disk.
 pub trait Snapshot: Send + Sync {
     /// Visits the objects whose keys hash into `hashes`, in order.
     fn scan(&self, hashes: Range<u64>, visit: &mut ObjectVisitor<'_>) -> Result<()>;
 
-    /// Visits the keys in `hashes` that have any object, in order, without reading all members.
+    /// Visits the keys in `hashes` that have a header, in order, and passes over large objects.
     fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()>;
 }
 

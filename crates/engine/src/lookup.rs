@@ -108,7 +108,7 @@ pub struct Members {
 }
 
 impl Members {
-    /// Starts the answer to a scan. Until [`offer`](Self::offer) refuses, it covers all the rest.
+    /// Starts the answer to a scan. Until it is [ended](Self::end_if_full), it covers all the rest.
     pub(crate) fn starting(from: Option<&Bytes>, direction: Direction) -> Self {
         let range = match direction {
             Direction::Forward => {
@@ -119,24 +119,21 @@ impl Members {
         Self { range, ..Self::default() }
     }
 
-    /// Takes the scan's next member, or else ends the range just short of it and returns false.
-    pub(crate) fn offer(
-        &mut self,
-        (field, value): (&[u8], &[u8]),
-        direction: Direction,
-        limit: usize,
-    ) -> bool {
-        if self.ends.len() >= limit || self.bytes.len() >= limit * MEMBER_BYTES {
-            match direction {
-                Direction::Forward => self.range.end = Some(Bytes::from_slice(field)),
-                Direction::Backward => self.range.start = [field, &[0]].concat().into(),
-            }
-            return false;
+    /// If it has enough, ends its range just short of the scan's `next` field, and returns true.
+    pub(crate) fn end_if_full(&mut self, next: &[u8], direction: Direction, limit: usize) -> bool {
+        let is_full = self.ends.len() >= limit || self.bytes.len() >= limit * MEMBER_BYTES;
+        match direction {
+            _ if !is_full => {}
+            Direction::Forward => self.range.end = Some(Bytes::from_slice(next)),
+            Direction::Backward => self.range.start = [next, &[0]].concat().into(),
         }
+        is_full
+    }
+
+    pub(crate) fn push(&mut self, field: &[u8], value: &[u8]) {
         self.bytes.extend_from_slice(field);
         self.ends.push((self.bytes.len(), self.bytes.len() + value.len()));
         self.bytes.extend_from_slice(value);
-        true
     }
 
     /// Each member's field and value, in the order of the scan.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use abreast_vfs::Vfs;
-use abreast_view::Direction;
+use abreast_view::{Direction, HEADER};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -154,7 +154,12 @@ impl Engine for MapEngine {
                 if direction == Direction::Backward {
                     rows.reverse();
                 }
-                rows.iter().all(|(field, value)| members.offer((field, value), direction, limit));
+                for (field, value) in rows {
+                    if members.end_if_full(field, direction, limit) {
+                        break;
+                    }
+                    members.push(field, value);
+                }
                 Ok(Found::Members(members))
             }
         }
@@ -211,8 +216,8 @@ impl Snapshot for MapSnapshot<'_> {
 
     fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()> {
         self.backend.attempt(Operation::Read)?;
-        _ = (self.state.within(hashes))
-            .try_for_each(|(key, fields)| visit(key, fields.keys().any(|field| !field.is_empty())));
+        let mut keys = self.state.within(hashes).filter(|(_, fields)| fields.contains_key(HEADER));
+        _ = keys.try_for_each(|(key, _)| visit(key));
         Ok(())
     }
 }

@@ -117,7 +117,7 @@ fn recover(
     let engine = storage(vfs)
         .engine
         .open_read_only(&node.folder.store(), abreast_store::hasher(member.hash_secret))?;
-    engine.snapshot().keys(ALL_HASHES, &mut |key, _| {
+    engine.snapshot().keys(ALL_HASHES, &mut |key| {
         keys.insert(key.bytes.to_vec());
         ControlFlow::Continue(())
     })?;

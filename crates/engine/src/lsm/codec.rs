@@ -70,24 +70,24 @@ fn checksum(body: &[u8], seed: u64) -> [u8; 4] {
 
 pub(super) struct Encoder {
     zstd: Compressor<'static>,
-    frame: Vec<u8>,
 }
 
 impl Encoder {
     pub(super) fn new(dictionary: &Dictionary) -> Result<Self> {
         let mut zstd = Compressor::with_dictionary(LEVEL, &dictionary.bytes)?;
         zstd.set_parameter(CParameter::DictIdFlag(false))?;
-        Ok(Self { zstd, frame: Vec::new() })
+        Ok(Self { zstd })
     }
 
     /// Appends `block` to `out`, as it is stored.
     pub(super) fn encode(&mut self, block: &[u8], seed: u64, out: &mut Vec<u8>) -> Result<()> {
-        self.frame.clear();
-        self.frame.reserve(zstd_safe::compress_bound(block.len()));
-        self.zstd.compress_to_buffer(block, &mut self.frame)?;
-        let body = &self.frame[MAGIC.len()..];
-        out.extend_from_slice(&checksum(body, seed));
-        out.extend_from_slice(body);
+        out.reserve(zstd_safe::compress_bound(block.len()));
+        let (start, mut end) = (out.len(), std::io::Cursor::new(out));
+        end.set_position(start as u64);
+        self.zstd.compress_to_buffer(block, &mut end)?;
+        let (head, body) =
+            end.into_inner()[start..].split_first_chunk_mut().expect("it is a frame");
+        *head = checksum(body, seed);
         Ok(())
     }
 }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// A separator that is this long may have been cut.
 const SEPARATOR_BYTES: usize = 24;
+/// In place of a count of objects, this says that there is one, whose value is out of line.
+pub(super) const OUT_OF_LINE: u16 = u16::MAX;
 /// How many fences, on average, a search has to look among.
 const FENCES_A_SLOT: usize = 4;
 
@@ -84,7 +86,11 @@ impl Index {
     }
 
     pub(super) fn objects_in(&self, block: usize) -> u64 {
-        self.fences[block].place & 0xffff
+        if self.has_value_out_of_line(block) { 1 } else { self.fences[block].place & 0xffff }
+    }
+
+    pub(super) fn has_value_out_of_line(&self, block: usize) -> bool {
+        self.fences[block].place as u16 == OUT_OF_LINE
     }
 
     pub(super) fn has_collision(&self, hash: u64) -> bool {

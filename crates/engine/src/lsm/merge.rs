@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::block::{self, Entry};
-use super::run::Run;
+use super::run::{OnMiss, Run};
 use crate::{Hasher, Key, Result};
 
 /// A cursor reads little at first, since most scans are short, and twice as much each time.
@@ -77,24 +77,27 @@ impl<'a> Cursor<'a> {
         if number == index.len() {
             return Ok(false);
         }
-        if self.ahead.is_empty() {
+        // The buffers of a huge field are not kept.
+        self.block.clear();
+        self.block.shrink_to(READ_BYTES.end as usize);
+        (self.next, self.ahead.start) = (0, number + 1);
+        if index.has_value_out_of_line(number)
+            || index.bytes_in(number..number + 1) > READ_BYTES.end
+        {
+            return self.run.read(number, OnMiss::Wait, &mut self.block);
+        }
+        if self.ahead.end <= number {
             let fits = |end: &usize| index.bytes_in(number..*end) <= self.read_bytes;
             self.ahead.end =
                 (number + 2..=index.len()).take_while(fits).last().unwrap_or(number + 1);
             self.stored_from = index.offset(number);
-            // A huge value's buffers are not kept.
-            self.stored.clear();
-            self.stored.shrink_to(READ_BYTES.end as usize);
-            self.stored.resize(index.bytes_in(self.ahead.clone()) as usize, 0);
+            self.stored.resize(index.bytes_in(number..self.ahead.end) as usize, 0);
             self.run.file.read_exact_at(&mut self.stored, self.stored_from)?;
             self.read_bytes = READ_BYTES.end.min(2 * self.read_bytes);
         }
-        let [start, end] =
-            [number, number + 1].map(|at| (index.offset(at) - self.stored_from) as usize);
-        self.block.clear();
-        self.block.shrink_to(READ_BYTES.end as usize);
-        (self.next, self.ahead.start) = (0, number + 1);
-        self.run.decode(number, &mut self.stored[start..end], usize::MAX, &mut self.block)
+        let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
+        let stored = &mut self.stored[(offset - self.stored_from) as usize..][..size as usize];
+        self.run.decode(stored, offset, usize::MAX, &mut self.block)
     }
 
     /// Moves to the next object of its key, or else to the next key.
@@ -150,6 +153,8 @@ pub(super) struct Merge<'a> {
     clearer: Option<usize>,
     /// The cursors that have the object that was returned last.
     used: Vec<usize>,
+    /// Its value, if that was out of line.
+    large_value: Vec<u8>,
 }
 
 impl<'a> Merge<'a> {
@@ -157,8 +162,8 @@ impl<'a> Merge<'a> {
     pub(super) fn new(runs: &'a [Arc<Run>], hasher: &'a Hasher, hash: u64) -> Result<Self> {
         let cursors =
             runs.iter().map(|run| Cursor::new(run, hasher, hash)).collect::<Result<_>>()?;
-        let (key, holders, used) = Default::default();
-        Ok(Self { cursors, hash, key, holders, clearer: None, used })
+        let (key, holders, used, large_value) = Default::default();
+        Ok(Self { cursors, hash, key, holders, clearer: None, used, large_value })
     }
 
     pub(super) fn key(&self) -> Key<'_> {
@@ -199,9 +204,22 @@ impl<'a> Merge<'a> {
         }
         let waiting = self.holders.iter().copied().filter(|&at| self.cursors[at].at == At::Object);
         find_least(waiting, |at| &self.cursors[at].field, &mut self.used);
-        let newest = self.used.first().map(|&at| &self.cursors[at]);
-        Ok(newest
-            .map(|it| (self.key(), &it.field[..], it.value.clone().map(|value| &it.block[value]))))
+        let Some(newest) = self.used.first().map(|&at| &self.cursors[at]) else { return Ok(None) };
+        let (number, mut value) =
+            (newest.ahead.start - 1, newest.value.clone().map(|at| &newest.block[at]));
+        if newest.run.index.has_value_out_of_line(number) {
+            newest.run.read_value(number, OnMiss::Wait, &mut self.large_value)?;
+            value = Some(&self.large_value);
+        }
+        Ok(Some((Key { hash: self.hash, bytes: &self.key }, &newest.field, value)))
+    }
+
+    /// Whether the key has a header. It must come before [`Self::next_object`], and reads no value.
+    pub(super) fn has_header(&self) -> bool {
+        let mut holders = self.holders.iter().map(|&at| &self.cursors[at]);
+        holders
+            .find(|it| it.at == At::Object && it.field.is_empty())
+            .is_some_and(|it| it.value.is_some())
     }
 
     fn advance_used(&mut self) -> Result<()> {

@@ -325,12 +325,7 @@ impl Snapshot for TreeSnapshot<'_> {
 
     fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()> {
         self.each_key(hashes, |merge| {
-            let (mut exists, mut has_members) = (false, false);
-            while !has_members && let Some((_, field, value)) = merge.next_object()? {
-                exists |= value.is_some();
-                has_members = value.is_some() && !field.is_empty();
-            }
-            Ok(if exists { visit(merge.key(), has_members) } else { ControlFlow::Continue(()) })
+            Ok(if merge.has_header() { visit(merge.key()) } else { ControlFlow::Continue(()) })
         })
     }
 }

@@ -1,6 +1,11 @@
 //! A run: one immutable file of sorted blocks, followed by their index and their filter.
+//!
+//! A large value is stored *out of line*: its object gets a block to itself, which is preceded by
+//! its stored size in four bytes, and followed by the value as a frame of its own. So merging many
+//! runs holds only the value that wins, and a lookup reads no large value but the one that it wants.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -136,36 +141,72 @@ impl Run {
 
     /// Puts a block's entries in `out`. Returns false if that would take long and it may not wait.
     pub(super) fn read(&self, block: usize, on_miss: OnMiss, out: &mut Vec<u8>) -> Result<bool> {
+        let Some([entries, _]) = self.frames(block, on_miss)? else { return Ok(false) };
+        self.read_frame(entries, on_miss, out)
+    }
+
+    /// The same, for the value that a block has out of line.
+    pub(super) fn read_value(
+        &self,
+        block: usize,
+        on_miss: OnMiss,
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        let Some([_, value]) = self.frames(block, on_miss)? else { return Ok(false) };
+        self.read_frame(value, on_miss, out)
+    }
+
+    /// Where a block's entries lie in the file, and any value that it has out of line.
+    fn frames(&self, block: usize, on_miss: OnMiss) -> Result<Option<[Range<u64>; 2]>> {
+        let (start, end) = (self.index.offset(block), self.index.offset(block + 1));
+        if !self.index.has_value_out_of_line(block) {
+            return Ok(Some([start..end, end..end]));
+        }
+        let mut size = [0; 4];
+        if !self.read_at(&mut size, start, on_miss)? {
+            return Ok(None);
+        }
+        // If the size is damaged, both frames fail their checksums.
+        let middle = end.min(start + 4 + u64::from(u32::from_le_bytes(size)));
+        Ok(Some([start + 4..middle, middle..end]))
+    }
+
+    fn read_frame(&self, place: Range<u64>, on_miss: OnMiss, out: &mut Vec<u8>) -> Result<bool> {
         thread_local!(static STORED: RefCell<Vec<u8>> = RefCell::default());
-        let (offset, size) = (self.index.offset(block), self.index.bytes_in(block..block + 1));
+        let size = (place.end - place.start) as usize;
         let most = if on_miss == OnMiss::Wait { usize::MAX } else { LARGEST_QUICK_BLOCK };
         let mut read_by_way_of = |stored: &mut Vec<u8>| {
-            stored.resize(size as usize, 0);
-            if on_miss == OnMiss::Wait {
-                self.file.read_exact_at(stored, offset)?;
-            } else if !self.file.try_read_exact_at(stored, offset)? {
-                if on_miss == OnMiss::Prefetch {
-                    self.file.prefetch(offset, size);
-                }
-                return Ok(false);
-            }
-            self.decode(block, stored, most, out)
+            stored.resize(size, 0);
+            Ok(self.read_at(stored, place.start, on_miss)?
+                && self.decode(stored, place.start, most, out)?)
         };
-        match size as usize {
+        match size {
             ..=LARGEST_QUICK_BLOCK => STORED.with_borrow_mut(read_by_way_of),
-            _ if on_miss == OnMiss::Wait => read_by_way_of(&mut Vec::new()),
+            _ if size <= most => read_by_way_of(&mut Vec::new()),
             _ => Ok(false),
         }
     }
 
-    /// As [`Dictionary::decode`], for what the file holds of `block`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
+        if on_miss == OnMiss::Wait {
+            self.file.read_exact_at(buffer, offset)?;
+            return Ok(true);
+        }
+        let was_cached = self.file.try_read_exact_at(buffer, offset)?;
+        if !was_cached && on_miss == OnMiss::Prefetch {
+            self.file.prefetch(offset, buffer.len() as u64);
+        }
+        Ok(was_cached)
+    }
+
+    /// As [`Dictionary::decode`], for a frame that was read from `offset`.
     pub(super) fn decode(
         &self,
-        block: usize,
         stored: &mut [u8],
+        offset: u64,
         most_bytes: usize,
         out: &mut Vec<u8>,
     ) -> Result<bool> {
-        self.dictionary.decode(stored, self.about.id ^ self.index.offset(block), most_bytes, out)
+        self.dictionary.decode(stored, self.about.id ^ offset, most_bytes, out)
     }
 }

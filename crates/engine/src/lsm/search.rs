@@ -64,6 +64,15 @@ impl Search<'_> {
         }
     }
 
+    fn read_value(&self, run: &Run, number: usize) -> Result<Vec<u8>, Stop> {
+        let mut value = Vec::new();
+        if run.read_value(number, self.on_miss, &mut value)? {
+            Ok(value)
+        } else {
+            Err(Stop::WouldBlock)
+        }
+    }
+
     /// The one of the key's `blocks` that could hold `field`.
     fn locate(&self, run: &Run, blocks: Range<usize>, field: &[u8]) -> Result<usize, Stop> {
         run.index.locate(blocks, (self.key.hash, field), |number| {
@@ -89,14 +98,14 @@ impl Search<'_> {
             || block::find_key(&self.read(run, number)?, self.key.bytes)?.is_some())
     }
 
-    /// The block of `run` that could hold `field`, or an empty one.
-    fn block_for(&self, run: &Run, field: &[u8]) -> Result<Vec<u8>, Stop> {
+    /// The number of the block of `run` that could hold `field`, if any could, and its entries.
+    fn block_for(&self, run: &Run, field: &[u8]) -> Result<Option<(usize, Vec<u8>)>, Stop> {
         let blocks = run.index.blocks_of(self.key.hash);
         if blocks.is_empty() {
-            Ok(Vec::new())
-        } else {
-            self.read(run, self.locate(run, blocks, field)?)
+            return Ok(None);
         }
+        let number = self.locate(run, blocks, field)?;
+        Ok(Some((number, self.read(run, number)?)))
     }
 
     /// The first of `runs` that clears the key's members.
@@ -105,8 +114,8 @@ impl Search<'_> {
         for (at, run) in runs.iter().enumerate() {
             if run.about.has_clears
                 && may_clear(&run.filter)
-                && let Some((_, true)) =
-                    block::find_key(&self.block_for(run, &[])?, self.key.bytes)?
+                && let Some((_, block)) = self.block_for(run, &[])?
+                && let Some((_, true)) = block::find_key(&block, self.key.bytes)?
             {
                 return Ok(Some(at));
             }
@@ -116,7 +125,8 @@ impl Search<'_> {
 
     fn object(&self, field: &[u8]) -> Result<Option<Vec<u8>>, Stop> {
         for at in candidates(self.runs, Item::object(self.key.hash, field)) {
-            let (mut block, mut found) = (self.block_for(&self.runs[at], field)?, None);
+            let (run, mut found) = (&self.runs[at], None);
+            let Some((number, block)) = self.block_for(run, field)? else { continue };
             block::each_object(&block, self.key.bytes, |other, value| {
                 found = (other == field).then_some(value);
                 other < field
@@ -126,12 +136,10 @@ impl Search<'_> {
             {
                 return Ok(None);
             }
-            // In place, since the value may be huge.
-            return Ok(value.map(|value| {
-                block.truncate(value.end);
-                block.drain(..value.start);
-                block
-            }));
+            if run.index.has_value_out_of_line(number) {
+                return self.read_value(run, number).map(Some);
+            }
+            return Ok(value.map(|value| block[value].to_vec()));
         }
         Ok(None)
     }
@@ -149,14 +157,19 @@ impl Search<'_> {
         let mut field = Vec::new();
         loop {
             // Of equal fields this takes the first, which is the newest.
-            let heads = cursors.iter().filter_map(MemberCursor::head);
-            let Some(next) = heads.reduce(|a, b| if comes_first(b.0, a.0) { b } else { a }) else {
-                return Ok(members);
-            };
-            if next.1.is_some_and(|value| !members.offer((next.0, value), direction, limit)) {
-                return Ok(members);
+            let heads = cursors.iter().filter_map(|cursor| Some((cursor.head()?, cursor)));
+            let first = heads.reduce(|a, b| if comes_first(b.0.0, a.0.0) { b } else { a });
+            let Some(((next, value), cursor)) = first else { return Ok(members) };
+            if let Some(value) = value {
+                if members.end_if_full(next, direction, limit) {
+                    return Ok(members);
+                }
+                match cursor.run.index.has_value_out_of_line(cursor.number) {
+                    true => members.push(next, &self.read_value(cursor.run, cursor.number)?),
+                    false => members.push(next, value),
+                }
             }
-            next.0.clone_into(&mut field);
+            next.clone_into(&mut field);
             for cursor in &mut cursors {
                 if cursor.head().is_some_and(|(other, _)| other == field) {
                     cursor.rows.pop();
@@ -183,8 +196,8 @@ impl Search<'_> {
                     Direction::Backward => blocks.start..first + 1,
                 };
             }
-            let (block, fields, rows) = Default::default();
-            let mut cursor = MemberCursor { run, blocks, block, fields, rows };
+            let (number, block, fields, rows) = Default::default();
+            let mut cursor = MemberCursor { run, blocks, number, block, fields, rows };
             match cursor.refill(self, from, direction) {
                 // The other runs' blocks can come from the disk at the same time.
                 Err(Stop::WouldBlock) if self.on_miss == OnMiss::Prefetch => is_waiting = true,
@@ -201,6 +214,8 @@ struct MemberCursor<'a> {
     run: &'a Run,
     /// Those that it has yet to read.
     blocks: Range<usize>,
+    /// The one that it has read last.
+    number: usize,
     block: Vec<u8>,
     fields: Vec<u8>,
     /// What is left of `block`, the next last: where in `fields` a field lies, and its value.
@@ -225,7 +240,7 @@ impl MemberCursor<'_> {
             && let Some(number) =
                 if is_forward { self.blocks.next() } else { self.blocks.next_back() }
         {
-            self.block = search.read(self.run, number)?;
+            (self.number, self.block) = (number, search.read(self.run, number)?);
             self.fields.clear();
             block::each_object(&self.block, search.key.bytes, |field, value| {
                 if !field.is_empty() && from.is_none_or(|from| (field >= &**from) == is_forward) {

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::codec::{Dictionary, Encoder};
 use super::filter::{FilterBuilder, Item};
-use super::index::{Index, shared_prefix};
+use super::index::{Index, OUT_OF_LINE, shared_prefix};
 use super::run::{Descriptor, Run, path_in};
 use super::{Tree, block};
 use crate::{Key, Result};
@@ -16,6 +16,8 @@ use crate::{Key, Result};
 /// A block ends once it has this much. A lookup decompresses all of it, and a smaller block would
 /// spend more on its frame and its fence.
 const BLOCK_BYTES: usize = 1 << 10;
+/// A value of this size or more is stored out of line.
+const LARGE_VALUE_BYTES: usize = 16 << 10;
 /// How much is handed to the disk at a time. The log's syncs queue behind it.
 const WRITE_BYTES: usize = 512 << 10;
 
@@ -115,12 +117,13 @@ impl<'a> RunWriter<'a> {
             self.filter.add(Item::members(key.hash));
         }
         self.make_room(field, field.len() + value.map_or(0, <[u8]>::len))?;
+        let large = value.filter(|value| value.len() >= LARGE_VALUE_BYTES);
         let shared = if self.last.is_in_block { shared_prefix(&self.last.field, field) } else { 0 };
         self.store_key();
-        block::put_object(&mut self.block, field, shared, value);
+        block::put_object(&mut self.block, field, shared, large.map_or(value, |_| Some(&[])));
         self.fence.1 += 1;
         field.clone_into(&mut self.last.field);
-        Ok(())
+        if large.is_some() { self.end_block(large) } else { Ok(()) }
     }
 
     pub(super) fn bytes_written(&self) -> u64 {
@@ -156,10 +159,10 @@ impl<'a> RunWriter<'a> {
     /// neighbours' lookups do not pay for it.
     fn make_room(&mut self, field: &[u8], bytes: usize) -> Result<()> {
         if self.block.len() >= BLOCK_BYTES || bytes >= BLOCK_BYTES && !self.block.is_empty() {
-            self.end_block()?;
-            if self.last.stored_hash == self.last.hash {
-                self.index.push_separator(&self.last.field, field);
-            }
+            self.end_block(None)?;
+        }
+        if self.block.is_empty() && self.last.stored_hash == self.last.hash {
+            self.index.push_separator(&self.last.field, field);
         }
         Ok(())
     }
@@ -175,14 +178,28 @@ impl<'a> RunWriter<'a> {
         }
     }
 
-    fn end_block(&mut self) -> Result<()> {
-        let (before, (hash, objects)) = (self.unwritten.len(), self.fence);
-        let seed = self.id ^ (self.written + before as u64);
-        self.encoder.encode(&self.block, seed, &mut self.unwritten)?;
-        if self.offers_samples {
-            self.tree.trainer.offer(&self.block, xxh3_64(&seed.to_le_bytes()));
+    /// `large` is the value of its only object, if that goes out of line.
+    fn end_block(&mut self, large: Option<&[u8]>) -> Result<()> {
+        let Self { encoder, unwritten, .. } = self;
+        let (before, (hash, objects)) = (unwritten.len(), self.fence);
+        let seed = |unwritten: &Vec<u8>| self.id ^ (self.written + unwritten.len() as u64);
+        if let Some(value) = large {
+            unwritten.extend_from_slice(&[0; 4]);
+            encoder.encode(&self.block, seed(unwritten), unwritten)?;
+            let size = (unwritten.len() - before - 4) as u32;
+            unwritten[before..][..4].copy_from_slice(&size.to_le_bytes());
+            encoder.encode(value, seed(unwritten), unwritten)?;
+        } else {
+            encoder.encode(&self.block, seed(unwritten), unwritten)?;
         }
-        self.index.push_block(hash, objects, self.unwritten.len() - before);
+        if self.offers_samples {
+            self.tree.trainer.offer(&self.block, xxh3_64(&seed(unwritten).to_le_bytes()));
+        }
+        self.index.push_block(
+            hash,
+            large.map_or(objects, |_| OUT_OF_LINE),
+            unwritten.len() - before,
+        );
         self.block.clear();
         self.last.is_in_block = false;
         if self.unwritten.len() >= WRITE_BYTES { self.write() } else { Ok(()) }
@@ -202,16 +219,19 @@ impl<'a> RunWriter<'a> {
         file.start_writeback(self.written, size);
         self.written += size;
         self.unwritten.clear();
+        self.unwritten.shrink_to(2 * WRITE_BYTES);
         Ok(())
     }
 
     /// Syncs the file, but not its name. `checkpoint` is the number of the newest that it covers.
     pub(super) fn finish(mut self, checkpoint: u64) -> Result<Option<(Run, Draft<'a>)>> {
         self.store_lone_clear()?;
-        if self.block.is_empty() {
+        if self.last.stored_hash.is_none() {
             return Ok(None);
         }
-        self.end_block()?;
+        if !self.block.is_empty() {
+            self.end_block(None)?;
+        }
         let (filter, start) = (std::mem::take(&mut self.filter).finish(), self.unwritten.len());
         postcard::to_io(&self.index, &mut self.unwritten).expect("a vector takes any bytes");
         filter.encode(&mut self.unwritten);

@@ -103,6 +103,7 @@ fn flip_every_byte(with_clears: bool) {
     for round in 0..3 {
         let mut changes = small_checkpoint(rng);
         changes[0].objects = (0..200).map(|n| (vec![n], Some(vec![round; 9]))).collect();
+        changes[1].objects.push((vec![0xff, round], Some(vec![round; 20_000])));
         changes.iter_mut().for_each(|change| change.clears &= with_clears);
         ingest(&*engine, &changes, round, false, true).unwrap();
     }

@@ -72,7 +72,7 @@ fn any_change(key: OwnedKey, rng: &mut StdRng) -> Change {
     fields.extend(rng.random_bool(0.5).then(Vec::new));
     let deletions = *[0.0, 0.2, 0.9].choose(rng).unwrap();
     let value = |rng: &mut StdRng| {
-        let most = if rng.random_ratio(1, 200) { 20_000 } else { 40 };
+        let most = if rng.random_ratio(1, 200) { 40_000 } else { 40 };
         (0..rng.random_range(0..most)).map(|_| rng.random_range(b'a'..b'e')).collect()
     };
     let object = |field| (field, (!rng.random_bool(deletions)).then(|| value(rng)));
@@ -144,7 +144,7 @@ fn try_contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Result<Contents>
         ControlFlow::Continue(())
     };
     snapshot.scan(hashes.clone(), &mut note)?;
-    snapshot.keys(hashes, &mut |key, has_members| note(key, &[], &[has_members.into()]))?;
+    snapshot.keys(hashes, &mut |key| note(key, &[], &[]))?;
     Ok(found)
 }
 

@@ -228,7 +228,7 @@ impl<'a> Reader<'a> {
         let mut end = first_hash(next_shard).max(cursor);
         let (mut seen, mut last) = (0, None);
         self.with_engine(|engine| {
-            engine.snapshot().keys(cursor..end, &mut |key, _| {
+            engine.snapshot().keys(cursor..end, &mut |key| {
                 let place = Cursor::of(key.hash);
                 if seen >= count && last != Some(place) {
                     end = place.hashes().start;
