@@ -143,6 +143,8 @@ pub struct Stats {
     pub memory_bytes: u64,
     /// The part of `disk_bytes` that has yet to be compacted.
     pub compaction_debt_bytes: u64,
+    /// The spare room that it needs to make progress: for its largest compaction, and its own files.
+    pub working_bytes: u64,
     /// What the compactions under way have written so far, beyond `disk_bytes`.
     pub compaction_output_bytes: u64,
     /// Compaction is so far behind that the next checkpoint should wait: a write stall.

@@ -27,17 +27,19 @@ fn deletions_are_taken_when_other_writes_are_not_and_free_their_room() {
     }
     free.store(SHORT, Ordering::Relaxed);
     client.ask_until("SET more 1", REFUSED);
-    all_hold(1_400_000..u64::MAX);
+    // The engine stores a random hexadecimal digit in about half a byte.
+    all_hold(700_000..u64::MAX);
 
     assert!(client.ask(&["MULTI", "DEL string-0", "SET more 2", "EXEC"]).starts_with(REFUSED));
     assert_eq!(client.ask(&["MULTI", "EXISTS string-0", "DEL string-0", "EXEC"]), "*2");
     assert_eq!([(); 2].map(|()| client.ask(&[""])), [":1", ":1"]);
     (0..32).for_each(|key| assert_eq!(client.ask(&[&format!("UNLINK set-{key}")]), ":1"));
-    all_hold(400_000..600_000);
+    all_hold(200_000..300_000);
     assert_eq!(client.ask(&["FLUSHALL"]), "+OK");
     all_hold(0..10_000);
 
-    free.store(5 << 20, Ordering::Relaxed);
+    // Deletions go on into the reserve, but not into its last sixteenth, which is for `FLUSHALL`.
+    free.store((1 << 20) / 2 / 16 - 1, Ordering::Relaxed);
     client.ask_until("DEL none", REFUSED);
     free.store(1 << 40, Ordering::Relaxed);
     client.ask_until("SET more 3", "+OK");

@@ -375,7 +375,7 @@ impl Store {
     /// About the most disk that one of the engine's merges needs while it runs.
     pub fn largest_merge_bytes(&self) -> u64 {
         let engine = self.shared.engine.load();
-        engine.as_ref().map_or(0, |engine| engine.stats().disk_bytes / engine.partitions() as u64)
+        engine.as_ref().map_or(0, |engine| engine.stats().working_bytes)
     }
 
     /// The disk that compactions take at present, beyond what the data does.

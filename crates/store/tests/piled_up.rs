@@ -55,17 +55,19 @@ fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
     piled
 }
 
-/// A table costs a sync when it is written, four when it is taken, and one when it is deleted.
+/// A run costs a sync when it is written. Deleting it costs none, and each 32 share a manifest,
+/// which costs three.
 #[test]
-fn a_table_is_written_for_no_less_than_two_mebibytes_of_log() {
+fn checkpoints_cost_no_more_than_three_syncs_for_a_mebibyte_of_log() {
     for mebibytes in [1, 3, 16] {
         let dir = tempfile::tempdir().unwrap();
         let (checkpoints, memory) = pile_up(dir.path(), mebibytes * 1024, 1010);
         let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
         let tables = files.filter(|path| path.extension().is_some_and(|end| end == "run")).count();
         let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
-        // The first checkpoint has one table, which holds only its position.
-        assert!(log_bytes / (tables - 1) >= 2 * MEBIBYTE, "{tables} for {log_bytes} bytes");
+        // The first checkpoint has only a manifest.
+        let syncs = tables + 3 * tables.div_ceil(32) + 3;
+        assert!(syncs * MEBIBYTE <= 3 * log_bytes, "{tables} runs for {log_bytes} bytes");
         assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
     }
 }

@@ -102,7 +102,7 @@ pub(super) struct Trainer {
 }
 
 impl Trainer {
-    /// The next dictionary will come when about as much again has been written as the store's
+    /// The next training will come when about as much again has been written as the store's
     /// `disk_bytes`. So a new store has one soon, and any store follows a change in its data.
     pub(super) fn schedule(&self, disk_bytes: u64) {
         self.stride.store((2 * disk_bytes / SAMPLE_BYTES as u64).clamp(4, 4096), Relaxed);
@@ -119,10 +119,27 @@ impl Trainer {
         }
     }
 
-    /// Training fails on data that has nothing to learn from, and then the old dictionary will do.
-    pub(super) fn train_if_due(&self) -> Option<Arc<Dictionary>> {
+    /// A dictionary to replace `current`, if it is time to try one and that does clearly better on
+    /// blocks that it was not trained on. Lookups are quicker the fewer dictionaries are in use.
+    pub(super) fn train_if_due(
+        &self,
+        current: &Dictionary,
+        disk_bytes: impl Fn() -> u64,
+    ) -> Option<Arc<Dictionary>> {
         let full = Some(self.sample.lock()).filter(|sample| sample.0.len() >= SAMPLE_BYTES);
         let (bytes, sizes) = full.map(|mut sample| std::mem::take(&mut *sample))?;
-        zstd::dict::from_continuous(&bytes, &sizes, DICTIONARY_BYTES).ok().map(Dictionary::new)
+        self.schedule(disk_bytes());
+        let mut rest = &bytes[..];
+        let blocks = sizes.iter().filter_map(|&size| rest.split_off(..size)).enumerate();
+        let (held_out, training): (Vec<_>, Vec<_>) = blocks.partition(|(at, _)| at % 5 == 0);
+        let training: Vec<_> = training.into_iter().map(|(_, block)| block).collect();
+        // Training fails on data that has nothing to learn from.
+        let new = Dictionary::new(zstd::dict::from_samples(&training, DICTIONARY_BYTES).ok()?);
+        let size_with = |dictionary| {
+            let (mut encoder, mut out) = (Encoder::new(dictionary).ok()?, Vec::new());
+            held_out.iter().try_for_each(|(_, block)| encoder.encode(block, 0, &mut out)).ok()?;
+            Some(out.len())
+        };
+        (size_with(&new)? * 100 < size_with(current)? * 97).then(|| Arc::clone(&new))
     }
 }

@@ -62,6 +62,8 @@ use crate::{
 const PARTITIONS: usize = 32;
 /// With this many runs in a partition, checkpoints wait for compaction.
 const STALL_AT_RUNS: usize = 64;
+/// What even a small checkpoint can take of the disk: a page for each run, and a manifest.
+const LEAST_CHECKPOINT_BYTES: u64 = (PARTITIONS * abreast_vfs::BLOCK) as u64 + (64 << 10);
 /// While more compactions are due, the manifest is saved only once it would free this much.
 const WORTH_SAVING_BYTES: u64 = 16 << 20;
 
@@ -258,9 +260,11 @@ impl Engine for Tree {
         };
         for (partition, runs) in self.current().iter().enumerate() {
             stats.is_stalled |= runs.len() >= STALL_AT_RUNS;
+            let bytes: u64 = runs.iter().map(|run| run.about.size).sum();
+            stats.disk_bytes += bytes;
+            stats.working_bytes = stats.working_bytes.max(bytes + LEAST_CHECKPOINT_BYTES);
             let due = compaction::due(partition, runs, false).unwrap_or(0);
             for (at, run) in runs.iter().enumerate() {
-                stats.disk_bytes += run.about.size;
                 stats.memory_bytes += (run.filter.memory_bytes() + run.index.memory_bytes()) as u64;
                 stats.compaction_debt_bytes += if at < due { run.about.size } else { 0 };
             }
@@ -269,9 +273,10 @@ impl Engine for Tree {
     }
 
     fn compact(&self, is_short_of_room: bool, pacer: &mut Pacer<'_>) -> Result<bool> {
-        if let Some(dictionary) = self.trainer.train_if_due() {
+        if let Some(dictionary) =
+            self.trainer.train_if_due(&self.dictionary.load_full(), || self.stats().disk_bytes)
+        {
             self.dictionary.store(dictionary);
-            self.trainer.schedule(self.stats().disk_bytes);
         }
         let job = Job::claim(self, is_short_of_room);
         let was_due = job.is_some();
