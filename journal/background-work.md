@@ -21,9 +21,9 @@ At 400,000 writes a second, checkpoints alone are 250 MB/s of new blocks. But at
 
 | it was | it is |
 | --- | --- |
-| a checkpoint took 2 µs a record, however long until the next: at 150,000, 3 s at full speed in every 10 | it goes [1.15 times as fast as records arrive](../crates/store/src/checkpoint/schedule.rs), and syncs each mebibyte |
+| a checkpoint took 2 µs a record, however long until the next: at 150,000, 3 s at full speed in every 10 | it goes 1.15 times as fast as records arrive, and syncs each mebibyte |
 | one every 10 s or 512 MiB, so the first merges came after a minute or two | every 60 s or sixteenth of `--memory`, up to 1.5 GiB |
-| merges ran flat out, at the lowest priority, one at a time until they were behind | up to sixteen run at once, [each as fast as checkpoints arrive](../crates/engine/src/rocks/pace.rs) |
+| merges ran flat out, at the lowest priority, one at a time until they were behind | up to sixteen run at once, each as fast as checkpoints arrive |
 | a merge read 2 MiB ahead in each of twenty files, all at about the same moment | 256 KiB |
 | merged files were deleted at once, and the disk discarded them while syncs waited | 64 MiB at a time |
 
@@ -39,7 +39,7 @@ They are also fewer for good, by about half a round of merging at any size (an e
 
 ## Standing aside
 
-At 400,000 the slow spells came about every 35 s whatever we did. So after a slow sync, [checkpoints and merges wait](../crates/engine/src/rocks/right_of_way.rs). An imitation of four nodes' writes had
+At 400,000 the slow spells came about every 35 s whatever we did. So after a slow sync, checkpoints and merges wait. An imitation of four nodes' writes had
 5.4% of its syncs over 12 ms without that, and 1.9% with it. In the store, the first version made things worse:
 
 | 400,000, the first 150 s | machine | seconds with a p99 over 20 | the worst second's p99 | |

@@ -20,7 +20,7 @@ Two runs each, in turn:
 
 Eight were kept. Reads are cheaper, and **merges are dearer by a quarter**; the filters for the oldest run are part of that. The larger gain is room: the families merge
 at different times, and stores of 10 to 19 GB were seen at most 3 GB above their settled size (looked at now and then, not watched). The price is that RocksDB's C interface cannot ingest into
-several families at once, so [a flag file](../crates/engine/src/rocks/incoming.rs) makes the eight steps one. Merges were later put off further, to 12 to 22 runs,
+several families at once, so a flag file makes the eight steps one. Merges were later put off further, to 12 to 22 runs,
 because their bursts took the clients' cores. That was not run through this program.
 
 ## Settings

@@ -21,7 +21,7 @@ and one command could run 13 times. Each read that waited for the disk held a th
 | **Try in line; dry runs only after a lookup would block** | The common miss costs no second run, and a dry run is small beside a read of the disk. |
 
 The price is that a lock may be held for a read of the page cache. RocksDB cannot tell beforehand whether a read will block, and
-[guesses from recent ones](../crates/engine/src/rocks/disk_speed.rs), so with it a lock is sometimes held for a read of the disk.
+guesses from recent ones, so with it a lock is sometimes held for a read of the disk.
 
 ## Counts
 

@@ -68,7 +68,7 @@ Its reads of a disk still go one after another. So `submit` sorts a batch by has
 ## Giving space back
 
 RocksDB's trigger compares the newer runs' size with the oldest's. At 60% it would rewrite a store that only grows again and again, and it would still miss a large collection
-that one range deletion hides. So [a thread samples](../crates/engine/src/rocks/garbage.rs) each partition whose files have changed, at 16 places spread evenly over its bytes, and
+that one range deletion hides. So a thread samples each partition whose files have changed, at 16 places spread evenly over its bytes, and
 compacts it if under 65% of the entries there are live. It looks at one partition a second. A store that only grows pays for the samples alone.
 
 Tests show the estimate within 0.1 for growth, overwrites, deletions and a range deletion, and a wipe's space coming back unasked. Its limits: it counts entries, so it underrates large values that were replaced by

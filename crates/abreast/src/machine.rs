@@ -31,8 +31,8 @@ pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
     Ok(resolved.all(|address| address.ip().to_canonical().is_loopback()))
 }
 
-/// Ends the process with a failure. An ordinary exit would first wait for RocksDB's merges, which
-/// can take minutes, and nothing could start the node again meanwhile.
+/// Ends the process with a failure. An ordinary exit would first run libraries' destructors, while
+/// other threads may be stuck on a failed disk, and nothing could start the node again meanwhile.
 #[expect(unsafe_code, reason = "the standard library has no exit without destructors")]
 pub(crate) fn exit_at_once() -> ! {
     // SAFETY: it has no preconditions. To the data it is a kill, which a node survives at any moment.

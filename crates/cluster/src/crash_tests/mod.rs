@@ -1,6 +1,4 @@
 //! A node's files on a simulated disk, crashed at every operation and again during recovery.
-//!
-//! RocksDB cannot run on that disk, so the in-memory engine takes its place.
 
 mod archive;
 mod folder;
@@ -9,7 +7,7 @@ mod nodes;
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_engine::InMemory;
+use abreast_engine::Lsm;
 use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Write, Writer};
 use abreast_replication::{Config, Name};
 use abreast_vfs::Vfs;
@@ -23,7 +21,7 @@ const DIR: &str = "/srv/abreast/data";
 const SEGMENT_BYTES: u64 = 16 << 10;
 
 fn storage(vfs: &Arc<dyn Vfs>) -> Storage {
-    Storage { vfs: Arc::clone(vfs), engine: Arc::new(InMemory::new(Arc::clone(vfs))) }
+    Storage { vfs: Arc::clone(vfs), engine: Arc::new(Lsm(Arc::clone(vfs))) }
 }
 
 /// What the coordinator would tell a member that starts.
