@@ -182,7 +182,8 @@ fn the_scrub_keeps_its_place_across_elections_and_restarts() {
         (before.scrub_cursor + 1..Slice::BUCKETS / 100).contains(&after.scrub_cursor)
     };
     let first = readable(&cluster);
-    switch_to(&cluster, 1);
+    // Any node may have won the first election, and a switch to itself would be none.
+    switch_to(&cluster, if cluster.primary().0 == 1 { 0 } else { 1 });
     let second = readable(&cluster);
     assert!(is_later(first, second), "{first:?} {second:?}");
     await_matched(&cluster, 1);
