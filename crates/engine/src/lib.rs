@@ -53,7 +53,8 @@ pub trait Backend: std::fmt::Debug + Send + Sync {
     fn open_read_only(&self, dir: &Path, hasher: Hasher) -> Result<Arc<dyn Engine>>;
 }
 
-/// Is given the answers to a batch of lookups, in their order.
+/// Is given the answers to a batch of lookups, in their order. If they are large, it may be given
+/// only the first few, and always at least one.
 pub type Completion = Box<dyn FnOnce(Vec<Lookup>, Result<Vec<Found>>) + Send>;
 
 /// An open engine. Any number of threads may read it, while one at a time ingests.

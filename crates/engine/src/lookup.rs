@@ -96,6 +96,16 @@ pub enum Found {
     Members(Members),
 }
 
+impl Found {
+    /// The size of its fields and values.
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Object(value) => value.as_ref().map_or(0, Vec::len),
+            Self::Members(members) => members.bytes.len(),
+        }
+    }
+}
+
 /// All the members that a key has within a range.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Members {

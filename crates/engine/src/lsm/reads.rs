@@ -15,6 +15,8 @@ use crate::{Completion, Found, Lookup, Result};
 const THREADS: usize = 4;
 /// The most batches that a thread takes at once.
 const MOST_BATCHES: usize = 32;
+/// A batch is cut short once its answers have this much.
+const MOST_ANSWER_BYTES: usize = 1 << 20;
 
 struct Batch {
     tree: Arc<Tree>,
@@ -43,7 +45,8 @@ fn serve(queue: &Receiver<Batch>) {
                 Some(found) => Ok(found),
                 None => crate::Engine::read(&*tree, lookup),
             };
-            let found = answers.into_iter().zip(&lookups).map(finish).collect();
+            let found = answers.into_iter().zip(&lookups).map(finish);
+            let found = until_large(found, Found::bytes).collect();
             drop(tree);
             done(lookups, found);
         }
@@ -51,5 +54,19 @@ fn serve(queue: &Receiver<Batch>) {
 }
 
 fn start(batch: &Batch) -> Vec<Result<Option<Found>>> {
-    batch.lookups.iter().map(|lookup| batch.tree.answer(lookup, OnMiss::Prefetch)).collect()
+    let answers = batch.lookups.iter().map(|lookup| batch.tree.answer(lookup, OnMiss::Prefetch));
+    until_large(answers, |answer| answer.as_ref().map_or(0, Found::bytes)).collect()
+}
+
+/// Takes no more from `answers` once those so far have [`MOST_ANSWER_BYTES`].
+fn until_large<T>(
+    mut answers: impl Iterator<Item = Result<T>>,
+    size: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Result<T>> {
+    let mut bytes = 0;
+    std::iter::from_fn(move || {
+        let answer = if bytes < MOST_ANSWER_BYTES { answers.next()? } else { return None };
+        bytes += answer.as_ref().map_or(0, &size);
+        Some(answer)
+    })
 }

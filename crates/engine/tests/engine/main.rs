@@ -152,11 +152,18 @@ fn contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Contents {
     try_contents(snapshot, hashes).unwrap()
 }
 
-fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
+fn first_answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
     let (sender, receiver) = std::sync::mpsc::channel();
     let done = move |_, found| sender.send(found).unwrap();
     engine.clone().submit(lookups.to_vec(), Box::new(done));
-    let found: Vec<Found> = receiver.recv().unwrap().unwrap();
+    receiver.recv().unwrap().unwrap()
+}
+
+fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
+    let mut found = Vec::new();
+    while found.len() < lookups.len() {
+        found.extend(first_answers(engine, &lookups[found.len()..]));
+    }
     for (lookup, found) in lookups.iter().zip(&found) {
         assert_eq!(engine.read(lookup).unwrap(), *found);
         assert!(engine.try_read(lookup).unwrap().is_none_or(|at_once| at_once == *found));

@@ -51,3 +51,12 @@ fn a_cleared_collection_gives_its_space_back_and_long_members_take_little_memory
     compact_all(&*engine, false).unwrap();
     assert_eq!(engine.stats().disk_bytes, 0);
 }
+
+#[test]
+fn a_batch_of_lookups_holds_only_one_huge_value() {
+    let (engine, key) = (open(), (xxh3_64(b"key"), b"key".to_vec()));
+    let lookup = Lookup::new(borrowed(&key), Target::Object(Bytes::new()));
+    let objects = vec![(Vec::new(), Some(vec![7; 2 << 20]))];
+    ingest(&*engine, &[Change { key, clears: false, objects }], 0, false, true).unwrap();
+    assert_eq!(first_answers(&engine, &vec![lookup; 100]).len(), 1);
+}

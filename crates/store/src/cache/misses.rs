@@ -69,12 +69,11 @@ impl Answers {
             Ok(found) => found,
             Err(error) => return store.report(error.into()),
         };
-        assert_eq!(found.len(), self.lookups.len(), "each lookup has an answer");
         // Made after the read, so the engine that answered was not newer than this reader.
         let mut reader = Reader::new(store, None, Pace::Quick);
         for ((lookup, checkpointed), found) in self.lookups.iter().zip(self.checkpointed).zip(found)
         {
-            // An answer that cannot be cached now is only missed again.
+            // An answer that was left out, or cannot be cached now, is only missed again.
             _ = reader.take_in(lookup, checkpointed, found);
         }
     }
