@@ -152,7 +152,7 @@ impl Args {
     pub(super) fn lanes(&self, rate: Option<u64>) -> u32 {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let most = (cores / 3).clamp(1, MAX_LANES);
-        let enough_for = |rate: u64| (rate as f64 * self.burst / 100_000.0).ceil() as u32;
+        let enough_for = |rate: u64| (rate as f64 * self.burst / 70_000.0).ceil() as u32;
         self.threads.unwrap_or(rate.map_or(most, |rate| most.min(enough_for(rate))))
     }
 
