@@ -11,6 +11,10 @@ use super::writer::{Draft, RunWriter};
 use super::{PARTITIONS, Tree};
 use crate::{Ingest, Key, Result, Writer};
 
+/// Only one in this many small values is looked for in the older runs, and counts for them all.
+const SAMPLE_EVERY: u64 = 8;
+const SMALL_VALUE_BYTES: usize = 1 << 10;
+
 pub(super) struct Checkpoint<'a> {
     tree: &'a Tree,
     metadata: Vec<u8>,
@@ -40,7 +44,15 @@ impl Ingest for Checkpoint<'_> {
     fn writer(&self, partition: usize, wipe: bool) -> Result<Box<dyn Writer + '_>> {
         let older = if wipe { Arc::default() } else { self.tree.partitions[partition].load_full() };
         let (writer, garbage) = (RunWriter::new(self.tree, true)?, vec![0; older.len()]);
-        Ok(Box::new(PartitionWriter { checkpoint: self, partition, wipe, writer, older, garbage }))
+        Ok(Box::new(PartitionWriter {
+            checkpoint: self,
+            partition,
+            wipe,
+            writer,
+            older,
+            garbage,
+            small_values: 0,
+        }))
     }
 
     fn commit(&self) -> Result<()> {
@@ -92,6 +104,7 @@ struct PartitionWriter<'c, 'a> {
     older: Arc<Runs>,
     /// For each of those.
     garbage: Vec<u64>,
+    small_values: u64,
 }
 
 /// The filters say which older run probably has what is being replaced, and its index about how
@@ -110,14 +123,20 @@ impl Writer for PartitionWriter<'_, '_> {
 
     fn put(&mut self, key: Key<'_>, field: &[u8], value: Option<&[u8]>) -> Result<()> {
         let item = Item::object(key.hash, field);
+        let is_small = value.is_some_and(|value| value.len() < SMALL_VALUE_BYTES);
+        self.small_values += u64::from(is_small);
+        // The checkpoint's number varies the sample, for when the same few keys are written each time.
+        if is_small && !(self.small_values + self.checkpoint.number).is_multiple_of(SAMPLE_EVERY) {
+            return self.writer.put((key, field, item), value);
+        }
         if let Some(at) = candidates(&self.older, item).next() {
             let index = &self.older[at].index;
             let blocks = index.blocks_of(key.hash);
             if !blocks.is_empty() {
                 let guess = |_| Ok::<_, std::convert::Infallible>(true);
                 let Ok(block) = index.locate(blocks, (key.hash, field), guess);
-                self.garbage[at] +=
-                    index.bytes_in(block..block + 1) / index.objects_in(block).max(1);
+                let bytes = index.bytes_in(block..block + 1) / index.objects_in(block).max(1);
+                self.garbage[at] += if is_small { SAMPLE_EVERY * bytes } else { bytes };
             }
         } else if value.is_none() {
             // It was written and deleted since the last checkpoint, so it needs no tombstone.
@@ -127,7 +146,7 @@ impl Writer for PartitionWriter<'_, '_> {
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        let Self { checkpoint, partition, wipe, writer, older, garbage } = *self;
+        let Self { checkpoint, partition, wipe, writer, older, garbage, .. } = *self;
         let (run, draft) = writer.finish(checkpoint.number)?.unzip();
         let garbage = older.iter().map(|run| run.about.checkpoint).zip(garbage).collect();
         let change = Change { partition, wipe, run: run.map(Arc::new), draft, garbage };
