@@ -1,6 +1,7 @@
 //! A cluster of real processes on this machine, run only through the command line.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -120,6 +121,29 @@ impl Cluster {
             *running = Some(child.with_context(|| format!("starting {command:?}"))?);
         }
         Ok(())
+    }
+
+    /// Shifts a node's time of day, but not its monotonic clock. The first shift takes effect at its
+    /// next start, and later ones at once.
+    pub(super) fn skew_clock(&mut self, node: usize, seconds: i64) -> Result<()> {
+        let skew = self.folder.join("skew");
+        let (source, library) = (skew.with_extension("c"), skew.with_extension("so"));
+        if !library.exists() {
+            fs::write(&source, include_str!("skew.c"))?;
+            let mut compile = Command::new("cc");
+            compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
+            ensure!(compile.status().context("running cc")?.success(), "cc failed");
+        }
+        // In place, since the node has it mapped.
+        let mut file = File::options().create(true).write(true).truncate(false).open(&skew)?;
+        file.write_all(&seconds.to_ne_bytes())?;
+        self.processes[node].command.env("LD_PRELOAD", library).env("CLOCK_SKEW_FILE", skew);
+        Ok(())
+    }
+
+    /// Gives a node the right time of day from its next start on.
+    pub(super) fn mend_clock(&mut self, node: usize) {
+        self.processes[node].command.env_remove("LD_PRELOAD");
     }
 
     pub(super) fn signal(&self, node: usize, signal: Signal) -> Result<()> {

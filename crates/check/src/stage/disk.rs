@@ -1,5 +1,6 @@
 //! What can happen to a stopped node's data folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -18,6 +19,17 @@ pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
     found
 }
 
+/// Whether this is one of the sorted files that hold a store's data.
+pub(super) fn is_run(path: &Path) -> bool {
+    path.extension().is_some_and(|kind| kind == "run")
+}
+
+/// The runs of the store in a data folder. Quick enough to poll, and safe while the node runs.
+pub(super) fn runs(folder: &Path) -> BTreeSet<PathBuf> {
+    let entries = fs::read_dir(folder.join("store")).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).filter(|path| is_run(path)).collect()
+}
+
 pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
@@ -32,9 +44,13 @@ pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// Deletes, shortens or scribbles on a few files, and says what it did.
-pub(super) fn damage(folder: &Path, rng: &mut StdRng) -> io::Result<String> {
+pub(super) fn damage(
+    folder: &Path,
+    is_target: fn(&Path) -> bool,
+    rng: &mut StdRng,
+) -> io::Result<String> {
     let mut files = files(folder);
-    files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
+    files.retain(|path| is_target(path) && path.metadata().is_ok_and(|file| file.len() > 0));
     let count = rng.random_range(1..=3);
     let mut done = Vec::new();
     for path in files.choose_multiple(rng, count) {

@@ -3,10 +3,11 @@
 //! the fault lasts until writes have resumed.
 
 use std::fs;
+use std::path::Path;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -48,6 +49,10 @@ pub enum Fault {
     EmptyDisk,
     /// Restart a node with files deleted, shortened or scribbled on
     DamagedDisk,
+    /// The same, but only to files that are too few to be met often among the store's runs
+    DamagedMetadata,
+    /// Give one node a time of day that is wrong, and jumps. This needs `cc`
+    WrongClock,
     /// Kill or stop etcd, and sometimes the primary as well
     CoordinatorOutage,
     /// Hand the primary's role over
@@ -62,10 +67,12 @@ pub enum Fault {
     Membership,
     /// Hit a second node while the primary is being replaced
     DuringElection,
-    /// Kill a node just as it starts a new table file
+    /// Kill a node just as its store starts a new file
     DuringCheckpoint,
-    /// Kill a node while its engine takes a checkpoint's files, and again as it starts
-    DuringIngestion,
+    /// Kill a node while it replaces its store's manifest, and again as it starts
+    DuringCommit,
+    /// Kill a node during a compaction, and again as one deletes its inputs
+    DuringCompaction,
     /// Hit nodes while an empty one is being filled
     DuringRebuild,
     /// Kill one primary after another, down to two nodes
@@ -93,7 +100,9 @@ impl Scene<'_> {
             Fault::LoseACopy => self.lose_a_copy(),
             Fault::OldDisk => self.old_disk(),
             Fault::EmptyDisk => self.take_down().and_then(|node| self.wipe(node)),
-            Fault::DamagedDisk => self.damaged_disk(),
+            Fault::DamagedDisk => self.damaged_disk(|_| true),
+            Fault::DamagedMetadata => self.damaged_disk(|path| !disk::is_run(path)),
+            Fault::WrongClock => self.wrong_clock(),
             Fault::CoordinatorOutage => self.coordinator_outage(),
             Fault::Switchover => self.switchover(),
             Fault::DuringSwitchover => self.during_switchover(),
@@ -102,7 +111,8 @@ impl Scene<'_> {
             Fault::Membership => self.membership(),
             Fault::DuringElection => self.during_election(),
             Fault::DuringCheckpoint => self.during_checkpoint(),
-            Fault::DuringIngestion => self.during_ingestion(),
+            Fault::DuringCommit => self.during_commit(),
+            Fault::DuringCompaction => self.during_compaction(),
             Fault::DuringRebuild => self.during_rebuild(),
             Fault::Cascade => self.cascade(),
             Fault::Storm => self.storm(),
@@ -208,10 +218,10 @@ impl Scene<'_> {
         Ok(fs::rename(old, disk)?)
     }
 
-    fn damaged_disk(&mut self) -> Result<()> {
+    fn damaged_disk(&mut self, is_target: fn(&Path) -> bool) -> Result<()> {
         let node = self.take_down()?;
         self.cluster.damaged[node] = true;
-        let damage = disk::damage(&self.cluster.disk(node), &mut self.rng)?;
+        let damage = disk::damage(&self.cluster.disk(node), is_target, &mut self.rng)?;
         self.say(&format!("{damage} of"), &[node]);
         // Damage that nobody has met yet would make the next lost disk a second one. A full digest
         // meets all of it, and may fail until the node has been repaired.
@@ -303,36 +313,74 @@ impl Scene<'_> {
 
     fn during_checkpoint(&mut self) -> Result<()> {
         let node = self.anyone();
-        let (disk, start) = (self.cluster.disk(node), Instant::now());
-        let before = disk::files(&disk);
-        let is_new_table = |path: &std::path::PathBuf| {
-            path.extension().is_some_and(|kind| kind == "run") && !before.contains(path)
-        };
-        while !disk::files(&disk).iter().any(is_new_table) {
-            if start.elapsed() > Duration::from_secs(10) {
-                self.say("saw no checkpoint on", &[node]);
-                break;
-            }
-            sleep(Duration::from_millis(1));
-        }
+        let disk = self.cluster.disk(node);
+        let before = disk::runs(&disk);
+        self.watch_for("a new run", node, || !disk::runs(&disk).is_subset(&before));
         self.rest(0..30);
         self.kill(&[node])
     }
 
-    /// `docs/formats.md` names the flag, which is there only while the files are being taken.
-    fn during_ingestion(&mut self) -> Result<()> {
+    /// `docs/formats.md` names the draft, which is there for only a few milliseconds. So some kills
+    /// come just after its rename, and we go on until one has come before it.
+    fn during_commit(&mut self) -> Result<()> {
         let node = self.anyone();
-        let flag = self.cluster.disk(node).join("store/incoming.complete");
-        let start = Instant::now();
-        while !flag.exists() && start.elapsed() < Duration::from_secs(10) {
-            sleep(Duration::from_micros(100));
+        let draft = self.cluster.disk(node).join("store/manifest.new");
+        for most_micros in [4000, 1000, 250, 1] {
+            let seen = self.watch_for("a new manifest", node, || draft.exists());
+            sleep(Duration::from_micros(self.rng.random_range(0..most_micros)));
+            self.kill(&[node])?;
+            let caught = draft.exists();
+            self.say(if caught { "caught a commit on" } else { "missed it on" }, &[node]);
+            self.start(node)?;
+            self.rest(0..150);
+            self.kill(&[node])?;
+            if caught || !seen {
+                break;
+            }
+            self.start(node)?;
         }
+        Ok(())
+    }
+
+    /// A compaction's output looks like a checkpoint's, so its thread is what shows it.
+    fn during_compaction(&mut self) -> Result<()> {
+        let node = self.anyone();
+        let process = self.cluster.process_id(node).context("the node is not running")?;
+        self.watch_for("a compaction", node, || has_busy_thread(process, "compact"));
         sleep(Duration::from_micros(self.rng.random_range(0..4000)));
         self.kill(&[node])?;
-        self.say(if flag.exists() { "caught an ingestion on" } else { "missed it on" }, &[node]);
         self.start(node)?;
-        self.rest(0..150);
+        // A start deletes the runs that the kill left unfinished, which are not what we wait for.
+        self.recorder.await_health()?;
+        let disk = self.cluster.disk(node);
+        let before = disk::runs(&disk);
+        self.watch_for("a run deleted", node, || !disk::runs(&disk).is_superset(&before));
         self.kill(&[node])
+    }
+
+    /// One node's time of day is wrong from its start, and jumps about, while roles change. The
+    /// clients' clock stays right, so expiry is judged as strictly as ever.
+    fn wrong_clock(&mut self) -> Result<()> {
+        let node = self.anyone();
+        self.kill(&[node])?;
+        self.skew_clock(node)?;
+        self.start(node)?;
+        for _ in 0..3 {
+            let primary = self.recorder.await_health()?;
+            let is_ahead = self.skew_clock(node)? > 0;
+            self.rest(1000..2000);
+            match self.rng.random_range(0..4) {
+                0 => self.kill(&[primary]).and_then(|()| self.go_on(0..1000))?,
+                // The first two nodes to start believe the earlier of their clocks.
+                1 if is_ahead => self.kill_all()?,
+                _ => self.hand_over_to(node),
+            }
+            self.rest(2000..4000);
+            self.cluster.restore()?;
+        }
+        self.kill(&[node])?;
+        self.cluster.mend_clock(node);
+        Ok(())
     }
 
     fn during_rebuild(&mut self) -> Result<()> {
@@ -373,4 +421,12 @@ impl Scene<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether one of the process's threads with this name is running, or waiting for the disk.
+fn has_busy_thread(process: u32, name: &str) -> bool {
+    let busy = [format!("({name}) R"), format!("({name}) D")];
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let mut states = threads.flat_map(|thread| fs::read_to_string(thread.path().join("stat")));
+    states.any(|state| busy.iter().any(|busy| state.contains(busy)))
 }

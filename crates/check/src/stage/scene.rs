@@ -3,12 +3,12 @@
 use std::fs;
 use std::ops::Range;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, name};
@@ -54,6 +54,21 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
+    /// Polls until something happens on a node, and says whether it did. With much memory or little
+    /// load, checkpoints are rare, so it may not.
+    pub(super) fn watch_for(&self, what: &str, node: usize, happened: impl Fn() -> bool) -> bool {
+        let start = Instant::now();
+        while !happened() {
+            if start.elapsed() > Duration::from_secs(10) {
+                self.say(&format!("waited in vain for {what} on"), &[node]);
+                return false;
+            }
+            sleep(Duration::from_micros(100));
+        }
+        self.say(&format!("saw {what} on"), &[node]);
+        true
+    }
+
     /// The primary as often as a backup.
     pub(super) fn anyone(&mut self) -> usize {
         if self.rng.random() {
@@ -81,6 +96,14 @@ impl<'a> Scene<'a> {
     pub(super) fn wipe(&mut self, node: usize) -> Result<()> {
         self.say("wipe", &[node]);
         Ok(fs::remove_dir_all(self.cluster.disk(node))?)
+    }
+
+    /// Puts a node's time of day ahead or behind, and returns by how many seconds.
+    pub(super) fn skew_clock(&mut self, node: usize) -> Result<i64> {
+        let size = [1, 5, 45, 3600, 400 * 86_400].choose(&mut self.rng).expect("not empty");
+        let seconds = if self.rng.random() { *size } else { -size };
+        self.say(&format!("skew by {seconds:+} s the clock of"), &[node]);
+        self.cluster.skew_clock(node, seconds).map(|()| seconds)
     }
 
     pub(super) fn cut(&mut self, from: usize, to: usize) {
