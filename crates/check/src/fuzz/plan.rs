@@ -250,9 +250,15 @@ impl<'a> Planner<'a> {
         let start = draft.words.len();
         self.expand(group, draft);
         let first = draft.words[start..].to_vec();
-        let size = cost(first.len(), first.iter().map(|word| word.len()).sum());
+        let same = self.rng.random::<bool>();
+        // The first member may be the empty one, and say nothing of the length of the next.
+        let len = |(token, word): (&&str, &Word)| match *token {
+            "m" if !same => self.members.name_len(),
+            _ => word.len(),
+        };
+        let size = cost(first.len(), group.iter().zip(&first).map(len).sum());
         draft.repeats = draft.repeats.min(MAX_SIZE / size).max(1);
-        let (few, same) = (draft.repeats <= 8, self.rng.random::<bool>());
+        let few = draft.repeats <= 8;
         for nth in 1..draft.repeats {
             draft.nth = (!few).then_some(nth);
             for (token, first) in group.iter().zip(&first) {
