@@ -17,6 +17,8 @@ struct Process {
     command: Command,
     log: PathBuf,
     running: Option<Child>,
+    /// How long its log was when it first had good reason to log an error.
+    excused_from: Option<usize>,
 }
 
 pub(crate) struct Cluster {
@@ -29,8 +31,6 @@ pub(crate) struct Cluster {
     pub(super) network: Network,
     /// The nodes, then etcd if it is used.
     processes: Vec<Process>,
-    /// Nodes that have had good reason to log an error.
-    pub(super) damaged: Vec<bool>,
     /// Processes that ended without being told to.
     exits: Vec<String>,
 }
@@ -57,7 +57,6 @@ impl Cluster {
             members: Vec::new(),
             network: Network::default(),
             processes: Vec::new(),
-            damaged: vec![false; nodes],
             exits: Vec::new(),
         };
         let etcd = free_address()?;
@@ -105,7 +104,7 @@ impl Cluster {
 
     fn add(&mut self, command: Command) {
         let log = self.folder.join(self.name(self.processes.len()) + ".log");
-        self.processes.push(Process { command, log, running: None });
+        self.processes.push(Process { command, log, running: None, excused_from: None });
     }
 
     pub(crate) fn disk(&self, node: usize) -> PathBuf {
@@ -113,7 +112,7 @@ impl Cluster {
     }
 
     pub(super) fn start(&mut self, node: usize) -> Result<()> {
-        let Process { command, log, running } = &mut self.processes[node];
+        let Process { command, log, running, .. } = &mut self.processes[node];
         if running.is_none() {
             let log = File::options().create(true).append(true).open(log)?;
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -204,13 +203,22 @@ impl Cluster {
         self.processes[node].running.as_ref().map(Child::id)
     }
 
+    /// Allows a node to log errors from now on. It may meet damage long after that was done.
+    pub(super) fn excuse_errors(&mut self, node: usize) -> Result<()> {
+        let Process { log, excused_from, .. } = &mut self.processes[node];
+        excused_from.get_or_insert(fs::metadata(log)?.len() as usize);
+        Ok(())
+    }
+
     /// Every process that ended by itself, and each node's first panic or needless error. A node
     /// repairs itself when its data is wrong, which would otherwise hide that it ever was.
     pub(crate) fn crashes(&mut self) -> Result<Vec<String>> {
         let mut crashes = self.exits().to_vec();
-        for (process, damaged) in self.processes.iter().zip(&self.damaged) {
+        for process in &self.processes[..self.nodes] {
             let log = String::from_utf8_lossy(&fs::read(&process.log)?).into_owned();
-            let error = log.find(" ERROR ").or(log.find("data differs")).filter(|_| !damaged);
+            let errors = [" ERROR ", "data differs"].into_iter().filter_map(|sign| log.find(sign));
+            let error =
+                errors.min().filter(|&at| process.excused_from.is_none_or(|from| at < from));
             if let Some(start) = log.find("panicked at").or(error) {
                 crashes.push(format!("{}: {:.400}", process.log.display(), &log[start..]));
             }

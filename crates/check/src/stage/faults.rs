@@ -220,7 +220,7 @@ impl Scene<'_> {
 
     fn damaged_disk(&mut self, is_target: fn(&Path) -> bool) -> Result<()> {
         let node = self.take_down()?;
-        self.cluster.damaged[node] = true;
+        self.cluster.excuse_errors(node)?;
         let damage = disk::damage(&self.cluster.disk(node), is_target, &mut self.rng)?;
         self.say(&format!("{damage} of"), &[node]);
         // Damage that nobody has met yet would make the next lost disk a second one. A full digest
