@@ -120,7 +120,9 @@ fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
     json["hash_secret"] = "1-2-3".into();
     is_refused(&manifest, Some(json.to_string().into()), "hash secret");
     let paths = fs::read_dir(&backup).unwrap().map(|entry| entry.unwrap().path());
-    for table in paths.filter(|path| text(path).ends_with(".run")) {
+    let tables: Vec<_> = paths.filter(|path| text(path).ends_with(".run")).collect();
+    assert!(!tables.is_empty());
+    for table in tables {
         is_refused(&table, None, "damaged");
         let mut bytes = fs::read(&table).unwrap();
         bytes[10] ^= 1;

@@ -167,6 +167,10 @@ mod tests {
             let kept = room(free_without_log).for_log(0);
             let room = Room { kept, ..room(free_without_log - kept) };
             assert!(!room.is_out() && room.allowance() > 1, "{kept} of {free_without_log}");
+            assert!(
+                room.available >= room.owed + room.for_deletions(),
+                "{kept} of {free_without_log}"
+            );
         }
     }
 
@@ -174,5 +178,6 @@ mod tests {
     fn a_compaction_is_not_counted_twice_and_lets_no_writes_in() {
         assert_eq!(room(18_191).compacting(50_000).allowance(), 1983);
         assert!(room(67_000).compacting(40_000).is_short());
+        assert!(room(14_000).compacting(50_000).is_out());
     }
 }

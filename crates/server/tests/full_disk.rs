@@ -39,8 +39,12 @@ fn deletions_are_taken_when_other_writes_are_not_and_free_their_room() {
     all_hold(0..10_000);
 
     // Deletions go on into the reserve, but not into its last sixteenth, which is for `FLUSHALL`.
-    free.store((1 << 20) / 2 / 16 - 1, Ordering::Relaxed);
+    const LAST_SIXTEENTH: u64 = (1 << 20) / 2 / 16;
+    free.store(LAST_SIXTEENTH - 1, Ordering::Relaxed);
     client.ask_until("DEL none", REFUSED);
+    assert_eq!(client.ask(&["FLUSHALL"]), "+OK");
+    free.store(LAST_SIXTEENTH, Ordering::Relaxed);
+    client.ask_until("DEL none", ":0");
     free.store(1 << 40, Ordering::Relaxed);
     client.ask_until("SET more 3", "+OK");
 }

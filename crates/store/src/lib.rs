@@ -475,8 +475,14 @@ impl Shared {
     fn pace(&self, bucket: &Mutex<Bucket>, backlog: Backlog, bytes: u64) -> Result<(), Error> {
         /// Shorter waits are put off until they add up.
         const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
-        let delay = self.delay(&mut bucket.lock(), backlog, bytes);
-        if delay < SHORTEST_SLEEP { self.check_open() } else { self.pause(delay) }
+        /// A longer one is cut up, so that it does not hold up closing.
+        const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+        let mut delay = self.delay(&mut bucket.lock(), backlog, bytes);
+        while delay >= SHORTEST_SLEEP {
+            self.pause(delay.min(LONGEST_SLEEP))?;
+            delay = delay.saturating_sub(LONGEST_SLEEP);
+        }
+        self.check_open()
     }
 
     fn is_piled_up(&self) -> bool {

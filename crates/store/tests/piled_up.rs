@@ -2,8 +2,10 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use abreast_engine::{Backend, InMemory, Operation};
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
 use abreast_store::{Event, Options, Store};
 use abreast_view::HEADER;
@@ -28,7 +30,7 @@ fn replay(store: &Store, keys: usize, value_bytes: usize) {
 
 /// Replays while checkpoints stand still, as far as the store allows, and then lets them finish.
 /// Returns how many there were, and the most memory that they took.
-fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
+fn pile_up(backend: &dyn Backend, dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
     let gate = Arc::new(Mutex::new(()));
     let (closed, waiter) = (gate.lock(), Arc::clone(&gate));
     let on_event = move |event| match event {
@@ -36,7 +38,8 @@ fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
         Event::Failed(error) => panic!("{error}"),
         _ => {}
     };
-    let store = Store::open(dir, Options::with_public_secret(MEMORY), on_event).unwrap();
+    let store =
+        Store::open_with(backend, dir, Options::with_public_secret(MEMORY), on_event).unwrap();
     let wait_for_checkpoints = || {
         let started = Instant::now();
         while store.stats().checkpoints_due > 0 {
@@ -55,25 +58,33 @@ fn pile_up(dir: &Path, keys: usize, value_bytes: usize) -> (u64, u64) {
     piled
 }
 
-/// A run costs a sync when it is written. Deleting it costs none, and each 32 share a manifest,
-/// which costs three.
+/// A set of files costs some thirty syncs, however small it is.
 #[test]
-fn checkpoints_cost_no_more_than_three_syncs_for_a_mebibyte_of_log() {
+fn a_set_of_files_is_written_for_no_less_than_sixteen_mebibytes_of_log() {
     for mebibytes in [1, 3, 16] {
-        let dir = tempfile::tempdir().unwrap();
-        let (checkpoints, memory) = pile_up(dir.path(), mebibytes * 1024, 1010);
-        let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
-        let tables = files.filter(|path| path.extension().is_some_and(|end| end == "run")).count();
+        let (dir, backend) = (tempfile::tempdir().unwrap(), InMemory::new(abreast_vfs::real()));
+        let commits = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&commits);
+        backend.fail_with(move |operation| {
+            counter.fetch_add((operation == Operation::Commit).into(), Ordering::Relaxed);
+            Ok(())
+        });
+        let (checkpoints, memory) = pile_up(&backend, dir.path(), mebibytes * 1024, 1010);
         let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
-        // The first checkpoint has only a manifest.
-        let syncs = tables + 3 * tables.div_ceil(32) + 3;
-        assert!(syncs * MEBIBYTE <= 3 * log_bytes, "{tables} runs for {log_bytes} bytes");
+        // The first checkpoint holds only its position.
+        let sets = commits.load(Ordering::Relaxed) - 1;
+        assert!(log_bytes / sets >= 16 * MEBIBYTE, "{sets} for {log_bytes} bytes");
         assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
     }
 }
 
 #[test]
 fn objects_that_take_more_memory_than_log_pile_up_no_further_in_memory() {
-    let (_, memory) = pile_up(tempfile::tempdir().unwrap().path(), 100_000, 1);
+    let (_, memory) = pile_up(
+        &*abreast_store::default_backend(),
+        tempfile::tempdir().unwrap().path(),
+        100_000,
+        1,
+    );
     assert!(memory < MEMORY + (64 << 20), "they took {memory} bytes");
 }

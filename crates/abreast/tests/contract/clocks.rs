@@ -198,9 +198,8 @@ fn after_every_clock_was_ahead_a_reset_revives_no_key() {
     (0..3).for_each(|node| cluster.set(node, 0));
     cluster.await_skews(&[-DAY; 3]);
     // The advice goes by the heartbeats that have reached the primary, which the skews do not.
-    wait_until("status advises a reset", || {
-        cluster.0.admin("status", &[]).success().contains("abreast reset-clock")
-    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(cluster.0.admin("status", &[]).success().contains("abreast reset-clock"));
     assert_eq!(primary.ask("SET lock v PX 200"), "OK");
     wait_until("expiry goes on", || primary.ask("EXISTS lock") == "0");
 

@@ -164,8 +164,8 @@ fn a_request_that_is_not_permitted_is_not_read_ahead() {
     // The user changes in the middle of a pipeline.
     let replies = codes(&mut client, &format!("AUTH rae sesame-r; {}", increments.join("; ")));
     assert_eq!(replies.matches("NOPERM").count(), increments.len());
-    assert_eq!(fills(&mut client), before);
     assert_eq!(client.ask("AT 1000000 3600000 INCR 1").code(), "NOPERM");
+    assert_eq!(fills(&mut client), before);
     assert_eq!(client.ask("GET 1"), "1");
     assert_ne!(fills(&mut client), before);
 }

@@ -4,7 +4,17 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use crate::harness::{Cluster, eventually, get, put};
+use abreast_cluster::Tuning;
+
+use crate::harness::{Cluster, eventually, get, put, small};
+
+/// No idle records, so that a test knows which of two logs is the longer.
+fn start() -> Cluster {
+    Cluster::start_with(
+        Tuning { checkpoint_interval: Tuning::default().checkpoint_interval, ..small() },
+        None,
+    )
+}
 
 fn replace(to: &Path, from: &Path) {
     drop(fs::remove_dir_all(to));
@@ -35,7 +45,7 @@ fn restart_and_check(cluster: &mut Cluster) {
 
 #[test]
 fn the_store_of_another_cluster_is_set_aside() {
-    let (mut cluster, mut other) = (Cluster::start(), Cluster::start());
+    let (mut cluster, mut other) = (start(), start());
     finish_with_balance(&mut cluster, b"right", 1);
     finish_with_balance(&mut other, b"wrong", 1);
     replace(&cluster.dir(1).join("store"), &other.dir(1).join("store"));
@@ -46,7 +56,7 @@ fn the_store_of_another_cluster_is_set_aside() {
 /// The fork has the cluster's id, its early epochs and the longer log, so it would win the election.
 #[test]
 fn the_whole_folder_of_a_fork_is_set_aside() {
-    let mut cluster = Cluster::start();
+    let mut cluster = start();
     finish_with_balance(&mut cluster, b"shared", 1);
     let [at_fork, of_fork] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let root = cluster.coordinator_dir().parent().unwrap().to_owned();

@@ -21,6 +21,9 @@ use crate::{Pacer, Result};
 const STEP_BYTES: usize = 128 << 10;
 /// A run counts as at least this large, since merging tiny ones costs more syncs than it is worth.
 const SMALLEST_RUN_BYTES: u64 = 64 << 10;
+/// With this many runs, the newest half are merged whatever their sizes. Runs that get steadily
+/// smaller fill no tier, and would otherwise pile up until checkpoints stalled for ever.
+const CROWDED_RUNS: usize = super::STALL_AT_RUNS / 2;
 
 /// How many of a partition's newest runs should be merged now, if any. When the disk is `short` of
 /// room, it is worth merging them all for much less garbage.
@@ -37,7 +40,8 @@ pub(super) fn due(partition: usize, runs: &[Arc<Run>], short: bool) -> Option<us
         let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && at >= 3;
         let is_wasteful = garbage as f64 > garbage_share * bytes as f64 && garbage > total / 10;
         let frees_room = short && at + 1 == runs.len() && garbage > total / 32;
-        if at > 0 && (fills_a_tier || is_wasteful || frees_room) {
+        let is_crowded = runs.len() >= CROWDED_RUNS && at < CROWDED_RUNS / 2;
+        if at > 0 && (fills_a_tier || is_wasteful || frees_room || is_crowded) {
             count = Some(at + 1);
         }
     }
@@ -100,9 +104,11 @@ impl<'a> Job<'a> {
                 step += key.bytes.len() + field.len() + value.map_or(0, <[u8]>::len);
                 if step >= STEP_BYTES {
                     let progress = merge.bytes_read() - read;
+                    // Blocks that it passed over, as those of a cleared collection, were no work.
+                    let work = progress.min(step as u64);
                     (step, read) = (0, read + progress);
                     self.note_progress(progress, writer.bytes_written());
-                    if pacer(progress).is_break() {
+                    if pacer(work).is_break() {
                         return Ok(());
                     }
                 }

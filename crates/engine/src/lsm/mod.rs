@@ -194,15 +194,21 @@ impl Tree {
 
     /// Saves the manifest if that lets more than `worth_bytes` go, and deletes what may go.
     fn delete_replaced(&self, worth_bytes: u64) -> Result<()> {
+        // First, since on a full disk it may make the room for the manifest.
+        self.delete_obsolete()?;
         let mut state = self.state.lock();
         if state.replaced.iter().map(|run| run.about.size).sum::<u64>() > worth_bytes {
             self.manifest(&state, &self.current()).save(&*self.vfs, &self.dir)?;
             state.note_saved();
         }
-        // Closing a deleted file can take long, so it must not fall to the last reader.
-        let unread: Runs =
-            state.obsolete.extract_if(.., |run| Arc::strong_count(run) == 1).collect();
         drop(state);
+        self.delete_obsolete()
+    }
+
+    /// Closing a deleted file can take long, so it must not fall to a run's last reader.
+    fn delete_obsolete(&self) -> Result<()> {
+        let is_unread = |run: &mut Arc<Run>| Arc::strong_count(run) == 1;
+        let unread: Runs = self.state.lock().obsolete.extract_if(.., is_unread).collect();
         let remove = |run: Arc<Run>| self.vfs.remove_file(&run::path_in(&self.dir, run.about.id));
         Ok(unread.into_iter().try_for_each(remove)?)
     }

@@ -1,6 +1,6 @@
 //! The LSM tree on a disk that crashes at every operation, and with each of its bytes flipped.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use abreast_engine::Error;
 use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
@@ -83,6 +83,11 @@ fn a_crash_at_any_operation_leaves_a_whole_checkpoint() {
     });
 }
 
+fn runs_in(vfs: &dyn Vfs) -> Vec<PathBuf> {
+    let names = vfs.list(DIR.as_ref()).unwrap().into_iter().filter(|name| name.ends_with(".run"));
+    names.map(|name| Path::new(DIR).join(name)).collect()
+}
+
 fn flip(vfs: &dyn Vfs, path: &Path, offset: u64, bits: u8) {
     let (file, mut byte) = (vfs.open(path, Open::Write).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
@@ -95,17 +100,21 @@ fn a_flipped_byte_anywhere_is_an_error_and_never_an_answer() {
     flip_every_byte(true);
 }
 
-/// With clears, a block may hold only members that a newer run has cleared. Nothing reads that block,
-/// so its damage may go unnoticed, and the state must then be right.
+/// With a clear, the first run of that key has blocks that nothing reads. Damage to those may go
+/// unnoticed, and the state must then be right.
 fn flip_every_byte(with_clears: bool) {
     let (rng, vfs) = (&mut StdRng::seed_from_u64(1), SimDisk::new(1).vfs());
     let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
+    let mut first_runs = Vec::new();
     for round in 0..3 {
         let mut changes = small_checkpoint(rng);
         changes[0].objects = (0..200).map(|n| (vec![n], Some(vec![round; 9]))).collect();
         changes[1].objects.push((vec![0xff, round], Some(vec![round; 20_000])));
-        changes.iter_mut().for_each(|change| change.clears &= with_clears);
-        ingest(&*engine, &changes, round, false, true).unwrap();
+        (changes[0].clears, changes[1].clears) = (with_clears && round == 1, false);
+        ingest(&*engine, &changes[..if round == 0 { 1 } else { 2 }], round, false, true).unwrap();
+        if round == 0 {
+            first_runs = runs_in(&*vfs);
+        }
     }
     let scan = Target::Members { from: None, direction: Direction::Backward, limit: 500 };
     let targets = [scan, Target::Object(Bytes::new()), Target::Object([99][..].into())];
@@ -130,7 +139,9 @@ fn flip_every_byte(with_clears: bool) {
                     }
                     state_of(&*engine)
                 });
-            let is_right = read_all.map_or_else(is_damage, |found| with_clears && found == state);
+            let is_right = read_all.map_or_else(is_damage, |found| {
+                with_clears && first_runs.contains(&path) && found == state
+            });
             assert!(is_right, "byte {offset} of {path:?} went unnoticed");
             flip(&*vfs, &path, offset, bits);
         }
@@ -146,4 +157,17 @@ fn a_lost_file_is_damage() {
         assert!(matches!(Lsm(vfs.clone()).open(DIR.as_ref(), hasher()), Err(Error::Corrupt(_))));
         vfs.rename("/node/aside".as_ref(), &path).unwrap();
     }
+}
+
+#[test]
+fn damage_that_a_compaction_meets_is_reported_as_damage() {
+    let vfs = SimDisk::new(1).vfs();
+    let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
+    for round in 0..10 {
+        let objects = vec![(vec![round], Some(vec![round]))];
+        let change = Change { key: key_numbered(4), clears: false, objects };
+        ingest(&*engine, &[change], round, false, true).unwrap();
+    }
+    flip(&*vfs, &runs_in(&*vfs)[0], 8, 1);
+    assert!(matches!(compact_all(&*engine, false), Err(Error::Corrupt(_))));
 }

@@ -60,3 +60,39 @@ fn a_batch_of_lookups_holds_only_one_huge_value() {
     ingest(&*engine, &[Change { key, clears: false, objects }], 0, false, true).unwrap();
     assert_eq!(first_answers(&engine, &vec![lookup; 100]).len(), 1);
 }
+
+fn collection(members: Range<u32>, clears: bool) -> Change {
+    let object = |n: u32| (n.to_be_bytes().into(), Some(rand::random_iter().take(1000).collect()));
+    Change { key: (u64::MAX - 1, b"set".to_vec()), clears, objects: members.map(object).collect() }
+}
+
+/// Its one key lies in the partition whose tiers are the widest.
+fn open_for_one_key() -> Arc<dyn Engine> {
+    Lsm(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(|_| u64::MAX - 1)).unwrap()
+}
+
+#[test]
+fn checkpoints_that_get_steadily_smaller_do_not_stall_for_ever() {
+    let (engine, mut first) = (open_for_one_key(), 0);
+    for round in 0..70 {
+        let count = (22_000.0 * 0.89_f64.powi(round)) as u32;
+        ingest(&*engine, &[collection(first..first + count, false)], 0, false, true).unwrap();
+        compact_all(&*engine, false).unwrap();
+        assert!(!engine.stats().is_stalled, "after {round} checkpoints");
+        first += count;
+    }
+}
+
+/// The pacer sleeps for what it is told, and holds up every other compaction meanwhile.
+#[test]
+fn a_compaction_is_not_charged_for_a_cleared_collection() {
+    let (engine, mut charged) = (open_for_one_key(), 0);
+    ingest(&*engine, &[collection(0..20_000, false)], 0, false, true).unwrap();
+    ingest(&*engine, &[collection(0..500, true)], 0, false, true).unwrap();
+    let mut pacer = |bytes| {
+        charged += bytes;
+        ControlFlow::Continue(())
+    };
+    assert!(engine.compact(false, &mut pacer).unwrap());
+    assert!((1..1 << 20).contains(&charged), "{charged}");
+}
