@@ -38,13 +38,15 @@ fn deletions_are_taken_when_other_writes_are_not_and_free_their_room() {
     assert_eq!(client.ask(&["FLUSHALL"]), "+OK");
     all_hold(0..10_000);
 
-    // Deletions go on into the reserve, but not into its last sixteenth, which is for `FLUSHALL`.
+    // Deletions go on into the reserve, but not into its last sixteenth, which is for elections.
+    // `FLUSHALL` is the last to be refused.
     const LAST_SIXTEENTH: u64 = (1 << 20) / 2 / 16;
     free.store(LAST_SIXTEENTH - 1, Ordering::Relaxed);
     client.ask_until("DEL none", REFUSED);
-    assert_eq!(client.ask(&["FLUSHALL"]), "+OK");
+    assert!(client.ask(&["FLUSHALL"]).starts_with(REFUSED));
     free.store(LAST_SIXTEENTH, Ordering::Relaxed);
     client.ask_until("DEL none", ":0");
+    assert_eq!(client.ask(&["FLUSHALL"]), "+OK");
     free.store(1 << 40, Ordering::Relaxed);
     client.ask_until("SET more 3", "+OK");
 }
