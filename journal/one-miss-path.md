@@ -48,6 +48,6 @@ the engine about every key that memory lacks. Its filter only tells `WATCH` whic
 ## Limits
 
 - The bounds (128 lookups a batch, eight batches a request) were chosen, not measured.
-- A batch is bounded in lookups and not in bytes, since a value's size is not known until it is read. Its answers count against
-  the cache once they are in it, and never against the clients' budget.
+- A batch is cut short once its answers have a mebibyte, since they count against no budget until they are cached.
+- It was not timed by itself. [Both engines](lsm-engine.md) were measured with it.
 - An answer is dropped if a checkpoint reached its shard during the read, and is then read again.

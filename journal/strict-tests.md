@@ -44,3 +44,22 @@ With [the reserve](disk-reserve.md), kept log no longer counts towards being out
 
 No other commit from 0.1 to `e5c4651` eased the checker, the simulator or a fault test of the cluster. The protocol's fuzzer leaves out the new `PSUBSCRIBE` and `PUNSUBSCRIBE`, as it does `SUBSCRIBE`.
 Two checks of "too much data" moved from the commands' fixed limit to a test of the memory budget, and `b8b73a8` replaced two unit tests of the slow-disk rule together with that rule.
+
+## A second review
+
+Another reader went through every later change to a test, up to the new engine, and found nine that had been eased.
+
+| test | what had happened | now |
+| --- | --- | --- |
+| read-ahead and permissions | its check had moved before a forbidden `AT` | moved back |
+| the room's unit tests | one assertion had become a tautology, and one was dropped | both asserted again |
+| deletions on a full disk | the last refusal moved from 5 MiB free to 32 KiB, with [the new rule](disk-reserve.md); its sizes halved, since the new engine compresses its data | both sides of the new boundary are asserted |
+| checkpoints that pile up | it counted surviving files, and allowed more | it counts sets, at 0.1's 16 MiB of log for each |
+| a fork's folder | it had lost the tuning that says which log is longer | restored |
+| the advice to reset the clock | an assertion had become a wait, since it raced the heartbeats | one assertion, a second later |
+| a flipped byte | it first failed on a block that a clear had made unreachable, and then excused every file | only that run is excused, and the state must be right |
+| damage met by a compaction | it had gone with RocksDB | ported |
+| the fuzzer's pipelines of `SETRANGE` | its bounds became tighter and those pipelines shorter | **left:** 4,096 writes of 60 MB would take a round many minutes |
+
+These repairs follow that reader's words, and have had no further review. One of them was first written on the wrong side of its boundary, and failed.
+The first assertion of the scrub's test across elections had assumed who wins the first; the reader found its repair as strict.
