@@ -18,5 +18,5 @@ so the "late" speeds went too. [The governor](../crates/store/src/governor.rs) h
 
 The scrub's duty cycle is new, and is not under the governor either.
 
-**Not measured:** the governor alone. It came together with [the new engine](lsm-engine.md). In the ten-minute runs compaction took an even 0.6 to 1.0 cores on each node once it had begun,
-and the disk's writes stayed between 270 and 470 MB/s. Four checkpoints of slack for compaction, and 30 s of patience, are guesses.
+**Not measured:** the governor alone. It came together with [the new engine](lsm-engine.md). In the ten-minute runs compaction took 0.4 to 1.0 cores on each node once it had begun,
+and the disk's writes stayed between 240 and 470 MB/s. Four checkpoints of slack for compaction, and 30 s of patience, are guesses.
