@@ -70,6 +70,7 @@ impl Backend for InMemory {
     fn open(&self, dir: &Path, hasher: Hasher) -> Result<Arc<dyn Engine>> {
         self.vfs.ensure_dir(dir)?;
         // The last process may have died between a checkpoint's rename and its sync.
+        // Not crash-tested: only tests use this engine, and those that crash use the LSM tree.
         self.vfs.sync_dir(dir)?;
         self.open_read_only(dir, hasher)
     }
