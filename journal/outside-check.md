@@ -269,3 +269,31 @@ hands over without waiting for its uncommitted writes in 1 run of 13. The added 
 Seed 761 failed with "only 0 of a thread's 160 connections opened". The first fault had killed a node while the generator was connecting. It opened each connection once and waited ten seconds for all,
 and a kill of every node closed the rest meanwhile (inferred, and then reproduced with single kills). Making the checker wait longer would have changed the test's timing. So the generator
 now opens again what breaks (`48d65fa`). Somebody else checked that, and ran the seed once more: [it passed](../docs/guarantees.md#what-the-check-has-seen).
+
+## The new engine
+
+**The faults aim at what can be seen of the engine from outside, and each prints whether it hit.** `during-ingestion` waited for a flag that no longer exists, so it would have passed while testing nothing.
+The deck now has 30 faults, so a seed without `--faults` deals other ones than it did. The seeds and limits of `make test` are unchanged. `docs/guarantees.md` has the results.
+
+| fault | aims at | in 389 runs |
+| --- | --- | --- |
+| `during-checkpoint` | a new run, as it did a new table | saw one 508 times, and never waited in vain |
+| `during-commit`, for `during-ingestion` | `manifest.new`. That lasted 2 to 17 ms, so the node is killed again until the draft is left behind | left it behind 500 times of 506; the other 6 saw no checkpoint in 10 s |
+| `during-compaction` | a busy thread named `compact`, since its output looks like a checkpoint's; then the deletion of a run | saw the thread 490 times of 490, and a deletion 477 times |
+| `damaged-metadata` | any file but a run. With about 300 runs in a store, `damaged-disk` seldom meets the manifest | 353 times |
+| `wrong-clock` | one node's time of day, from 1 s to 400 days either way, through a preloaded `clock_gettime` | 493 times |
+
+A damaged node may log errors, and a second kind of damage would have excused more nodes. So its errors now count until it is first damaged, where none counted before.
+Some runs have the kills and no damage at all. A run that was deleted by hand did give an error at the next start, so a kill that lost one would not be hidden by the rebuild.
+
+**What went wrong, none of it a broken promise.** Nobody else has yet read these replacements.
+
+1. *libfaketime.* The first `wrong-clock` preloaded it, and that run failed: the node crashed before `main`, in `mi_free`, called by `dlsym` from the library's constructor. `abreast --version` does the same.
+   A few lines of C replace it. `status` showed the skews that they were given, and the same seed passed.
+2. *Seed 2001,* on five machines. The script that started a node did nothing if its process still existed, and a killed one stayed a zombie for over a second. So starts were skipped, one of them the last of n2,
+   whose log has neither a start nor an exit. Without that test, the same seed and plan passed on a later build, with one of 34 faults drawn for another node.
+3. *The fuzzer ran out of memory,* twice, at 31 GiB. It sized a request by its first member, which may be empty when the others have megabytes. Both rounds pass now that it counts the longer.
+
+**The fuzzer's hour was therefore in three parts,** on seed 20270105: 16 minutes on `d0446c7`, and 5 and 40 on `65e0b0f`. Other seeds ran for 31 minutes on those and an earlier build, and for 17 on `733e2a3`. No round failed.
+
+Tried once by hand, on `65e0b0f`: a backup of 1.2 GiB under load was whole, and was refused with two bytes changed. After `FLUSHALL` a store of 1.3 GiB was empty within a minute.
