@@ -20,3 +20,5 @@ The scrub's duty cycle is new, and is not under the governor either.
 
 **Not measured:** the governor alone. It came together with [the new engine](lsm-engine.md). In the ten-minute runs compaction took 0.4 to 1.0 cores on each node once it had begun,
 and the disk's writes stayed between 240 and 470 MB/s. Four checkpoints of slack for compaction, and 30 s of patience, are guesses.
+
+A compaction is charged for the lesser of what it passed and the objects that it kept, so one that drops mostly overwritten versions goes faster than its budget. It should be charged for all that it really read.

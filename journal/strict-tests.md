@@ -52,14 +52,14 @@ Another reader went through every later change to a test, up to the new engine, 
 | test | what had happened | now |
 | --- | --- | --- |
 | read-ahead and permissions | its check had moved before a forbidden `AT` | moved back |
-| the room's unit tests | one assertion had become a tautology, and one was dropped | both asserted again |
+| the room's unit tests | one assertion had become a tautology, and one was dropped | the dropped one is back. The other now asks only for the room that deletions need, which is less than the old margin, since [the reserve](disk-reserve.md) changed the rule |
 | deletions on a full disk | the last refusal moved from 5 MiB free to 32 KiB, with [the new rule](disk-reserve.md); its sizes halved, since the new engine compresses its data | both sides of the new boundary are asserted |
-| checkpoints that pile up | it counted surviving files, and allowed more | it counts sets, at 0.1's 16 MiB of log for each |
+| checkpoints that pile up | it counted surviving files, and allowed more | it counts sets, at 0.1's 16 MiB of log for each, on the in-memory engine; and files on the real one |
 | a fork's folder | it had lost the tuning that says which log is longer | restored |
-| the advice to reset the clock | an assertion had become a wait, since it raced the heartbeats | one assertion, a second later |
-| a flipped byte | it first failed on a block that a clear had made unreachable, and then excused every file | only that run is excused, and the state must be right |
+| the advice to reset the clock | an assertion had become a wait, since it raced the heartbeats | one assertion, a second later. That is still an easing; the test cannot see the heartbeats |
+| a flipped byte | it first failed on a block that a clear had made unreachable, and then excused every file | only the runs before a clear are excused, and the state must be right |
 | damage met by a compaction | it had gone with RocksDB | ported |
 | the fuzzer's pipelines of `SETRANGE` | its bounds became tighter and those pipelines shorter | **left:** 4,096 writes of 60 MB would take a round many minutes |
 
-These repairs follow that reader's words, and have had no further review. One of them was first written on the wrong side of its boundary, and failed.
+A third reader checked these repairs, and had the flipped byte's workload and the count of real files restored. One repair was first written on the wrong side of its boundary, and failed; that reader agreed that the test was wrong.
 The first assertion of the scrub's test across elections had assumed who wins the first; the reader found its repair as strict.

@@ -117,7 +117,7 @@ impl Room {
     ///
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
     /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
-    /// still go on. The very last is for `FLUSHALL`, which counts as no bytes, and for elections.
+    /// still go on. Then only `FLUSHALL` does, which counts as no bytes. The very last is for elections.
     pub(crate) fn allowance(self) -> u64 {
         let reserved = self.for_deletions();
         match self.available {

@@ -88,3 +88,17 @@ fn objects_that_take_more_memory_than_log_pile_up_no_further_in_memory() {
     );
     assert!(memory < MEMORY + (64 << 20), "they took {memory} bytes");
 }
+
+/// The same on the real engine, where a set is at most a run for each of 32 partitions.
+#[test]
+fn the_real_engine_gets_no_more_files_than_those_sets_have() {
+    for mebibytes in [1, 3, 16] {
+        let (dir, backend) = (tempfile::tempdir().unwrap(), abreast_store::default_backend());
+        let (checkpoints, memory) = pile_up(&*backend, dir.path(), mebibytes * 1024, 1010);
+        let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let runs = files.filter(|path| path.extension().is_some_and(|end| end == "run")).count();
+        let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
+        assert!(log_bytes / runs.div_ceil(32) >= 16 * MEBIBYTE, "{runs} for {log_bytes} bytes");
+        assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
+    }
+}

@@ -100,7 +100,7 @@ fn a_flipped_byte_anywhere_is_an_error_and_never_an_answer() {
     flip_every_byte(true);
 }
 
-/// With a clear, the first run of that key has blocks that nothing reads. Damage to those may go
+/// With clears, each key's first run has blocks that nothing reads. Damage to those may go
 /// unnoticed, and the state must then be right.
 fn flip_every_byte(with_clears: bool) {
     let (rng, vfs) = (&mut StdRng::seed_from_u64(1), SimDisk::new(1).vfs());
@@ -110,8 +110,8 @@ fn flip_every_byte(with_clears: bool) {
         let mut changes = small_checkpoint(rng);
         changes[0].objects = (0..200).map(|n| (vec![n], Some(vec![round; 9]))).collect();
         changes[1].objects.push((vec![0xff, round], Some(vec![round; 20_000])));
-        (changes[0].clears, changes[1].clears) = (with_clears && round == 1, false);
-        ingest(&*engine, &changes[..if round == 0 { 1 } else { 2 }], round, false, true).unwrap();
+        changes.iter_mut().for_each(|change| change.clears = with_clears && round == 1);
+        ingest(&*engine, &changes, round, false, true).unwrap();
         if round == 0 {
             first_runs = runs_in(&*vfs);
         }
