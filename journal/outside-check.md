@@ -286,7 +286,7 @@ The deck now has 30 faults, so a seed without `--faults` deals other ones than i
 A damaged node may log errors, and a second kind of damage would have excused more nodes. So its errors now count until it is first damaged, where none counted before.
 Some runs have the kills and no damage at all. A run that was deleted by hand did give an error at the next start, so a kill that lost one would not be hidden by the rebuild.
 
-**What went wrong, none of it a broken promise.** Nobody else has yet read these replacements.
+**What went wrong, none of it a broken promise.** A second reader found the new faults, the fuzzer's repair and the excusing of errors as strict as before, with two gaps: `wrong-clock` does not kill every node when the clock is behind, and a fault that waits in vain for its moment still passes. Nobody else has read the repair of the start script.
 
 1. *libfaketime.* The first `wrong-clock` preloaded it, and that run failed: the node crashed before `main`, in `mi_free`, called by `dlsym` from the library's constructor. `abreast --version` does the same.
    A few lines of C replace it. `status` showed the skews that they were given, and the same seed passed.
