@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_log::{Batch, Epoch, Mark, Point, Position, RecordBuilder, Write, Writer};
-use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+use abreast_vfs::sim::{Fault, Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 use abreast_vfs::{Open, Vfs};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -152,6 +152,27 @@ fn every_crash_leaves_a_prefix_with_all_that_was_confirmed() {
         let workload = |vfs: &_, model: &mut _| workload(seed, vfs, model);
         crash_at_every_operation(seed, &Model::empty(), workload, recover)
     });
+}
+
+/// After a failed sync the page cache shows a group that the disk lacks, and syncing again saves nothing.
+#[test]
+fn a_group_whose_sync_failed_before_a_crash_is_durable_once_a_start_has_reported_it() {
+    for (seed, earlier_groups) in (0..20).map(|seed| (seed, seed % 2)) {
+        let (disk, mut model) = (SimDisk::new(seed), Model::empty());
+        let mut writer = model.open(&disk.vfs()).unwrap();
+        for _ in 0..earlier_groups {
+            model.append(&mut writer, &[100], Epoch(1)).unwrap();
+        }
+        disk.inject(Fault::Error, 1);
+        model.append(&mut writer, &[9000], Epoch(1)).unwrap_err();
+        assert!(disk.struck().unwrap().starts_with("sync"));
+
+        let disk = disk.restart(Restart::Kill);
+        let reported = model.open(&disk.vfs()).unwrap().end();
+        assert_eq!(reported.position, Position(earlier_groups + 1));
+        let disk = disk.restart(Restart::PowerLoss { survival: 0.0 });
+        assert_eq!(model.open(&disk.vfs()).unwrap().end(), reported);
+    }
 }
 
 /// With enough spare files, a trim deletes segments instead of renaming them.

@@ -32,7 +32,10 @@ fn read_all(log: &Log) -> Vec<Batch> {
 
 /// Writes `count` groups of two blocks each.
 fn fill(dir: &Path, segment_bytes: u64, count: usize) {
-    let mut writer = Writer::open(dir, segment_bytes).unwrap();
+    append(&mut Writer::open(dir, segment_bytes).unwrap(), count);
+}
+
+fn append(writer: &mut Writer, count: usize) {
     for _ in 0..count {
         writer.append(&[batch_after(writer.end(), Epoch(1), 6000)]).unwrap();
     }
@@ -85,7 +88,8 @@ fn the_log_behind_the_checkpoint_is_checked_only_when_it_is_read() {
     assert!(matches!(open(10), Err(DiskError::Damaged { .. })));
     let writer = open(12).unwrap();
     assert!(matches!(writer.log().read(Position(8)), Err(DiskError::Damaged { .. })));
-    assert_eq!(writer.log().read(Position(12)).unwrap().len(), 3);
+    // Opening has copied the last of these three batches to a new segment.
+    assert_eq!([12, 16].map(|after| writer.log().read(Position(after)).unwrap().len()), [2, 1]);
 }
 
 #[test]
@@ -99,7 +103,8 @@ fn a_missing_segment_is_damage() {
 #[test]
 fn damage_after_opening_is_never_served() {
     let dir = tempfile::tempdir().unwrap();
-    fill(dir.path(), 1 << 20, 3);
+    // Opening moves the fourth group to a new segment, so the third is the last of this one.
+    fill(dir.path(), 1 << 20, 4);
     let writer = Writer::open(dir.path(), 1 << 20).unwrap();
     flip(&files(dir.path())[0], 6 * BLOCK);
     assert!(matches!(writer.log().read(Position(2)), Err(DiskError::Damaged { .. })));
@@ -109,8 +114,8 @@ fn damage_after_opening_is_never_served() {
 fn a_writer_that_has_failed_stays_failed() {
     let dir = tempfile::tempdir().unwrap();
     let log_dir = dir.path().join("log");
-    fill(&log_dir, SMALL_SEGMENTS, 3);
     let mut writer = Writer::open(&log_dir, SMALL_SEGMENTS).unwrap();
+    append(&mut writer, 3);
     let next = [batch_after(writer.end(), Epoch(1), 10)];
     fs::remove_dir_all(&log_dir).unwrap();
     assert!(writer.append(&next).is_err());

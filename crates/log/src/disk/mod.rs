@@ -12,6 +12,10 @@
 //!
 //! A cut changes no file. It starts a new segment, and a segment ends where the next one starts.
 //!
+//! A start cannot know whether the last group was synced. If its sync *failed*, the page cache may
+//! show a group that the disk lacks, and syncing again would save nothing. Writing it again in place
+//! would break the first rule, so a start copies the last group to a new segment, as after a cut.
+//!
 //! Most of a long log lies behind the checkpoint and is kept only for other nodes. Opening reads
 //! just the headers there, and the rest of such a segment is checked when it is first asked for.
 
@@ -216,7 +220,7 @@ impl Log {
 
     /// Finds the groups of a segment that opening passed over.
     fn scan(&self, segment: Segment, end: Mark) -> Result<(), DiskError> {
-        let scanned = recover::scan_groups(&self.dir, segment, Some(end))?;
+        let scanned = recover::scan_groups(&self.dir, segment, end)?;
         let mut segments = self.segments.lock();
         // It may have been trimmed in the meantime, or scanned by another reader.
         let is_it = |segment: &&mut Segment| segment.salt == scanned.salt;

@@ -52,7 +52,7 @@ impl Writer {
         vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
         vfs.sync_dir(dir)?;
-        let segments = recover::scan(&**vfs, dir, checkpoint)?;
+        let (segments, last_group) = recover::scan(&**vfs, dir, checkpoint)?;
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
@@ -64,8 +64,9 @@ impl Writer {
         });
         let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
         match file_size {
-            Some(size) => writer.file_size = size,
-            None => writer.begin_segment(Mark::default())?,
+            Some(size) if last_group.is_empty() => writer.file_size = size,
+            Some(_) => writer.begin_segment(writer.end(), &last_group)?,
+            None => writer.begin_segment(Mark::default(), &[])?,
         }
         Ok(writer)
     }
@@ -112,7 +113,7 @@ impl Writer {
         let end = log.mark_at(position)?;
         self.change(|writer| {
             writer.remove_segments_from(position.next())?;
-            writer.begin_segment(end)
+            writer.begin_segment(end, &[])
         })
     }
 
@@ -126,7 +127,7 @@ impl Writer {
             // A crash from here on leaves no segment, which is read as the empty log.
             log.vfs.remove_file(&segment_path(&log.dir, first))?;
             log.vfs.sync_dir(&log.dir)?;
-            let segment = writer.create_segment(start)?;
+            let segment = writer.create_segment(start, &[])?;
             *log.segments.lock() = [segment].into();
             Ok(())
         })
@@ -152,7 +153,7 @@ impl Writer {
             false => self.segment_bytes,
         };
         if self.with_last(|last| last.size() >= segment_bytes) {
-            self.begin_segment(self.end())?;
+            self.begin_segment(self.end(), &[])?;
         }
         let left = segment_bytes.saturating_sub(self.with_last(|last| last.size()));
         Ok((left as usize).clamp(1, GROUP_SIZE))
@@ -186,8 +187,8 @@ impl Writer {
     }
 
     /// Ends the last segment at `start`, or replaces it if it starts there too.
-    fn begin_segment(&mut self, start: Mark) -> io::Result<()> {
-        let segment = self.create_segment(start)?;
+    fn begin_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<()> {
+        let segment = self.create_segment(start, first_group)?;
         let mut segments = self.log.segments.lock();
         match segments.back_mut() {
             Some(last) if last.start.position == start.position => drop(segments.pop_back()),
@@ -198,8 +199,8 @@ impl Writer {
         Ok(())
     }
 
-    /// A file gets a segment's name only once its header is synced.
-    fn create_segment(&mut self, start: Mark) -> io::Result<Segment> {
+    /// A file gets a segment's name only once its header is synced, and `first_group` unless that is empty.
+    fn create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
         let (vfs, dir) = (&*self.log.vfs, &self.log.dir);
         let salt = vfs.nonce();
         let spare = self.log.spares.lock().take().unwrap_or_else(|| spare_path(dir, salt));
@@ -207,10 +208,17 @@ impl Writer {
         let block = aligned(&mut self.buffer, BLOCK);
         SegmentHeader { version: VERSION, salt, start }.encode(block);
         file.write(0, block)?;
-        file.sync()?;
+        let mut segment = Segment::new(file.into(), salt, start);
+        if !first_group.is_empty() {
+            let blocks = aligned(&mut self.buffer, group_size(first_group));
+            encode_group(first_group, salt, segment.size(), blocks);
+            segment.file.write(segment.size(), blocks)?;
+            segment.push_group(first_group, blocks.len());
+        }
+        segment.file.sync()?;
         vfs.rename(&spare, &segment_path(dir, start))?;
         vfs.sync_dir(dir)?;
-        self.file_size = file.size()?;
-        Ok(Segment::new(file.into(), salt, start))
+        self.file_size = segment.file.size()?;
+        Ok(segment)
     }
 }

@@ -112,9 +112,6 @@ impl File for SimFile {
                 Ok(()) => contents.sync(),
                 Err(_) => contents.drop_unsynced(0.5, rng),
             }
-            if self.how == Open::Direct {
-                contents.drop_cache();
-            }
         }
         admitted
     }
