@@ -1,5 +1,6 @@
 //! What the node remembers of a connection's client.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,26 @@ use crate::subscriptions::Subscriptions;
 /// The longest name that a connection can make the node remember.
 pub(crate) const MAX_NAME_BYTES: usize = 1024;
 
+/// The part of a connection's state that commands in a block can change. An attempt at the block
+/// changes a copy, which the client [adopts](Client::adopt) only if that attempt is the one that counts.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Settings {
+    /// These three hold no spaces or control characters.
+    pub(crate) name: String,
+    pub(crate) library: String,
+    pub(crate) library_version: String,
+    /// How long the node may be behind with its requests before it refuses them. None is for ever.
+    pub(crate) max_delay: Option<Duration>,
+}
+
+/// A client's settings as the commands so far have left them. They are copied on the first change.
+pub(crate) type Draft<'a> = Cow<'a, Settings>;
+
+/// The new settings, unless none has been set.
+pub(crate) fn changed(draft: Draft<'_>) -> Option<Settings> {
+    if let Cow::Owned(settings) = draft { Some(settings) } else { None }
+}
+
 /// Who is on a connection, and what they have chosen.
 pub(crate) struct Client {
     pub(crate) server: Arc<Server>,
@@ -26,8 +47,8 @@ pub(crate) struct Client {
     pub(crate) role: Option<Role>,
     /// How many wrong passwords it has given.
     pub(crate) failures: u8,
-    /// How long the node may be behind with its requests before it refuses them. None is for ever.
-    pub(crate) max_delay: Option<Duration>,
+    /// `entry` has a copy, for other connections to list.
+    settings: Settings,
     /// Its id, address and names, as `CLIENT LIST` shows them.
     pub(crate) entry: Arc<Entry>,
     pub(crate) subscriptions: Subscriptions,
@@ -46,7 +67,7 @@ impl Client {
         let (protocol, failures, subscriptions, killed_itself) = Default::default();
         let (position, role) = (Some(Position::ZERO), server.users.anonymous());
         Self {
-            max_delay: server.max_delay,
+            settings: Settings { max_delay: server.max_delay, ..Settings::default() },
             server,
             port,
             protocol,
@@ -61,9 +82,23 @@ impl Client {
 
     pub(crate) fn reset(&mut self) {
         (self.protocol, self.subscriptions) = Default::default();
-        (self.role, self.max_delay) = (self.server.users.anonymous(), self.server.max_delay);
-        let mut details = self.entry.details.lock();
-        (details.name, details.user) = (String::new(), DEFAULT_USER.to_owned());
+        self.role = self.server.users.anonymous();
+        self.entry.details.lock().user = DEFAULT_USER.to_owned();
+        let (name, max_delay) = (String::new(), self.server.max_delay);
+        self.adopt(Settings { name, max_delay, ..self.settings.clone() });
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub(crate) fn draft(&self) -> Draft<'_> {
+        Cow::Borrowed(&self.settings)
+    }
+
+    pub(crate) fn adopt(&mut self, settings: Settings) {
+        self.entry.details.lock().settings = settings.clone();
+        self.settings = settings;
     }
 
     pub(crate) fn is_subscribed(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use abreast_commands::{Command, unknown_subcommand, wrong_arity};
 use abreast_resp::{Reply, parse_integer};
 
-use crate::client::{Client, MAX_NAME_BYTES};
+use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
 use crate::errors;
 use crate::registry::Entry;
 
@@ -41,27 +41,30 @@ pub(crate) fn name_of(command: &Command, args: &[&[u8]]) -> &'static str {
 }
 
 impl Client {
-    pub(crate) fn client_command(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) {
+    /// Any subcommand but `KILL`.
+    pub(crate) fn client_command(
+        &self,
+        draft: &mut Draft<'_>,
+        args: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) {
         let Some(name) = full_name(args[1]) else { return unknown_subcommand(args, reply) };
         let outcome = match (name, &args[2..]) {
             ("client|id", []) => return reply.integer(self.entry.id as i64),
-            ("client|getname", []) => match self.entry.details.lock().name.as_str() {
+            ("client|getname", []) => match draft.name.as_str() {
                 "" => return reply.null(),
                 name => return reply.bulk(name),
             },
-            ("client|info", []) => return reply.verbatim(&self.entry.to_string()),
-            ("client|list", filter) => self.list(filter).map(|lines| reply.verbatim(&lines)),
-            ("client|kill", [address]) => match self.kill(&[b"addr", address, b"skipme", b"no"]) {
-                Ok(1..) => return reply.ok(),
-                _ => Err("ERR No such client".to_owned()),
-            },
-            ("client|kill", filters @ [_, _, ..]) => self.kill(filters).map(|n| reply.integer(n)),
+            ("client|info", []) => return reply.verbatim(&self.entry.describe(Some(draft))),
+            ("client|list", filter) => self.list(draft, filter).map(|lines| reply.verbatim(&lines)),
             ("client|setname", [name]) => {
-                self.set_name(name).map(|()| reply.ok()).map_err(str::to_owned)
+                draft.to_mut().set_name(name).map(|()| reply.ok()).map_err(str::to_owned)
             }
-            ("client|setinfo", [field, value]) => self.set_info(field, value).map(|()| reply.ok()),
+            ("client|setinfo", [field, value]) => {
+                draft.to_mut().set_info(field, value).map(|()| reply.ok())
+            }
             ("client|max-delay", [ms]) => unsigned(ms).map(|ms| {
-                self.max_delay = (ms > 0).then(|| Duration::from_millis(ms));
+                draft.to_mut().max_delay = (ms > 0).then(|| Duration::from_millis(ms));
                 reply.ok();
             }),
             ("client|no-evict" | "client|no-touch", [_]) => return reply.ok(),
@@ -70,27 +73,23 @@ impl Client {
         outcome.unwrap_or_else(|error| reply.error(error));
     }
 
-    pub(crate) fn set_name(&self, name: &[u8]) -> Result<(), &'static str> {
-        self.entry.details.lock().name = label(name)
-            .ok_or("ERR Client names cannot contain spaces, newlines or special characters.")?;
-        Ok(())
-    }
-
-    fn set_info(&self, field: &[u8], value: &[u8]) -> Result<(), String> {
-        let mut details = self.entry.details.lock();
-        let place = match &field.to_ascii_lowercase()[..] {
-            b"lib-name" => &mut details.library,
-            b"lib-ver" => &mut details.library_version,
-            _ => return Err(format!("ERR Unrecognized option '{}'", quoted(field))),
-        };
-        *place = label(value).ok_or_else(|| {
-            format!("ERR {} cannot contain spaces, newlines or special characters.", quoted(field))
-        })?;
-        Ok(())
+    /// `CLIENT KILL`, given the words after those two.
+    pub(crate) fn client_kill(&mut self, words: &[&[u8]], reply: &mut Reply<'_>) {
+        match words {
+            [] => wrong_arity("client|kill", reply),
+            [address] => match self.kill(&[b"addr", address, b"skipme", b"no"]) {
+                Ok(1..) => reply.ok(),
+                _ => reply.error("ERR No such client"),
+            },
+            filters => match self.kill(filters) {
+                Ok(count) => reply.integer(count),
+                Err(error) => reply.error(error),
+            },
+        }
     }
 
     /// `CLIENT LIST [TYPE type | ID id…]`.
-    fn list(&self, filter: &[&[u8]]) -> Result<String, String> {
+    fn list(&self, draft: &Settings, filter: &[&[u8]]) -> Result<String, String> {
         let clients = &self.server.clients;
         let entries: Vec<Arc<Entry>> = match filter {
             [] => clients.entries(),
@@ -108,7 +107,9 @@ impl Client {
             }
             _ => return Err(errors::SYNTAX.to_owned()),
         };
-        Ok(entries.iter().map(ToString::to_string).collect())
+        let describe =
+            |entry: &Arc<Entry>| entry.describe((entry.id == self.entry.id).then_some(draft));
+        Ok(entries.iter().map(describe).collect())
     }
 
     /// `CLIENT KILL filter value…`. Returns how many connections matched every filter.
@@ -135,6 +136,26 @@ impl Client {
             }
         }
         Ok(killed)
+    }
+}
+
+impl Settings {
+    pub(crate) fn set_name(&mut self, name: &[u8]) -> Result<(), &'static str> {
+        self.name = label(name)
+            .ok_or("ERR Client names cannot contain spaces, newlines or special characters.")?;
+        Ok(())
+    }
+
+    fn set_info(&mut self, field: &[u8], value: &[u8]) -> Result<(), String> {
+        let place = match &field.to_ascii_lowercase()[..] {
+            b"lib-name" => &mut self.library,
+            b"lib-ver" => &mut self.library_version,
+            _ => return Err(format!("ERR Unrecognized option '{}'", quoted(field))),
+        };
+        *place = label(value).ok_or_else(|| {
+            format!("ERR {} cannot contain spaces, newlines or special characters.", quoted(field))
+        })?;
+        Ok(())
     }
 }
 

@@ -24,8 +24,15 @@ const STAGED_ATTEMPTS: usize = 2;
 /// A read is refused rather than show a key that expired longer ago than this, by the cluster clock.
 const MAX_OVERDUE_MS: u64 = 2000;
 
-/// Something atomic to do with the data. It may be run more than once.
+/// Something atomic to do with the data.
+///
+/// It may take several attempts, and those that fail must leave no trace. So an attempt cannot change
+/// the job, or anything that the job refers to. It has three results, which are dropped together if
+/// it fails: its writes, which the view gathers; its reply; and its [`Effect`](Self::Effect).
 pub(crate) trait Job {
+    /// What the caller is to change outside the store, once an attempt has succeeded.
+    type Effect;
+
     /// Whether it has a command that may write.
     fn writes(&self) -> bool;
     /// Whether all of those only delete.
@@ -35,13 +42,17 @@ pub(crate) trait Job {
     /// The keys that it may touch.
     fn scope(&self, store: &Store) -> Scope;
     /// Does the work and writes one reply.
-    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted>;
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted>;
     /// The same, in a transaction that may have yet to lock its hot keys.
     fn run_in_stages(
-        &mut self,
+        &self,
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
-    ) -> Result<(), Interrupted> {
+    ) -> Result<Self::Effect, Interrupted> {
         while !transaction.has_locked_all() {
             transaction.lock_more()?;
         }
@@ -49,12 +60,12 @@ pub(crate) trait Job {
     }
 }
 
-/// How an attempt at a job ended. Only the first two leave a reply.
-pub(crate) enum Outcome {
+/// How an attempt at a job ended. Only the first two leave a reply, and have an effect.
+pub(crate) enum Outcome<E> {
     /// It read a committed prefix.
-    Read(Position),
+    Read(Position, E),
     /// It read or wrote at a position that may not be committed yet.
-    Tentative(Position),
+    Tentative(Position, E),
     /// It was refused with this error, and wrote nothing.
     Refused(&'static str),
     /// It has to wait until the primary takes writes again.
@@ -69,13 +80,13 @@ pub(crate) enum Outcome {
 
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
 /// see them, and rather than wait for them it reads the newest versions, as a write would.
-pub(crate) fn execute(
-    job: &mut impl Job,
+pub(crate) fn execute<J: Job>(
+    job: &J,
     service: &Service,
     after_own_writes: bool,
     pace: Pace,
     reply: &mut Reply<'_>,
-) -> Outcome {
+) -> Outcome<J::Effect> {
     let (start, now_ms) = (reply.mark(), || service.clock.now_ms());
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
@@ -98,11 +109,11 @@ pub(crate) fn execute(
         };
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
-            (Ok(Outcome::Tentative(_)), Err(_)) => unreachable!("it committed over its budget"),
+            (Ok(Outcome::Tentative(..)), Err(_)) => unreachable!("it committed over its budget"),
             (_, Err(why)) => Ok(Outcome::OverBudget(why)),
             (attempt, Ok(())) => attempt,
         };
-        if !matches!(attempt, Ok(Outcome::Read(_) | Outcome::Tentative(_))) {
+        if !matches!(attempt, Ok(Outcome::Read(..) | Outcome::Tentative(..))) {
             reply.rewind(start);
         }
         if let Ok(outcome) = attempt {
@@ -123,21 +134,21 @@ fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
 /// One that walks all the keys is not worth stopping every writer for.
-pub(crate) fn read(
-    job: &mut impl Job,
+pub(crate) fn read<J: Job>(
+    job: &J,
     store: &Store,
     sequencer: Option<&Sequencer>,
     now_ms: impl Fn() -> u64 + Copy,
     pace: Pace,
     reply: &mut Reply<'_>,
-) -> Result<Outcome, Interrupted> {
+) -> Result<Outcome<J::Effect>, Interrupted> {
     let (start, mut snapshot) = (reply.mark(), store.snapshot(pace));
     // A slow read is judged by when it began.
     let began_ms = (pace == Pace::Patient).then(now_ms);
-    match job.run(&mut snapshot, reply) {
+    let effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
         ran => ran?,
-    }
+    };
     if let Some(sequencer) = sequencer
         && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
         && !job.scope(store).is_everything()
@@ -151,19 +162,19 @@ pub(crate) fn read(
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
-    Ok(Outcome::Read(snapshot.end().position))
+    Ok(Outcome::Read(snapshot.end().position, effect))
 }
 
 /// With a `full` service, the record has to fit in the room that it has left for deletions.
-pub(crate) fn transact(
-    job: &mut impl Job,
+pub(crate) fn transact<J: Job>(
+    job: &J,
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
     pace: Pace,
     full: Option<&Service>,
     reply: &mut Reply<'_>,
-) -> Result<Outcome, Interrupted> {
+) -> Result<Outcome<J::Effect>, Interrupted> {
     let closed = if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED };
     if sequencer.is_closed() {
         return Ok(Outcome::Refused(closed));
@@ -177,17 +188,17 @@ pub(crate) fn transact(
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
         let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
-        match job.run_in_stages(&mut transaction, reply) {
+        let effect = match job.run_in_stages(&mut transaction, reply) {
             Err(Interrupted::WouldBlock) => {
                 return Ok(Outcome::WouldBlock(transaction.into_misses()));
             }
             ran => ran?,
-        }
+        };
         if full.is_some_and(|service| !service.take_room(transaction.record_bytes())) {
             return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
         }
         match transaction.commit() {
-            Ok(position) => Ok(Outcome::Tentative(position)),
+            Ok(position) => Ok(Outcome::Tentative(position, effect)),
             Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
             Err(Refusal::TooLarge) if full.is_some() => {
                 Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE))
@@ -228,7 +239,7 @@ mod tests {
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
         // The fault tests allow a key to be seen for 3 s after its deadline.
-        let (mut set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
+        let (set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
         let mut transaction =
             store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
         set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
@@ -238,7 +249,7 @@ mod tests {
         let get = |key: &[u8], sequencer| {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-            match read(&mut single(&args), &store, sequencer, || then + 3001, Pace::Patient, reply)
+            match read(&single(&args), &store, sequencer, || then + 3001, Pace::Patient, reply)
                 .unwrap()
             {
                 Outcome::Refused(error) => error.to_owned(),

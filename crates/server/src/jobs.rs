@@ -9,7 +9,7 @@ use abreast_resp::Reply;
 use abreast_store::{Scope, Store, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
-use crate::client::Client;
+use crate::client::{Client, Settings, changed};
 use crate::execute::Job;
 use crate::input::{ARG_BYTES, Request};
 use crate::memory::{KEEP_BYTES, trim};
@@ -28,6 +28,8 @@ pub(crate) struct Single<'a> {
 }
 
 impl Job for Single<'_> {
+    type Effect = ();
+
     fn writes(&self) -> bool {
         self.command.access == Access::Write
     }
@@ -42,7 +44,7 @@ impl Job for Single<'_> {
         scope
     }
 
-    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
         self.command.run(view, self.args, reply)
     }
 }
@@ -122,10 +124,12 @@ fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
 /// `WATCH`: looks at some keys, at the position that the client's next read will at least see.
 pub(crate) struct Watch<'a> {
     pub(crate) keys: &'a [&'a [u8]],
-    pub(crate) lives: Vec<Life>,
 }
 
 impl Job for Watch<'_> {
+    /// What it found of each key.
+    type Effect = Vec<Life>;
+
     fn writes(&self) -> bool {
         false
     }
@@ -136,10 +140,14 @@ impl Job for Watch<'_> {
         scope
     }
 
-    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        self.lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        let lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
         reply.ok();
-        Ok(())
+        Ok(lives)
     }
 }
 
@@ -207,10 +215,13 @@ impl Queue {
 pub(crate) struct Block<'a> {
     pub(crate) queue: &'a Queue,
     pub(crate) watched: &'a Watched,
-    pub(crate) client: &'a mut Client,
+    pub(crate) client: &'a Client,
 }
 
 impl Job for Block<'_> {
+    /// The client's new settings, if the block has set any.
+    type Effect = Option<Settings>;
+
     fn writes(&self) -> bool {
         self.queue.writes
     }
@@ -230,15 +241,19 @@ impl Job for Block<'_> {
         scope
     }
 
-    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
         self.run_the_rest(view, &Early::default(), reply)
     }
 
     fn run_in_stages(
-        &mut self,
+        &self,
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
-    ) -> Result<(), Interrupted> {
+    ) -> Result<Self::Effect, Interrupted> {
         let mut early = Early::default();
         while !transaction.has_locked_all() {
             // The watched keys say whether anything is to run.
@@ -292,18 +307,19 @@ impl Block<'_> {
     }
 
     fn run_the_rest(
-        &mut self,
+        &self,
         view: &mut dyn Versioned,
         early: &Early,
         reply: &mut Reply<'_>,
-    ) -> Result<(), Interrupted> {
+    ) -> Result<Option<Settings>, Interrupted> {
         for (key, seen) in &self.watched.keys {
             if seen.has_changed(view, key)? {
                 reply.null_array();
-                return Ok(());
+                return Ok(None);
             }
         }
         reply.array(self.queue.commands.len());
+        let mut draft = self.client.draft();
         for (nth, (command, request)) in self.queue.iter().enumerate() {
             if let Some(Some(place)) = early.places.get(nth) {
                 reply.encoded(&early.bytes[place.clone()]);
@@ -311,12 +327,12 @@ impl Block<'_> {
             }
             request.with_args(|args| match command.access {
                 Access::Server => {
-                    self.client.answer(command, args, reply);
+                    self.client.answer_on(&mut draft, command, args, reply);
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
             })?;
         }
-        Ok(())
+        Ok(changed(draft))
     }
 }

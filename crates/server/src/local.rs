@@ -6,13 +6,39 @@ use std::time::Duration;
 use abreast_commands::{Command, describe, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
-use crate::client::Client;
+use crate::client::{Client, Draft, changed};
 use crate::sentinel::Port;
-use crate::{auth, errors, info, sentinel};
+use crate::{auth, client_command, errors, info, sentinel};
 
 impl Client {
     /// Runs a command that needs no data. All but those for subscriptions give one reply.
     pub(crate) fn answer(&mut self, command: &Command, args: &[&[u8]], reply: &mut Reply<'_>) {
+        match (client_command::name_of(command, args), &args[1..]) {
+            ("auth", words) => self.auth(words, reply),
+            ("hello", options) => self.hello(options, reply),
+            ("client|kill", _) => self.client_kill(&args[2..], reply),
+            (name @ ("subscribe" | "psubscribe"), to) => self.subscriptions.add(name, to, reply),
+            (name @ ("unsubscribe" | "punsubscribe"), from) => {
+                self.subscriptions.remove(name, from, reply)
+            }
+            _ => {
+                let mut draft = self.draft();
+                self.answer_on(&mut draft, command, args, reply);
+                if let Some(settings) = changed(draft) {
+                    self.adopt(settings);
+                }
+            }
+        }
+    }
+
+    /// Runs one of those commands that a block may have. They change nothing but `draft`.
+    pub(crate) fn answer_on(
+        &self,
+        draft: &mut Draft<'_>,
+        command: &Command,
+        args: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) {
         match (command.name, &args[1..]) {
             ("position", _) => match self.position {
                 Some(position) => reply.integer(position.0 as i64),
@@ -33,18 +59,12 @@ impl Client {
             },
             ("time", _) => time(self.server.node.clock().time_of_day(), reply),
             ("wait" | "waitaof", numbers) => self.wait(numbers, reply),
-            ("auth", words) => self.auth(words, reply),
-            ("hello", options) => self.hello(options, reply),
-            ("client", _) => self.client_command(args, reply),
+            ("client", _) => self.client_command(draft, args, reply),
             ("command", _) => describe(args, reply),
             ("config", _) => info::config(&self.server, args, reply),
             ("info", sections) => reply.verbatim(&info::text(&self.server, sections)),
             ("role", _) => sentinel::role(&self.server.node.status(), self.port, reply),
             ("sentinel", _) => sentinel::answer(&self.server, self.port, args, reply),
-            (name @ ("subscribe" | "psubscribe"), to) => self.subscriptions.add(name, to, reply),
-            (name @ ("unsubscribe" | "punsubscribe"), from) => {
-                self.subscriptions.remove(name, from, reply)
-            }
             (name, _) => wrong_arity(name, reply),
         }
     }
@@ -82,10 +102,14 @@ impl Client {
                     Ok(()) => rest,
                     Err(error) => return reply.error(error),
                 },
-                (b"setname", [name, rest @ ..]) => match self.set_name(name) {
-                    Ok(()) => rest,
-                    Err(error) => return reply.error(error),
-                },
+                (b"setname", [name, rest @ ..]) => {
+                    let mut settings = self.settings().clone();
+                    if let Err(error) = settings.set_name(name) {
+                        return reply.error(error);
+                    }
+                    self.adopt(settings);
+                    rest
+                }
                 _ => return reply.error(errors::SYNTAX),
             };
         }

@@ -5,7 +5,6 @@
 //! answers, so serving requests touches no memory that other threads write.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
@@ -15,6 +14,8 @@ use abreast_resp::Protocol;
 use abreast_security::DEFAULT_USER;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
+
+use crate::client::Settings;
 
 /// One connection, as others see it.
 #[derive(Debug)]
@@ -30,10 +31,8 @@ pub(crate) struct Entry {
 /// What changes during a connection's life. The texts hold no spaces or control characters.
 #[derive(Debug)]
 pub(crate) struct Details {
-    pub(crate) name: String,
     pub(crate) user: String,
-    pub(crate) library: String,
-    pub(crate) library_version: String,
+    pub(crate) settings: Settings,
     pub(crate) activity: Activity,
 }
 
@@ -61,12 +60,13 @@ impl Activity {
     }
 }
 
-/// A line of `CLIENT LIST`, with Redis's fields in Redis's order. Those that measure buffers which
-/// only Redis has are 0.
-impl fmt::Display for Entry {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Entry {
+    /// A line of `CLIENT LIST`, with Redis's fields in Redis's order. Those that measure buffers
+    /// which only Redis has are 0. A `draft` stands in for the connection's settings.
+    pub(crate) fn describe(&self, draft: Option<&Settings>) -> String {
         let Self { id, address, local_address, fd, opened, details } = self;
-        let Details { name, user, library, library_version, activity } = &*details.lock();
+        let Details { user, settings, activity } = &*details.lock();
+        let Settings { name, library, library_version, .. } = draft.unwrap_or(settings);
         let Activity { channels, patterns, input_bytes, queued_bytes, output_bytes, .. } = activity;
         let age = opened.elapsed().as_secs();
         let idle = activity.last_active.unwrap_or(*opened).elapsed().as_secs();
@@ -82,13 +82,12 @@ impl fmt::Display for Entry {
         let events = if *output_bytes > 0 { "rw" } else { "r" };
         let command = activity.last_command.unwrap_or("NULL");
         let resp = if activity.protocol == Protocol::Resp3 { 3 } else { 2 };
-        writeln!(
-            f,
+        format!(
             "id={id} addr={address} laddr={local_address} fd={fd} name={name} age={age} \
              idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub=0 multi={multi} \
              qbuf={input_bytes} qbuf-free=0 argv-mem=0 multi-mem={queued_bytes} rbs=0 rbp=0 obl=0 \
              oll=0 omem={output_bytes} tot-mem={total} events={events} cmd={command} user={user} \
-             redir=-1 resp={resp} lib-name={library} lib-ver={library_version}"
+             redir=-1 resp={resp} lib-name={library} lib-ver={library_version}\n"
         )
     }
 }
@@ -111,9 +110,8 @@ impl Registry {
         address: SocketAddr,
     ) -> std::io::Result<Arc<Entry>> {
         let local_address = socket.local_addr()?;
-        let (name, library, library_version, activity) = Default::default();
-        let details =
-            Details { name, user: DEFAULT_USER.into(), library, library_version, activity };
+        let (settings, activity) = Default::default();
+        let details = Details { user: DEFAULT_USER.into(), settings, activity };
         let mut open = self.0.lock();
         open.last_id += 1;
         let (id, fd, opened) = (open.last_id, socket.as_raw_fd(), Instant::now());

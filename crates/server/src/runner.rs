@@ -111,13 +111,13 @@ pub(crate) struct Runner<'a> {
 }
 
 impl Runner<'_> {
-    /// Runs `job` and replies. Returns the position that it ran at, unless it was refused.
-    pub(crate) fn run(
+    /// Runs `job` and replies. Returns the position that it ran at and its effect, unless it was refused.
+    pub(crate) fn run<J: Job>(
         self,
-        job: &mut impl Job,
+        job: &J,
         load: Load,
         how: Manner,
-    ) -> Result<Option<Position>, Pause> {
+    ) -> Result<Option<(Position, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let mut reply = self.output.reply(self.protocol);
@@ -157,9 +157,9 @@ impl Runner<'_> {
         {
             outcome = attempt(Pace::Patient);
         }
-        let (position, tentative) = match (outcome, first_wait_for) {
-            (Outcome::Read(position), _) => (position, false),
-            (Outcome::Tentative(position), _) => (position, true),
+        let (position, effect, tentative) = match (outcome, first_wait_for) {
+            (Outcome::Read(position, effect), _) => (position, effect, false),
+            (Outcome::Tentative(position, effect), _) => (position, effect, true),
             // Its reply cannot leave before theirs. By then the lease is back, or the role has gone.
             (Outcome::Refused(errors::STALE), Some(last)) => {
                 return Err(Pause::Position(last, None));
@@ -200,6 +200,6 @@ impl Runner<'_> {
                 self.output.count_write(self.account.drawn() - drawn);
             }
         }
-        Ok(Some(position))
+        Ok(Some((position, effect)))
     }
 }

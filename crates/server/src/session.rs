@@ -114,7 +114,8 @@ impl Session {
         }
         let now = Instant::now();
         self.last_active = Some(now);
-        let late = self.client.max_delay.is_some_and(|limit| input.behind_for(now) > limit);
+        let late =
+            self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
         let manner = Manner { patience, slow, may_park, late, wrapped: false };
@@ -470,9 +471,8 @@ impl Session {
         args: &[&[u8]],
         manner: Manner,
     ) -> Handled {
-        let mut job = Single { command, args };
-        let position = self.runner().run(&mut job, load_of(request), manner)?;
-        self.note_data_command(position);
+        let ran = self.runner().run(&Single { command, args }, load_of(request), manner)?;
+        self.note_data_command(ran.map(|(position, ())| position));
         Ok(())
     }
 
@@ -485,12 +485,14 @@ impl Session {
         let load = Load { bytes, large: bytes > QUICK_BYTES / 4 };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
-        let mut job =
-            Block { queue: &self.queue, watched: &self.watched, client: &mut self.client };
+        let job = Block { queue: &self.queue, watched: &self.watched, client: &self.client };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
-        let position = runner.run(&mut job, load, manner)?;
+        let (position, settings) = runner.run(&job, load, manner)?.unzip();
+        if let Some(settings) = settings.flatten() {
+            self.client.adopt(settings);
+        }
         self.note_data_command(position);
         self.end_block();
         Ok(())
@@ -503,9 +505,10 @@ impl Session {
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG);
         }
-        let mut job = Watch { keys, lives: Vec::new() };
-        if let Some(position) = self.runner().run(&mut job, load_of(request), manner)? {
-            for (key, life) in keys.iter().zip(job.lives) {
+        if let Some((position, lives)) =
+            self.runner().run(&Watch { keys }, load_of(request), manner)?
+        {
+            for (key, life) in keys.iter().zip(lives) {
                 self.watched.add(key, Seen { position, life });
             }
             self.note_data_command(None);

@@ -52,7 +52,7 @@ fn step(service: &Service, cursor: &mut u64) -> Result<usize, Interrupted> {
     for key in &expired {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
-        execute(&mut Reap(key), service, false, Pace::Patient, reply);
+        execute(&Reap(key), service, false, Pace::Patient, reply);
     }
     Ok(expired.len())
 }
@@ -60,6 +60,8 @@ fn step(service: &Service, cursor: &mut u64) -> Result<usize, Interrupted> {
 struct Reap<'a>(&'a [u8]);
 
 impl Job for Reap<'_> {
+    type Effect = ();
+
     fn writes(&self) -> bool {
         true
     }
@@ -74,7 +76,7 @@ impl Job for Reap<'_> {
         scope
     }
 
-    fn run(&mut self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<(), Interrupted> {
+    fn run(&self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<(), Interrupted> {
         reap(view, self.0).map(drop)
     }
 }

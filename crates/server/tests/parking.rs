@@ -46,3 +46,22 @@ fn parked_requests_are_answered_in_order_and_take_effect_once() {
     assert_eq!(answered, replies);
     assert!(store.stats().fills > fills + KEYS as u64);
 }
+
+#[test]
+fn an_attempt_at_a_block_that_is_given_up_leaves_the_connection_as_it_was() {
+    let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
+    let (_nodes, mut client) = start(dir.path(), &free, 0, &Storage::default());
+    // Reading it is too much work for a first attempt, which is given up at that point.
+    client.ask_until("SETRANGE large 1000000 x", ":");
+    for command in ["STRLEN large", "APPEND large x"] {
+        client.ask(&["RESET", "MULTI", "CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME"]);
+        assert_eq!(client.ask(&[command, "EXEC"]), "*4");
+        assert_eq!([(); 5].map(|()| client.ask(&[""]))[..4], ["$-1", "+OK", "$5", "later"]);
+        assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
+    }
+    // This block is refused in the end, since it needs too much memory.
+    client.ask(&["MULTI", "CLIENT SETNAME never"]);
+    (0..20).for_each(|key| _ = client.ask(&[&format!("SETRANGE {key} 60000000 x")]));
+    assert!(client.ask(&["EXEC"]).starts_with("-ERR too much data"));
+    assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
+}

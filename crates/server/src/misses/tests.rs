@@ -1,5 +1,6 @@
 //! These count runs and batches, on an engine that has half of its keys at hand.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -14,9 +15,11 @@ use crate::execute::{self, Job, Outcome};
 use crate::jobs::Single;
 
 /// A command that counts how often it runs.
-struct Counted<'a>(Single<'a>, &'a mut usize);
+struct Counted<'a>(Single<'a>, &'a Cell<usize>);
 
 impl Job for Counted<'_> {
+    type Effect = ();
+
     fn writes(&self) -> bool {
         self.0.writes()
     }
@@ -25,8 +28,8 @@ impl Job for Counted<'_> {
         self.0.scope(store)
     }
 
-    fn run(&mut self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
-        *self.1 += 1;
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        self.1.update(|runs| runs + 1);
         self.0.run(view, reply)
     }
 }
@@ -76,8 +79,9 @@ impl Primary {
     fn attempt(&mut self, line: &str) -> Result<String, Misses> {
         let (mut out, store, sequencer) = (Vec::new(), &self.store, &self.sequencer);
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+        let runs = Cell::from_mut(&mut self.runs);
         let outcome = with_command(line, |single| {
-            let job = &mut Counted(single, &mut self.runs);
+            let job = &Counted(single, runs);
             match job.writes() {
                 true => execute::transact(job, store, sequencer, || 0, Pace::Quick, None, reply),
                 false => execute::read(job, store, None, || 0, Pace::Quick, reply),
