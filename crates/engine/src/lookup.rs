@@ -5,9 +5,6 @@ use std::cmp::Ordering;
 use abreast_view::Direction;
 use smallvec::SmallVec;
 
-/// What a scan allows for each member that it is asked for, so that it ends early if they are large.
-const MEMBER_BYTES: usize = 256;
-
 /// An owned key or field. Most need no allocation.
 pub type Bytes = SmallVec<[u8; 32]>;
 
@@ -56,12 +53,20 @@ pub struct Lookup {
     key: Bytes,
     /// What is wanted of the key.
     pub target: Target,
+    /// The most bytes of values, and of a scan's fields, that the answer may hold. The caller has
+    /// budgeted for no more, so an engine must not read a larger value, even to learn its size.
+    pub most_bytes: usize,
 }
 
 impl Lookup {
-    /// Copies `key`.
+    /// Copies `key`. The answer may have any size.
     pub fn new(key: Key<'_>, target: Target) -> Self {
-        Self { hash: key.hash, key: Bytes::from_slice(key.bytes), target }
+        Self { hash: key.hash, key: Bytes::from_slice(key.bytes), target, most_bytes: usize::MAX }
+    }
+
+    /// Sets [`most_bytes`](Self::most_bytes).
+    pub fn at_most(self, most_bytes: usize) -> Self {
+        Self { most_bytes, ..self }
     }
 
     /// The key that it is about.
@@ -82,18 +87,20 @@ pub enum Target {
         from: Option<Bytes>,
         /// Which way to go.
         direction: Direction,
-        /// The most to return, and at least one. Fewer are returned if they are large.
+        /// The most to return, which is at least one. See [`Members`] for why there may be fewer.
         limit: usize,
     },
 }
 
-/// The answer to a [`Lookup`], of the same kind as its [`Target`].
+/// The answer to a [`Lookup`], of the same kind as its [`Target`] unless it is too large.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
     /// The object's value, if it exists.
     Object(Option<Vec<u8>>),
     /// The result of a scan.
     Members(Members),
+    /// The object, or the scan's first member, needs a [`Lookup::most_bytes`] of this much.
+    TooLarge(usize),
 }
 
 impl Found {
@@ -102,11 +109,16 @@ impl Found {
         match self {
             Self::Object(value) => value.as_ref().map_or(0, Vec::len),
             Self::Members(members) => members.bytes.len(),
+            Self::TooLarge(_) => 0,
         }
     }
 }
 
 /// All the members that a key has within a range.
+///
+/// The range starts where the scan was asked to, and covers at least one possible field. It ends at
+/// the scan's limit of members or of bytes, or wherever else the engine chooses: a scan that steps
+/// over many tombstones may stop early, even with no member, and the caller goes on from there.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Members {
     /// From where the scan started to where it stopped.
@@ -118,7 +130,7 @@ pub struct Members {
 }
 
 impl Members {
-    /// Starts the answer to a scan. Until it is [ended](Self::end_if_full), it covers all the rest.
+    /// Starts the answer to a scan. Until it is [ended](Self::end_before), it covers all the rest.
     pub(crate) fn starting(from: Option<&Bytes>, direction: Direction) -> Self {
         let range = match direction {
             Direction::Forward => {
@@ -129,15 +141,23 @@ impl Members {
         Self { range, ..Self::default() }
     }
 
-    /// If it has enough, ends its range just short of the scan's `next` field, and returns true.
-    pub(crate) fn end_if_full(&mut self, next: &[u8], direction: Direction, limit: usize) -> bool {
-        let is_full = self.ends.len() >= limit || self.bytes.len() >= limit * MEMBER_BYTES;
+    /// Ends its range just short of the scan's `next` field.
+    pub(crate) fn end_before(mut self, next: &[u8], direction: Direction) -> Found {
         match direction {
-            _ if !is_full => {}
             Direction::Forward => self.range.end = Some(Bytes::from_slice(next)),
             Direction::Backward => self.range.start = [next, &[0]].concat().into(),
         }
-        is_full
+        Found::Members(self)
+    }
+
+    /// Whether it may take a member with `bytes` of field and value, within a lookup's limits.
+    pub(crate) fn has_room(&self, bytes: usize, limit: usize, most_bytes: usize) -> bool {
+        self.ends.len() < limit && self.bytes.len() + bytes <= most_bytes
+    }
+
+    /// The answer when there is no room for the `next` member, which has `bytes`.
+    pub(crate) fn end_as_full(self, next: &[u8], bytes: usize, direction: Direction) -> Found {
+        if self.ends.is_empty() { Found::TooLarge(bytes) } else { self.end_before(next, direction) }
     }
 
     pub(crate) fn push(&mut self, field: &[u8], value: &[u8]) {

@@ -147,7 +147,10 @@ impl Engine for MapEngine {
         let (state, none) = (self.state(), Fields::new());
         let fields = state.keys.get(&owned(lookup.key())).unwrap_or(&none);
         match lookup.target {
-            Target::Object(ref field) => Ok(Found::Object(fields.get(&**field).cloned())),
+            Target::Object(ref field) => Ok(match fields.get(&**field) {
+                Some(value) if value.len() > lookup.most_bytes => Found::TooLarge(value.len()),
+                value => Found::Object(value.cloned()),
+            }),
             Target::Members { ref from, direction, limit } => {
                 let mut members = Members::starting(from.as_ref(), direction);
                 let is_wanted = |field: &[u8]| !field.is_empty() && members.range.contains(field);
@@ -156,8 +159,9 @@ impl Engine for MapEngine {
                     rows.reverse();
                 }
                 for (field, value) in rows {
-                    if members.end_if_full(field, direction, limit) {
-                        break;
+                    let bytes = field.len() + value.len();
+                    if !members.has_room(bytes, limit, lookup.most_bytes) {
+                        return Ok(members.end_as_full(field, bytes, direction));
                     }
                     members.push(field, value);
                 }

@@ -89,7 +89,7 @@ pub(crate) async fn serve(
             Pause::Disk(lookups) => {
                 send_at_once(&mut writer, session).await?;
                 let service = session.service.as_ref().expect("the request has just run on it");
-                misses::read(&service.store, lookups).await;
+                misses::read(&service.store, lookups, budget).await;
                 continue;
             }
             Pause::Errand(errand) => {

@@ -62,6 +62,13 @@ pub(crate) fn may_queue_replies(account: &Account, backlog: usize) -> bool {
     backlog <= FREE_BYTES || backlog + budget.used() <= budget.limit() / 3 * 2
 }
 
+/// What a parked request may draw for the answers that it waits for. A small lookup always fits, and
+/// larger batches only in the first half of the budget, so reading ahead never has a request refused.
+pub(crate) fn allowance_for_misses(budget: &'static Budget) -> (Account, usize) {
+    let spare = (budget.limit() / 2).saturating_sub(budget.used());
+    (Account::new(budget), spare.clamp(FREE_BYTES, QUICK_LIMIT))
+}
+
 /// Notices a client that holds part of the budget and does nothing with it: it does not read its
 /// replies, or does not finish a request or a block. That is allowed until others go short.
 #[derive(Debug, Default)]

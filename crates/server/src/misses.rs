@@ -5,6 +5,7 @@
 //! finds by dry runs what its next commands will miss too, has all of that read as one batch, and
 //! runs the request again from the start: permissions, role and freshness are all checked anew.
 
+use abreast_budget::Budget;
 use abreast_commands::limits::MAX_KEY_BYTES;
 use abreast_commands::{Access, Command, stored_key};
 use abreast_log::Sequencer;
@@ -13,15 +14,18 @@ use abreast_store::{Misses, Pace, Snapshot, Store};
 use abreast_view::{HEADER, Interrupted, View};
 use tokio::sync::oneshot;
 
+use crate::memory::allowance_for_misses;
+
 /// A request that still misses after this many batches is a long scan, or its data is evicted as
-/// fast as it is read. It is given a thread, on which it is sure to make progress.
+/// fast as it is read, or the memory budget is short. It is given a thread, on which it is sure to make progress.
 pub(crate) const MAX_PARKS: u8 = 8;
 
-/// Reads `misses` into the cache. They are cached on the caller's thread, so that the engine's
-/// threads never wait for a shard's lock. If the store has closed, it does nothing.
-pub(crate) async fn read(store: &Store, misses: Misses) {
+/// Reads as many of `misses` into the cache as `budget` can spare the memory for. They are cached on
+/// the caller's thread, so that the engine's threads never wait for a shard's lock.
+/// If the store has closed, it does nothing.
+pub(crate) async fn read(store: &Store, misses: Misses, budget: &'static Budget) {
     let (sender, answers) = oneshot::channel();
-    store.submit(misses, |answers| _ = sender.send(answers));
+    store.submit(misses, allowance_for_misses(budget), |answers| _ = sender.send(answers));
     if let Ok(answers) = answers.await {
         store.fill(answers);
     }

@@ -81,6 +81,28 @@ fn a_command_that_goes_over_the_budget_writes_nothing() {
 }
 
 #[test]
+fn many_readers_of_large_values_on_the_disk_keep_to_the_budget() {
+    const VALUES: usize = 20;
+    let mut cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
+    let mut primary = cluster.connect_primary();
+    for key in 0..VALUES {
+        let request = format!("SETRANGE video{key} 30000000 x");
+        wait_until("the write is taken", || primary.ask(&request) == "30000001");
+    }
+    cluster.admin("verify", &[]).success();
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    let mut readers: Vec<_> = (0..100).map(|_| cluster.connect_primary()).collect();
+    for (number, reader) in readers.iter_mut().enumerate() {
+        reader.queue(&format!("EXISTS video{}", number % VALUES)).flush().unwrap();
+    }
+    let replies: Vec<_> = readers.iter_mut().map(Connection::receive).collect();
+    assert!(replies.iter().all(|reply| *reply == "1" || reply.code() == "TRYAGAIN"), "{replies:?}");
+    assert!(replies.iter().any(|reply| *reply == "1"));
+    assert_bounded(&cluster);
+}
+
+#[test]
 fn the_largest_record_fits_a_small_node() {
     let cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
     let mut primary = cluster.connect_primary();

@@ -97,7 +97,8 @@ fn any_lookup(rng: &mut StdRng) -> Lookup {
             limit: rng.random_range(1..200),
         },
     };
-    Lookup::new(borrowed(&any_key(rng)), target)
+    let most_bytes = *[0, 100, 20_000, usize::MAX, usize::MAX].choose(rng).unwrap();
+    Lookup::new(borrowed(&any_key(rng)), target).at_most(most_bytes)
 }
 
 fn ingest(

@@ -46,6 +46,7 @@ fn numbered(count: usize, text: impl Fn(usize) -> String) -> Vec<String> {
 struct Primary {
     store: Arc<Store>,
     sequencer: Sequencer,
+    budget: &'static Budget,
     runs: usize,
     batches: usize,
 }
@@ -54,7 +55,13 @@ impl Primary {
     fn open(backend: &InMemory) -> Self {
         let options = Options::with_public_secret(64 << 20);
         let store = Store::open_with(backend, "/store".as_ref(), options, |_| {}).unwrap();
-        Self { sequencer: Sequencer::new(store.readable(), Epoch(1)), store, runs: 0, batches: 0 }
+        Self {
+            sequencer: Sequencer::new(store.readable(), Epoch(1)),
+            store,
+            budget: crate::memory::budget_for(0),
+            runs: 0,
+            batches: 0,
+        }
     }
 
     /// One whose engine has what these commands wrote, and whose cache is empty.
@@ -95,7 +102,9 @@ impl Primary {
 
     fn submit(&mut self, misses: Misses) -> Answers {
         let (sender, answers) = channel();
-        self.store.submit(misses, move |answers| sender.send(answers).unwrap());
+        self.store.submit(misses, allowance_for_misses(self.budget), move |answers| {
+            sender.send(answers).unwrap()
+        });
         self.batches += 1;
         answers.recv().unwrap()
     }
@@ -153,6 +162,25 @@ fn members_take_one_more_batch_than_their_headers() {
 }
 
 #[test]
+fn a_batch_draws_on_the_budget_until_it_is_cached_and_shrinks_when_that_is_short() {
+    let mut primary = Primary::cold(&numbered(100, |n| format!("SET k{n} v")));
+    let mget = format!("MGET {}", numbered(100, |n| format!("k{n}")).join(" "));
+    let (store, misses) = (&primary.store, Misses::default());
+    let mut dry_runs = DryRuns { store, sequencer: None, now_ms: 0, misses };
+    with_command(&mget, |single| dry_runs.add_command(single.command, single.args));
+    let misses = dry_runs.misses;
+    let answers = primary.submit(misses);
+    assert!(primary.budget.used() > 0);
+    drop(answers);
+    assert_eq!(primary.budget.used(), 0);
+
+    let mut others = abreast_budget::Account::new(primary.budget);
+    others.set(primary.budget.limit());
+    assert_eq!(primary.pipeline(&[mget]), [format!("*100\r\n{}", "$1\r\nv\r\n".repeat(100))]);
+    assert!(primary.batches > 10);
+}
+
+#[test]
 fn an_answer_that_comes_late_does_not_undo_a_write() {
     let mut primary = Primary::cold(&numbered(20, |n| format!("SET k{n} old")));
     let miss = |n| Some((n, primary.attempt(&format!("GET k{n}")).err()?));
@@ -170,5 +198,5 @@ fn a_store_that_closes_wakes_the_request_that_was_about_to_be_parked() {
     let misses = (0..20).find_map(|n| primary.attempt(&format!("GET k{n}")).err()).unwrap();
     primary.store.close();
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    runtime.block_on(read(&primary.store, misses));
+    runtime.block_on(read(&primary.store, misses, primary.budget));
 }

@@ -1,10 +1,13 @@
 //! Cache misses that need the disk: gathered from quick views, and read as one asynchronous batch.
 
+use std::sync::atomic::Ordering::Relaxed;
+
+use abreast_budget::Account;
 use abreast_engine::{Found, Lookup, Target};
 use abreast_log::Position;
 
 use crate::Shared;
-use crate::cache::reader::{Pace, QUICK_BYTES, Reader};
+use crate::cache::reader::{Answer, Pace, QUICK_BYTES, Reader, memory_for};
 
 /// The most lookups in a batch. That is deep enough for a disk, and their answers are held together.
 const MAX_LOOKUPS: usize = 128;
@@ -47,10 +50,24 @@ impl Misses {
         self.lookups.iter().any(|(lookup, _)| is_member(&lookup.target))
     }
 
-    pub(crate) fn submit(self, store: &Shared, done: impl FnOnce(Answers) + Send + 'static) {
-        let Some(engine) = store.engine.load().as_deref().cloned() else { return };
+    pub(crate) fn submit(
+        mut self,
+        store: &Shared,
+        (mut account, most_bytes): (Account, usize),
+        done: impl FnOnce(Answers) + Send + 'static,
+    ) {
+        let mut bytes = 0;
+        self.lookups.retain(|(lookup, _)| {
+            let total = bytes + memory_for(lookup);
+            let is_affordable = total <= most_bytes && account.try_set(total).is_ok();
+            bytes = if is_affordable { total } else { bytes };
+            is_affordable
+        });
+        let engine = store.engine.load().as_deref().cloned();
+        let Some(engine) = engine.filter(|_| !self.lookups.is_empty()) else { return };
         let (lookups, checkpointed) = self.lookups.into_iter().unzip();
-        let done = move |lookups, found| done(Answers { lookups, checkpointed, found });
+        let done =
+            move |lookups, found| done(Answers { lookups, checkpointed, found, _account: account });
         engine.submit(lookups, Box::new(done));
     }
 }
@@ -61,6 +78,8 @@ pub struct Answers {
     lookups: Vec<Lookup>,
     checkpointed: Vec<Position>,
     found: abreast_engine::Result<Vec<Found>>,
+    /// It pays for `found`, even if the connection has gone meanwhile.
+    _account: Account,
 }
 
 impl Answers {
@@ -69,12 +88,14 @@ impl Answers {
             Ok(found) => found,
             Err(error) => return store.report(error.into()),
         };
+        store.fills.fetch_add(found.len() as u64, Relaxed);
         // Made after the read, so the engine that answered was not newer than this reader.
         let mut reader = Reader::new(store, None, Pace::Quick);
-        for ((lookup, checkpointed), found) in self.lookups.iter().zip(self.checkpointed).zip(found)
+        for ((lookup, checkpointed), found) in
+            self.lookups.into_iter().zip(self.checkpointed).zip(found)
         {
             // An answer that was left out, or cannot be cached now, is only missed again.
-            _ = reader.take_in(lookup, checkpointed, found);
+            _ = reader.fill(&Answer { lookup, checkpointed, found });
         }
     }
 }

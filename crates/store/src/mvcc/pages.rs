@@ -41,6 +41,32 @@ impl Window {
         Self { start, end }
     }
 
+    /// The part of it that lies in `range`.
+    pub(crate) fn within(&self, range: &abreast_engine::FieldRange) -> Self {
+        let end = [&self.end, &range.end].into_iter().flatten().min().cloned();
+        Self { start: (&self.start).max(&range.start).clone(), end }
+    }
+
+    /// The part of it that a scan passes before it reaches `rest`, with which it ends.
+    pub(crate) fn before(&self, rest: &Self, direction: Direction) -> Self {
+        let opposite = match direction {
+            Direction::Forward => Direction::Backward,
+            Direction::Backward => Direction::Forward,
+        };
+        self.beyond(rest, opposite).expect("something comes before the rest")
+    }
+
+    /// What is left of it, if anything, once a scan has passed its leading `part`.
+    pub(crate) fn beyond(&self, part: &Self, direction: Direction) -> Option<Self> {
+        let rest = match direction {
+            Direction::Forward => Self { start: part.end.clone()?, end: self.end.clone() },
+            Direction::Backward => {
+                Self { start: self.start.clone(), end: Some(part.start.clone()) }
+            }
+        };
+        Some(rest).filter(|rest| !rest.is_empty())
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.end.as_ref().is_some_and(|end| *end <= self.start)
     }

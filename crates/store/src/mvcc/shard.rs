@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use abreast_log::Position;
 use abreast_view::{HEADER, HashSecret};
 
-use crate::key::Key;
+use crate::key::{Key, Tag};
 use crate::mvcc::collection::{Collection, Collections};
 use crate::mvcc::filter::Filter;
 use crate::mvcc::headers::Headers;
@@ -14,8 +14,11 @@ use crate::mvcc::prefix::Prefix;
 use crate::mvcc::rows::{Context, Row};
 
 /// Memory cannot answer: the engine has to be asked.
-#[derive(Debug)]
-pub(crate) struct Miss;
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Miss {
+    /// The shard's, at the time.
+    pub(crate) checkpointed: Position,
+}
 
 /// What a write changes lies in its first cache line.
 #[derive(Debug)]
@@ -68,6 +71,17 @@ impl Shard {
         self.wipes.iter().rfind(|wipe| **wipe <= position).copied().unwrap_or_default()
     }
 
+    pub(crate) fn miss(&self) -> Miss {
+        Miss { checkpointed: self.checkpointed }
+    }
+
+    /// Whether a reader at `position` has to ask the engine for something that is not here. Until a
+    /// wipe is checkpointed the engine still has what it deleted, and must not be asked.
+    #[inline]
+    fn engine_may_hold(&self, tag: Tag, position: Position) -> bool {
+        self.on_disk.may_hold(tag) && self.wiped_at(position) <= self.checkpointed
+    }
+
     /// An object's value at `position`.
     #[inline]
     pub(crate) fn get(
@@ -79,7 +93,7 @@ impl Shard {
         let (written, value) = if field == HEADER {
             match self.headers.get(key, position) {
                 Some(version) => (version.links.position, version.value),
-                None if self.on_disk.may_hold(key.tag()) => return Err(Miss),
+                None if self.engine_may_hold(key.tag(), position) => return Err(self.miss()),
                 None => return Ok(None),
             }
         } else {
@@ -90,7 +104,7 @@ impl Shard {
             match page.rows.get(field, position) {
                 Some(row) => (row.position, row.value),
                 None if page.complete => return Ok(None),
-                None => return Err(Miss),
+                None => return Err(self.miss()),
             }
         };
         Ok(value.filter(|_| written >= self.wiped_at(position)))
@@ -101,7 +115,7 @@ impl Shard {
     pub(crate) fn members(&self, key: Key<'_>, position: Position) -> Result<Option<&Pages>, Miss> {
         match self.collections.find(key) {
             Some((_, collection)) => Ok(Some(&collection.at(position).pages)),
-            None if self.on_disk.may_hold(key.tag().for_members()) => Err(Miss),
+            None if self.engine_may_hold(key.tag().for_members(), position) => Err(self.miss()),
             None => Ok(None),
         }
     }
