@@ -4,9 +4,10 @@ use std::fmt;
 
 use abreast_budget::Budget;
 use abreast_cluster::{DigestCheck, MemberStatus, Pass, StoreHealth};
-use abreast_server::Report;
+use abreast_server::{Histogram, Report, Wait};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -112,8 +113,22 @@ impl Collector for Scrape {
         self.cluster(out)?;
         self.node(out)?;
         self.clients(out)?;
+        write_waits(out)?;
         self.store(out)
     }
+}
+
+fn write_waits(out: &mut Metrics<'_>) -> fmt::Result {
+    for (wait, name, cause) in [
+        (Wait::Lock, "lock", "shard locks"),
+        (Wait::Disk, "disk", "reads of the disk"),
+        (Wait::Admission, "admission", "backpressure or for memory"),
+        (Wait::Commit, "commit", "its commit"),
+    ] {
+        let help = format!("How long each write waited for {cause}");
+        out.histogram(&format!("write_{name}_wait_seconds"), &help, &wait.histogram())?;
+    }
+    Ok(())
 }
 
 struct Metrics<'a>(DescriptorEncoder<'a>);
@@ -125,6 +140,12 @@ impl Metrics<'_> {
 
     fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         self.add(name, help, ConstGauge::new(value))
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, waits: &Histogram) -> fmt::Result {
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        let total = waits.total.as_secs_f64();
+        encoder.encode_histogram::<NoLabelSet>(total, waits.writes, &waits.buckets, None)
     }
 
     fn flag(&mut self, name: &str, help: &str, holds: bool) -> fmt::Result {

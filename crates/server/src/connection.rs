@@ -64,6 +64,7 @@ pub(crate) async fn serve(
         }
         let mut pause = Pause::Close;
         if !closing {
+            state.session.output.waits.end();
             pause = state.session.work(&mut state.input, Pace::Quick);
             if matches!(pause, Pause::Thread) {
                 send_at_once(&mut writer, &mut state.session).await?;
@@ -72,6 +73,7 @@ pub(crate) async fn serve(
         }
         let State { input, session } = &mut *state;
         session.publish_activity(input.backlog(), matches!(pause, Pause::Position(..)));
+        session.output.waits.begin(&pause);
         session.output.set_aside();
         let pause = account_for_input(input, &mut input_account, pause, session);
         session.settle();
@@ -115,10 +117,7 @@ pub(crate) async fn serve(
             return close(reader, writer).await;
         }
 
-        if worker.connections() > MANY_CONNECTIONS {
-            input.trim(CROWDED_KEEP_BYTES);
-            session.trim(CROWDED_KEEP_BYTES);
-        }
+        trim_if_crowded(worker, input, session);
         unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         // A request that waits still listens a little, so as to notice when the client goes.
@@ -172,6 +171,14 @@ fn account_for_input(
         return Pause::Close;
     }
     pause
+}
+
+/// On a thread with many connections, a connection that is about to wait keeps only small buffers.
+fn trim_if_crowded(worker: &Worker, input: &mut Input, session: &mut Session) {
+    if worker.connections() > MANY_CONNECTIONS {
+        input.trim(CROWDED_KEEP_BYTES);
+        session.trim(CROWDED_KEEP_BYTES);
+    }
 }
 
 /// Whether it is the client that keeps the connection from going on, and not the node.

@@ -28,6 +28,7 @@ mod sentinel;
 mod session;
 mod subscriptions;
 mod sweeper;
+mod waits;
 mod warming;
 mod worker;
 
@@ -44,6 +45,7 @@ use abreast_security::{TlsAcceptor, Users};
 use tokio::sync::mpsc;
 
 pub use admin::Report;
+pub use waits::{Histogram, Wait};
 
 use crate::client::Client;
 use crate::registry::Registry;

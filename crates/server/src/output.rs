@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Instant;
 
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 
 use crate::memory::{KEEP_BYTES, footprint, trim};
+use crate::waits::{CommitTimer, PipelineWaits};
 
 /// Any reply of a command that changes the connection, such as `HELLO`, is shorter than this.
 const SHORT_REPLY_BYTES: usize = 512;
@@ -27,6 +29,8 @@ struct Hold {
     otherwise: &'static str,
     /// The memory that its write counts as until then.
     write_bytes: usize,
+    /// Only a write has one.
+    timer: Option<CommitTimer>,
 }
 
 /// Offsets count from the start of the connection, so they survive the dropping of what was sent.
@@ -46,6 +50,8 @@ pub(crate) struct Output {
     write_bytes: usize,
     /// Where a run of replies starts that nobody is in a hurry for.
     unhurried: Option<usize>,
+    /// What has held up the replies that come next.
+    pub(crate) waits: PipelineWaits,
 }
 
 impl Output {
@@ -87,13 +93,22 @@ impl Output {
     pub(crate) fn hold(&mut self, offset: usize, position: Position, otherwise: &'static str) {
         let gate = self.unhurried.take().map_or(offset, |from| from.max(self.sent).max(self.base));
         let reply = offset..self.end();
-        self.holds.push_back(Hold { position, gate, reply, otherwise, write_bytes: 0 });
+        self.holds.push_back(Hold {
+            position,
+            gate,
+            reply,
+            otherwise,
+            write_bytes: 0,
+            timer: None,
+        });
     }
 
     /// Counts `bytes` for the write whose reply was held last, until that commits. The log and the
     /// store have copies of it meanwhile, and a pipeline of huge writes must not run ahead of them.
     pub(crate) fn count_write(&mut self, bytes: usize) {
-        self.holds.back_mut().expect("a write's reply is held").write_bytes += bytes;
+        let hold = self.holds.back_mut().expect("a write's reply is held");
+        hold.write_bytes += bytes;
+        hold.timer = Some(self.waits.record_write());
         self.write_bytes += bytes;
     }
 
@@ -118,7 +133,11 @@ impl Output {
     }
 
     pub(crate) fn release(&mut self, committed: Position) {
+        let mut now = None;
         while let Some(hold) = self.holds.front().filter(|hold| hold.position <= committed) {
+            if let Some(timer) = &hold.timer {
+                timer.stop(*now.get_or_insert_with(Instant::now));
+            }
             self.write_bytes -= hold.write_bytes;
             self.holds.pop_front();
         }

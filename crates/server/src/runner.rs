@@ -186,6 +186,7 @@ impl Runner<'_> {
             (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
             (Outcome::TooSlow, None) => return Err(Pause::Thread),
         };
+        self.output.waits.add_lock_waits();
         self.held_back.memory = None;
         if writes {
             self.held_back.overload = None;

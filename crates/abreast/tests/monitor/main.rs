@@ -52,7 +52,12 @@ fn status_and_metrics_show_the_last_write() {
     let cluster = Cluster::start(2);
     let (primary, backup) = (cluster.primary(), cluster.backups()[0]);
     let (mut writer, mut reader) = (cluster.connect(primary), cluster.connect(backup));
-    let mut position = 0;
+    let writes_counted = || {
+        let name = |cause| format!("abreast_write_{cause}_wait_seconds_count");
+        let count = |cause| metric(&cluster, primary, &name(cause)).unwrap();
+        ["lock", "disk", "admission", "commit"].map(count)
+    };
+    let (counted_before, mut position) = (writes_counted(), 0);
     for _ in 0..10 {
         position = writer.pipeline(&["INCR n", "POSITION"]).list()[1].int();
         reader.ask(&format!("AT {position} 60000 GET n")).list();
@@ -68,6 +73,8 @@ fn status_and_metrics_show_the_last_write() {
         assert_eq!(metric(&cluster, node, "abreast_primary"), Some(is_primary));
         assert_eq!(metric(&cluster, node, "abreast_client_memory_bytes"), Some(0.0));
     }
+    assert_eq!(writes_counted(), counted_before.map(|count| count + 10.0));
+    assert!(metric(&cluster, primary, "abreast_write_commit_wait_seconds_sum") > Some(0.0));
 }
 
 #[test]

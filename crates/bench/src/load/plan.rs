@@ -18,16 +18,25 @@ pub(super) struct Plan {
     pub(super) seconds: u32,
     /// It ends early after this many writes.
     pub(super) writes: u64,
+    /// Each second is printed as it ends.
+    pub(super) timeline: bool,
 }
 
 impl Plan {
     pub(super) fn measure(args: &Args, pace: Pace) -> Self {
-        let Args { reads_per_write, warmup, seconds, .. } = *args;
-        Self { pace, reads_per_write, warmup, seconds, writes: u64::MAX }
+        let Args { reads_per_write, warmup, seconds, timeline, .. } = *args;
+        Self { pace, reads_per_write, warmup, seconds, writes: u64::MAX, timeline }
     }
 
     pub(super) fn preload(writes: u64) -> Self {
-        Self { pace: Pace::Closed, reads_per_write: 0.0, warmup: 0, seconds: u32::MAX, writes }
+        Self {
+            pace: Pace::Closed,
+            reads_per_write: 0.0,
+            warmup: 0,
+            seconds: u32::MAX,
+            writes,
+            timeline: false,
+        }
     }
 
     pub(super) fn rate(&self) -> Option<u64> {

@@ -105,31 +105,56 @@ pub(super) struct Second {
     reads: u64,
     objects: u64,
     missed: u64,
+    /// Writes that were missed, or acknowledged later than the limit for a fresh run.
+    slow_writes: u64,
+    ack_p50_ms: f64,
     ack_p99_ms: f64,
     ack_max_ms: f64,
     read_p99_ms: f64,
     max_lag_ms: BTreeMap<SocketAddr, f64>,
+    generator_delay_p99_ms: f64,
 }
 
 impl Second {
+    /// The heading over [`timeline_row`](Self::timeline_row)s.
+    pub(super) const TIMELINE_HEADING: &str = "second    writes      slow    missed   ack p50   \
+        ack p99   ack max  read p99   lag max  late p99";
+
     pub(super) fn new(stats: &Stats) -> Self {
         Self {
             writes: stats.acks.done(),
             reads: stats.reads.done(),
             objects: stats.objects,
             missed: stats.acks.missed + stats.reads.missed,
+            slow_writes: stats.acks.over(ACK_LIMIT_MS),
+            ack_p50_ms: stats.acks.quantile_ms(0.5),
             ack_p99_ms: stats.acks.quantile_ms(0.99),
             ack_max_ms: stats.acks.max_ms(),
             read_p99_ms: stats.reads.quantile_ms(0.99),
             max_lag_ms: stats.worst_lag.iter().map(|(&node, &lag)| (node, ms(lag))).collect(),
+            generator_delay_p99_ms: stats.send_delay.quantile_ms(0.99),
         }
+    }
+
+    /// Its line in the timeline, as the `number`th second. Those of the warm-up are negative.
+    pub(super) fn timeline_row(&self, number: i64) -> String {
+        let counts =
+            [self.writes, self.slow_writes, self.missed].map(|count| format!(" {count:9}"));
+        let acks = [self.ack_p50_ms, self.ack_p99_ms, self.ack_max_ms];
+        let others = [self.read_p99_ms, self.worst_lag_ms(), self.generator_delay_p99_ms];
+        let times: String = acks.iter().chain(&others).map(|ms| format!(" {ms:9.1}")).collect();
+        format!("{number:6}{}{times}", counts.concat())
+    }
+
+    fn worst_lag_ms(&self) -> f64 {
+        self.max_lag_ms.values().copied().fold(0.0, f64::max)
     }
 }
 
 impl fmt::Display for Second {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { writes, reads, missed, ack_p99_ms, read_p99_ms, .. } = self;
-        let lag = self.max_lag_ms.values().copied().fold(0.0, f64::max);
+        let lag = self.worst_lag_ms();
         write!(f, "{writes} writes/s (p99 {ack_p99_ms:.1} ms), ")?;
         write!(f, "{reads} reads/s (p99 {read_p99_ms:.1} ms), lag {lag:.1} ms, {missed} missed")
     }

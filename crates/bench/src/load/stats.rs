@@ -44,6 +44,11 @@ impl Times {
         }
     }
 
+    /// How many took longer than `limit_ms`, or were missed.
+    pub(super) fn over(&self, limit_ms: f64) -> u64 {
+        self.done() - self.micros.count_between(0, (limit_ms * 1e3) as u64) + self.missed
+    }
+
     /// The longest of those that were done.
     pub(super) fn max_ms(&self) -> f64 {
         self.micros.max() as f64 / 1e3
@@ -130,5 +135,6 @@ mod tests {
         (1..=980).for_each(|micros| times.record(micros * MICROSECOND));
         assert!((times.quantile_ms(0.5) - 0.5).abs() < 0.002);
         assert_eq!(times.quantile_ms(0.99), f64::INFINITY);
+        assert_eq!(times.over(0.9), 100);
     }
 }
