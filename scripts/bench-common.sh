@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What bench-local.sh and bench-valkey.sh share. They start servers that keep their data in
+# What the scripts that run a load share. They start servers that keep their data in
 # $dir/data and log to $dir/server.log, add them to $servers, and call run_load and then finish.
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)

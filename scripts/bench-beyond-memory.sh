@@ -1,0 +1,54 @@
+#!/usr/bin/env bash
+# Measures a cluster whose data is several times its memory, in about two minutes. It fills a new
+# cluster that has plenty of memory, restarts it with little, and runs `abreast bench load ARGS…`
+# (by default, flat out for 20 s). The files stay in the page cache if that has room.
+#
+#   PRELOAD       writes before the restart; default 25 million, which leaves 2.3 GB on each node
+#   MEMORY        each node's after the restart; default 1GiB
+#   NODE_OPTIONS, BACKUPS, PORT, TMPDIR, ABREAST   as for bench-local.sh
+set -euo pipefail
+source "$(dirname "$0")/bench-common.sh"
+(($# > 0)) || set -- --ceiling --warmup 10 --seconds 20
+
+start() {
+  # shellcheck disable=SC2086 # The options are meant to be split.
+  "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \
+    -- --memory "$1" ${NODE_OPTIONS:-} >>"$dir/server.log" 2>&1 &
+  cluster=$!
+  servers+=("$cluster")
+}
+
+# The CPU seconds of each kind of thread in a process, the largest first.
+print_threads() {
+  sed -E 's/^[0-9]+ \(([a-z]*).*\) /\1 /' "/proc/$1"/task/*/stat 2>/dev/null |
+    awk -v ticks="$(getconf CLK_TCK)" '{ cpu[$1] += ($13 + $14) / ticks }
+      END { for (name in cpu) if (cpu[name] >= 0.5) printf "%s %.1f\n", name, cpu[name] }' |
+    sort -rnk2 | paste -sd ' ' || true
+}
+
+start 4GiB
+# The load remembers what it wrote, so it has to wait through the restart.
+pause="touch '$dir/preloaded'; while [ -e '$dir/preloaded' ]; do sleep 0.1; done"
+(
+  run_load --preload "${PRELOAD:-25000000}" --after-preload "$pause" "$@"
+  exit "$status"
+) &
+load=$!
+servers+=("$load")
+until [[ -e $dir/preloaded ]]; do
+  kill -0 "$load" 2>/dev/null || exit 1
+  sleep 0.1
+done
+# It takes a checkpoint, so that the start has no log to replay into memory.
+"$abreast" verify "127.0.0.1:$port" >/dev/null || status=1
+kill "$cluster"
+wait "$cluster" || true
+start "${MEMORY:-1GiB}"
+rm "$dir/preloaded"
+wait "$load" || status=$?
+
+nodes=$(pgrep -P "$cluster")
+for pid in $nodes; do echo "CPU s by thread: $(print_threads "$pid")"; done
+"$abreast" verify "127.0.0.1:$port" || status=1
+# shellcheck disable=SC2086 # One argument for each process.
+finish $nodes
