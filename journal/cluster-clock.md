@@ -1,8 +1,8 @@
 # The time that keys expire by
 
-Decision, in force: the log is stamped from a cluster clock. It runs by the monotonic clock, steps forward to a time that a majority of wall
-clocks have reached, and slews back. The log's time still never goes back: `abreast reset-clock` raises an offset in the log instead, which
-only commands that speak of times of day use.
+Decision, in force: the log is stamped from a cluster clock. It runs by the monotonic clock, slews by 5% towards the majority's wall clocks, and steps
+forward only to a time that a majority have reached. A write that sets a deadline is refused while the clock may have to step, and a time of day also while
+the clock may be ahead. The log's time never goes back: `abreast reset-clock` raises an offset in the log instead, which only commands that speak of times of day use.
 
 **The problem.** 0.1 stamped each record with the later of the log's time and the primary's wall clock. One write while that clock was a day
 ahead stopped expiry on every node for a day, through failover, `FLUSHALL` and restarts, and nothing reported it.
@@ -23,14 +23,43 @@ The options were weighed by argument; none but the chosen one was built.
 | raise the offset automatically | If it is the step back that is wrong, the step forward that mends it would expire everything. |
 
 **How it is kept simple.** Every control message carries the sender's clocks. Leases and freshness come by such messages, so a node that may
-serve has just checked its clock, and there is no state of waiting for one. A request reads the monotonic clock and two atomics that it never writes.
+serve has just checked its clock, and there is no state of waiting for one. A request reads the monotonic clock and three atomics that it never writes.
 
 **What cannot be known.** Two nodes that both start, and disagree, have no third witness. The earlier clock wins, because the log's time can be
-moved forward later but never back. The time of `abreast init` could be a witness, but it is usually read from one of the same two clocks.
+moved forward later but never back, and deadlines are refused meanwhile. The time of `abreast init` could be a witness, but it is usually read from one of the same two clocks.
 
 **Wrong guesses,** both found by reading the first version after its tests had passed, and now tests themselves:
 
 - *That a late reading is harmless, since it only makes a peer seem behind.* With every peer 400 ms away the primary slewed back by that much, and would
-  have stepped forward when the network recovered, ending locks early. Slewing now needs the node's own wall clock to agree,
-  unless that is over 2 s ahead: without that exception, a primary whose two clocks both jumped never slewed back, and a test failed.
+  have stepped forward when the network recovered, ending locks early. Slewing then needed the node's own wall clock to agree, which was the first bug below.
 - *That a majority soon confirms a pause.* One peer is enough for a lease, while the other sockets may still hold old readings. One peer now confirms it.
+
+## One clock still ended keys early
+
+An attack on that version found two ways. A primary whose two clocks ran 4.5% fast was followed against three other nodes, since its own wall clock vetoed
+slewing: after 76 s, a key with 2.5 s to live was gone at once. And when two nodes started after an outage with one clock behind, the clock stepped by the
+outage as a third returned, so a lock of 10 s had a second holder after 0.5 s.
+
+The rules now follow from one range, in which the true time must lie. The node's own clock counts against the majority only while it is within 500 ms of them,
+which a slow network can explain. Slewing went from 10% to 5%, the most that a time to live may be off, and works both ways, so that a serving primary makes no small steps.
+
+| for two clocks that disagree | why not |
+| --- | --- |
+| refuse deadlines whenever they do | One step of one wall clock would stop every lock, although both monotonic clocks still know the time. Hence the holdover clocks. |
+| trust the running clock, with an error bound that grows by 5% | A clock that is 5 s out becomes plausible after a minute, and then locks are refused all the same. |
+| put the late step into the offset | Locks would be safe, but every older deadline would be late by the outage for good. |
+| rule out a clock that is behind the log's time | The log's time may have followed the other clock's drift. |
+| also refuse reads of keys that may be due | With one clock a day ahead, no session could be read. Such keys last too long instead. |
+
+A seeded simulation checks the property at every step, and 5,000 schedules pass. It found these in the new rules, before they landed:
+
+- A peer's reading was aged by the drifting node's own clock, and then confirmed that clock. Its age now counts as error.
+- A message's delay made an error bound too small, so a right node that had just started took the wrong one's time.
+- A fast primary slewed forward towards its own clock. That clock can now only excuse a lead.
+- A pause that a slow peer had half confirmed was confirmed in full seconds later, under a lock.
+
+One finding was put down to the simulation, which had elected a fast node that had been cut off while others went on. Such a node has left the sync set. With the
+coordinator down it has not, and if it then won an election, it would bring along its drift since the cut.
+
+**Tests that changed with the rules.** Two unit tests wait about twice as long, since slewing is half as fast. Two tests set deadlines on two nodes that had started in disagreement.
+One now asserts the refusal, and the other has its clock go wrong after the start.

@@ -237,8 +237,9 @@ impl Driver {
     }
 
     fn update_clock(&self, shared: &Shared) {
-        let is_primary = self.leadership.as_ref().is_some_and(|l| l.service.is_some());
-        shared.clock.note_log(self.end, is_primary);
+        // A primary that was cut off must not pass its clock on when it returns.
+        let service = self.leadership.as_ref().and_then(|l| l.service.as_ref());
+        shared.clock.note_log(self.end, service.is_some_and(|service| service.may_read().is_ok()));
     }
 
     /// A write needs room here and on a backup.

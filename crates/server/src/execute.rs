@@ -10,7 +10,7 @@ use abreast_cluster::{Service, Unavailable};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
-use abreast_view::Interrupted;
+use abreast_view::{ClockAccuracy, Interrupted};
 
 use crate::errors;
 
@@ -78,6 +78,15 @@ pub(crate) enum Outcome<E> {
     TooSlow,
 }
 
+/// What a transaction is checked against, once it has run and before it commits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Limits<'a> {
+    /// A service whose disk is nearly full. The record has to fit in the room left for deletions.
+    full: Option<&'a Service>,
+    /// Which deadlines it may set.
+    clock: ClockAccuracy,
+}
+
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
 /// see them, and rather than wait for them it reads the newest versions, as a write would.
 pub(crate) fn execute<J: Job>(
@@ -96,15 +105,18 @@ pub(crate) fn execute<J: Job>(
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
         let attempt = match &service.sequencer {
-            Some(sequencer) if job.writes() || after_own_writes => transact(
-                job,
-                &service.store,
-                sequencer,
-                now_ms,
-                pace,
-                is_disk_full.then_some(service),
-                reply,
-            ),
+            Some(sequencer) if job.writes() || after_own_writes => {
+                let (full, clock) = (is_disk_full.then_some(service), service.clock.accuracy());
+                transact(
+                    job,
+                    &service.store,
+                    sequencer,
+                    now_ms,
+                    pace,
+                    Limits { full, clock },
+                    reply,
+                )
+            }
             sequencer => read(job, &service.store, sequencer.as_deref(), now_ms, pace, reply),
         };
         let attempt = match (attempt, abreast_budget::check()) {
@@ -155,7 +167,7 @@ pub(crate) fn read<J: Job>(
     {
         drop(snapshot);
         reply.rewind(start);
-        return transact(job, store, sequencer, now_ms, pace, None, reply);
+        return transact(job, store, sequencer, now_ms, pace, Limits::default(), reply);
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
@@ -165,14 +177,13 @@ pub(crate) fn read<J: Job>(
     Ok(Outcome::Read(snapshot.end().position, effect))
 }
 
-/// With a `full` service, the record has to fit in the room that it has left for deletions.
 pub(crate) fn transact<J: Job>(
     job: &J,
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
     pace: Pace,
-    full: Option<&Service>,
+    Limits { full, clock }: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let closed = if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED };
@@ -194,6 +205,9 @@ pub(crate) fn transact<J: Job>(
             }
             ran => ran?,
         };
+        if transaction.required_clock() > clock {
+            return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
+        }
         if full.is_some_and(|service| !service.take_room(transaction.record_bytes())) {
             return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
         }

@@ -42,6 +42,18 @@ impl From<OverBudget> for Interrupted {
     }
 }
 
+/// What a clock can be trusted with. Each level includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClockAccuracy {
+    /// Nothing: it may be about to step forward.
+    #[default]
+    Unknown,
+    /// Times to live.
+    Durations,
+    /// Deadlines that are given as times of day.
+    TimeOfDay,
+}
+
 /// Which end of a range a scan starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -74,6 +86,9 @@ pub trait View {
 
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
     fn clock_offset_ms(&self) -> u64;
+
+    /// Notes that a deadline is being set, which only a clock of this accuracy can keep.
+    fn require_clock(&mut self, _accuracy: ClockAccuracy) {}
 
     /// Whether `deadline_ms <= now_ms()`. Judge a stored key's expiry only by this: a transaction
     /// notes the answer, and is run again if it is no longer true when it takes its position.

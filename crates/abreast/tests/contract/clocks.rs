@@ -58,12 +58,15 @@ impl Skewed {
         std::fs::rename(self.path("error.new"), self.path(&format!("error{node}"))).unwrap();
     }
 
+    fn status(&self) -> Json {
+        serde_json::from_str(&self.0.admin("status", &["--json"]).success()).unwrap()
+    }
+
     /// Waits until `abreast status` shows these skews, in seconds.
     #[track_caller]
     fn await_skews(&self, expected: &[i64]) {
         wait_until(&format!("the skews are {expected:?}"), || {
-            let status = self.0.admin("status", &["--json"]).success();
-            let status: Json = serde_json::from_str(&status).unwrap();
+            let status = self.status();
             expected.iter().enumerate().all(|(node, expected)| {
                 let skew = status["members"][node]["clock_skew_ms"].as_i64();
                 skew.is_some_and(|skew| (skew - expected * 1000).abs() < 1000)
@@ -90,6 +93,29 @@ impl Skewed {
             assert_near(node.ask("TIME").list()[0].int(), true_time());
             wait_until("the lock expires", || node.ask("EXISTS lock") == "0");
         }
+    }
+
+    /// Whatever would set a deadline is refused whole, and other writes go on.
+    #[track_caller]
+    fn check_refusals(&self) {
+        let mut primary = self.0.connect_primary();
+        crate::write(&mut primary, &["SET", "plain", "old"]);
+        let at = format!("EXPIREAT plain {}", true_time() + 7 * DAY);
+        for write in ["SET lock v NX EX 10", "SETEX lock 10 v", "GETEX plain PX 500", &at] {
+            let refusal = primary.ask(write).to_string();
+            assert!(refusal.contains("TRYAGAIN the nodes' clocks disagree"), "{write}: {refusal}");
+        }
+        let block = ["MULTI", "SET plain new", "EXPIRE plain 10", "EXEC"].map(String::from);
+        assert_eq!(primary.pipeline(&block).list()[3].code(), "TRYAGAIN");
+        assert_eq!(primary.ask("GET plain"), "old");
+        assert_eq!(primary.ask("TTL plain").int(), -1);
+        assert_eq!(primary.ask("EXISTS lock"), "0");
+    }
+
+    #[track_caller]
+    fn await_deadlines(&self) {
+        let mut primary = self.0.connect_primary();
+        wait_until("deadlines are taken", || primary.ask("EXPIREAT nothing 1") == "0");
     }
 
     fn on_every_node(&self, request: &str) -> Vec<i64> {
@@ -164,18 +190,51 @@ fn one_clock_of_two_is_behind() {
 
 #[test]
 fn a_cluster_starts_with_a_wrong_clock_on_its_first_primary() {
-    for (errors, size) in [([DAY, 0, 0], 2), ([DAY, 0, 0], 3), ([-DAY, 0, 0], 3)] {
-        let mut cluster = Skewed::start(&errors[..size]);
-        cluster.await_skews(&errors[..size]);
+    for errors in [[DAY, 0, 0], [-DAY, 0, 0]] {
+        let mut cluster = Skewed::start(&errors);
+        cluster.await_skews(&errors);
         cluster.check_expiry();
         cluster.restart_all();
         cluster.check_expiry();
     }
 }
 
+/// Neither can know which is right: to them, `[DAY, 0]` looks like `[0, -DAY]` a day later.
+#[test]
+fn two_nodes_that_start_in_disagreement_refuse_deadlines_until_a_clock_is_mended() {
+    let mut cluster = Skewed::start(&[DAY, 0]);
+    cluster.await_skews(&[DAY, 0]);
+    cluster.check_refusals();
+    cluster.restart_all();
+    cluster.check_refusals();
+    cluster.set(0, 0);
+    cluster.await_skews(&[0, 0]);
+    cluster.await_deadlines();
+    cluster.check_expiry();
+}
+
+#[test]
+fn no_lock_ends_early_when_a_third_node_settles_the_time() {
+    let mut cluster = Skewed::start(&[0, 0, 0]);
+    cluster.0.kill(2);
+    wait_until("the sync set shrinks", || cluster.status()["members"][2]["in_sync_set"] == false);
+    // An outage of an hour, which the second node's clock misses.
+    (0..2).for_each(|node| cluster.0.kill(node));
+    [0, 2].into_iter().for_each(|node| cluster.set(node, HOUR));
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.check_refusals();
+
+    cluster.start_node(2);
+    let (mut primary, lock) = (cluster.0.connect_primary(), format!("SET lock v NX EX {SLACK}"));
+    wait_until("the lock is granted", || primary.ask(&lock) == "OK");
+    cluster.await_skews(&[0, -HOUR, 0]);
+    assert_eq!(primary.ask("EXISTS lock"), "1");
+}
+
 #[test]
 fn a_key_expires_while_every_node_is_down() {
-    let mut cluster = Skewed::start(&[0, DAY]);
+    let mut cluster = Skewed::start(&[0, 0]);
+    cluster.set(1, DAY);
     assert_eq!(cluster.0.connect_primary().ask("SET lock v PX 3000"), "OK");
     (0..2).for_each(|node| cluster.0.kill(node));
     sleep(Duration::from_secs(3));

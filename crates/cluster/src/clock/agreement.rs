@@ -1,17 +1,43 @@
 //! The rules of the cluster clock, with no I/O: readings of clocks go in, and a time comes out.
 //!
-//! The cluster clock runs by the monotonic clock, and wall clocks only steer it, as in
-//! fault-tolerant clock synchronization. It steps forward to a time that a majority of them have
-//! reached, and slews back, never stepping, when a majority have not reached its own. A majority is
-//! at least two. So one wall clock cannot move it in either direction, and between two that
-//! disagree it just runs on.
+//! **The property.** Whatever one node's clocks say, a deadline given as a time of day follows the
+//! majority's clocks, and a time to live lasts that long, within the 5% that clocks may drift.
+//! Where that cannot be known, the write is refused.
 //!
-//! The primary's cluster clock is the one that the log records, so backups follow that.
+//! The technique is fault-tolerant clock synchronization. With one wrong clock, the true time lies
+//! between the latest time that a majority of wall clocks have reached and the earliest that a
+//! majority have not passed. A majority is at least two. Of three clocks that is the median. Of two
+//! it is all that lies between them, so [holdover clocks](super::holdover) narrow the range.
+//!
+//! The primary's cluster clock is the one that the log records, and backups copy it. It runs by the
+//! monotonic clock and never goes back. It slews towards the *latest* time of the range, because a
+//! clock that lags has to step forward one day, and a step ends every time to live early. It steps
+//! only to the *earliest* time, and only if that is over [`MAX_SKEW`] ahead or no primary serves.
+//! Hence the two refusals:
+//!
+//! - every deadline, while the latest time is over [`MAX_SKEW`] ahead, since a step may be due;
+//! - a time of day, while the earliest time is over [`MAX_SKEW`] behind.
+//!
+//! For example, two nodes start after an outage, and their clocks say 9:00 and 12:00. The cluster
+//! clock steps to 9:00 and refuses deadlines. A third node says 12:00, so the clock steps again and
+//! takes them. No lock was taken in between, so none ends early.
+//!
+//! What is left out:
+//!
+//! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day, or a
+//!   time to live that spans an election, can be off by that much.
+//! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
+//!   clock counts for up to [`MAX_STRIDE`].
+//! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
+//! - A key that expired during the outage in the example can be read until the clocks agree.
 
 use std::collections::HashMap;
 
 use abreast_replication::Name;
+use abreast_view::ClockAccuracy;
 use serde::{Deserialize, Serialize};
+
+use super::holdover::Holdover;
 
 /// A time or a duration, in microseconds.
 pub(crate) type Micros = i64;
@@ -20,18 +46,20 @@ pub(crate) const MILLISECOND: Micros = 1000;
 const SECOND: Micros = 1000 * MILLISECOND;
 
 /// The most that the monotonic clock is believed to have advanced between two updates, since it
-/// can jump too. The rest of a real pause counts once a peer's wall clock confirms it.
+/// can jump too. The rest of a real pause counts once a peer's clock confirms it.
 pub(crate) const MAX_STRIDE: Micros = SECOND;
 /// How long a pause waits for that confirmation. After that it takes a majority, like any step.
 const CONFIRMATION_WAIT: Micros = 5 * SECOND;
 /// A peer that has been silent for this long has no vote.
 const MAX_SILENCE: Micros = SECOND;
-/// Clocks within this of each other are not reported. No message to a fresh backup takes longer.
+/// Clocks within this of each other count as agreeing. No message to a fresh backup takes longer.
 pub(crate) const MAX_SKEW: Micros = 2 * SECOND;
-/// A smaller lead is left alone.
-const JITTER: Micros = 10 * MILLISECOND;
-/// Slewing drops one part in this many of the time that passes, so TTLs last that much longer.
-const SLEW_DIVISOR: Micros = 10;
+/// Peers that seem behind by up to this may only be far away.
+const MAX_DELAY: Micros = 500 * MILLISECOND;
+/// How much the delay of a message usually varies.
+pub(super) const JITTER: Micros = 10 * MILLISECOND;
+/// A clock that is 5% slow misses one part in this many of what it counts. Slewing is as fast.
+pub(super) const DRIFT_DIVISOR: Micros = 19;
 /// A greater lead would stretch TTLs for too long, and is left to an operator.
 const MAX_SLEW: Micros = 60 * SECOND;
 
@@ -42,10 +70,34 @@ pub(crate) struct LocalClocks {
     pub(crate) wall: Micros,
 }
 
+/// Where the true time lies, unless two clocks are wrong.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TimeRange {
+    pub(super) earliest: Micros,
+    pub(super) latest: Micros,
+}
+
+impl TimeRange {
+    /// From the latest time that a majority of `clocks` have reached, to the earliest that a
+    /// majority have not passed. One clock alone has none.
+    fn of_majority(clocks: impl Iterator<Item = Micros>) -> Option<Self> {
+        let mut clocks: Vec<Micros> = clocks.collect();
+        clocks.sort_unstable();
+        let majority = (clocks.len() / 2 + 1).max(2);
+        let earliest = clocks[clocks.len().checked_sub(majority)?];
+        Some(Self { earliest, latest: clocks[majority - 1] })
+    }
+
+    fn map(self, change: impl Fn(Micros) -> Micros) -> Self {
+        Self { earliest: change(self.earliest), latest: change(self.latest) }
+    }
+}
+
 /// What a node says of its clocks, with each message to a peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Reading {
     wall: Micros,
+    holdover: Holdover,
     /// Its cluster clock, in the log's time.
     cluster: Micros,
     /// The log's time less the time of day. None until its clock has been checked against another.
@@ -65,7 +117,8 @@ impl Reading {
     }
 
     fn after(self, elapsed: Micros) -> Self {
-        Self { wall: self.wall + elapsed, cluster: self.cluster + elapsed, ..self }
+        let holdover = self.holdover.after(elapsed, elapsed);
+        Self { wall: self.wall + elapsed, holdover, cluster: self.cluster + elapsed, ..self }
     }
 }
 
@@ -82,20 +135,32 @@ pub(crate) struct LogState {
 pub(crate) struct Agreement {
     /// As of the last update.
     local: LocalClocks,
+    holdover: Holdover,
     time: Micros,
+    /// As of the last update at which a peer had a vote.
+    accuracy: ClockAccuracy,
     offset: Option<Micros>,
     log: LogState,
     /// After a pause: the time less the monotonic clock if the pause was real, and when it ended.
     pause: Option<(Micros, Micros)>,
     /// Each peer's last reading, and when it came. It has been on the network for an unknown time,
-    /// so it can only make that peer's clocks seem behind, which is the safe side.
+    /// so it can only make that peer's clocks seem behind.
     heard: HashMap<Name, (Reading, Micros)>,
 }
 
 impl Agreement {
     /// It starts from the log's time, and takes this node's wall clock for no more than one vote.
     pub(crate) fn new(local: LocalClocks, log: LogState) -> Self {
-        Self { local, time: log.time, offset: None, log, pause: None, heard: HashMap::new() }
+        Self {
+            local,
+            holdover: Holdover::new(local.wall),
+            time: log.time,
+            accuracy: ClockAccuracy::Unknown,
+            offset: None,
+            log,
+            pause: None,
+            heard: HashMap::new(),
+        }
     }
 
     /// The log's time, as of the last update.
@@ -103,9 +168,20 @@ impl Agreement {
         self.time
     }
 
+    /// Which deadlines can be kept if they are set now.
+    pub(crate) fn accuracy(&self) -> ClockAccuracy {
+        self.accuracy
+    }
+
     pub(crate) fn reading(&self) -> Reading {
         let (wall, is_primary) = (self.local.wall, self.log.is_primary);
-        Reading { wall, cluster: self.time, offset: self.offset, is_primary }
+        Reading {
+            wall,
+            holdover: self.holdover,
+            cluster: self.time,
+            offset: self.offset,
+            is_primary,
+        }
     }
 
     pub(crate) fn reading_of(&self, peer: Name) -> Option<Reading> {
@@ -118,38 +194,38 @@ impl Agreement {
     }
 
     pub(crate) fn note_log(&mut self, local: LocalClocks, log: LogState) {
+        // The lease came with a fresh reading, and from now on a step could end a lock early.
+        self.pause.take_if(|_| log.is_primary && !self.log.is_primary);
         self.log = log;
         self.update(local);
     }
 
     pub(crate) fn update(&mut self, local: LocalClocks) {
         let elapsed = self.advance(local);
+        let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
             self.offset = primary.offset;
-            if self.time > primary.cluster + MAX_SKEW {
-                // Nothing was logged by this clock, so it may go back.
-                self.time = primary.cluster;
-            }
-            self.steer(primary.cluster, primary.cluster, elapsed);
-        } else if let Some((earliest, latest)) = self.agreed_range() {
+            // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
+            self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
+        } else if let Some(range) = range {
             self.offset = Some(self.log.offset);
-            // Between primaries, a node that has just started takes over a clock that kept running.
-            let running = self.peers().map(|peer| peer.cluster).filter(|_| !self.log.is_primary);
-            let earliest = running.fold(earliest, Micros::max);
-            // A slow network makes every peer seem behind, so slewing needs this node's vote too,
-            // unless its wall clock is plainly wrong.
-            let own = local.wall + self.log.offset;
-            let latest = if own < self.time + MAX_SKEW { latest.max(own) } else { latest };
-            self.steer(earliest, latest, elapsed);
+            self.steer(range, elapsed / DRIFT_DIVISOR);
         }
         self.time = self.time.max(self.log.time);
+        self.accuracy = match range {
+            Some(range) if range.latest > self.time + MAX_SKEW => ClockAccuracy::Unknown,
+            Some(range) if range.earliest < self.time - MAX_SKEW => ClockAccuracy::Durations,
+            Some(_) => ClockAccuracy::TimeOfDay,
+            // A node that hears nobody has no lease, and so takes no writes.
+            None => self.accuracy,
+        };
     }
 
     /// How far this clock is ahead of a majority of the wall clocks, if that is worth reporting.
     pub(crate) fn excess(&self) -> Option<Micros> {
-        let (_, latest) = self.agreed_range()?;
-        Some(self.time - latest).filter(|excess| *excess > MAX_SKEW)
+        let excess = self.time - self.log.offset - self.walls()?.latest;
+        (excess > MAX_SKEW).then_some(excess)
     }
 
     /// Runs on by the monotonic clock, and returns the time that has passed for certain.
@@ -160,32 +236,49 @@ impl Agreement {
         }
         let elapsed = stride.clamp(0, MAX_STRIDE);
         (self.local, self.time) = (local, self.time + elapsed);
+        self.holdover = self.holdover.after(stride, elapsed);
         self.heard.retain(|_, (_, at)| (0..MAX_SILENCE).contains(&(local.monotonic - *at)));
         self.pause.take_if(|(_, ended)| local.monotonic - *ended > CONFIRMATION_WAIT);
         // One peer must do, since one is enough for a lease. The others' readings may be old ones
         // that waited in a socket.
-        let witnessed = self.peers().map(|peer| peer.wall + self.log.offset).max();
+        let witnessed = self.peers().map(|peer| peer.holdover.time + self.log.offset).max();
         if let Some(((origin, _), witnessed)) = self.pause.zip(witnessed) {
             self.time = self.time.max(witnessed.min(local.monotonic + origin));
         }
         elapsed
     }
 
-    fn steer(&mut self, earliest: Micros, latest: Micros, elapsed: Micros) {
-        if (JITTER..MAX_SLEW).contains(&(self.time - latest)) {
-            self.time -= elapsed / SLEW_DIVISOR;
-        }
-        self.time = self.time.max(earliest);
+    /// Brings the holdover clock up to date, and says where the true time of day lies.
+    fn agree(&mut self) -> Option<TimeRange> {
+        let (walls, mut holdover) = (self.walls()?, self.holdover);
+        self.peers().for_each(|peer| holdover.adopt_if_refuted(peer.holdover));
+        holdover.stay_among(walls, self.local.wall);
+        let holdovers = self.peers().map(|peer| peer.holdover.time).chain([holdover.time]);
+        let range = TimeRange::of_majority(holdovers)?;
+        let range = range.map(|time| time.clamp(walls.earliest, walls.latest));
+        let oldest = self.heard.values().map(|(_, at)| *at).min()?;
+        holdover.confirm(range, self.local.monotonic - oldest);
+        self.holdover = holdover;
+        Some(range)
     }
 
-    /// In the log's time, the latest that a majority of wall clocks have reached, and the earliest
-    /// that a majority have not passed. One wrong clock cannot put the true time outside this.
-    fn agreed_range(&self) -> Option<(Micros, Micros)> {
-        let walls = self.peers().map(|peer| peer.wall).chain([self.local.wall]);
-        let mut walls: Vec<Micros> = walls.map(|wall| wall + self.log.offset).collect();
-        walls.sort_unstable();
-        let majority = (walls.len() / 2 + 1).max(2);
-        Some((walls[walls.len().checked_sub(majority)?], walls[majority - 1]))
+    /// Steps to the start of `range`, or slews by at most `slew` towards its end.
+    fn steer(&mut self, range: TimeRange, slew: Micros) {
+        if !self.log.is_primary || range.earliest > self.time + MAX_SKEW {
+            self.time = self.time.max(range.earliest);
+        }
+        // A slow network makes every peer seem behind, so a small lead may be no lead at all.
+        let own = self.holdover.time + self.log.offset;
+        let is_near = (0..MAX_DELAY).contains(&(own - range.latest));
+        let ceiling = if is_near { own } else { range.latest };
+        let lead = self.time - self.time.clamp(range.latest, ceiling);
+        if (-MAX_SKEW..MAX_SLEW).contains(&lead) {
+            self.time -= lead.clamp(-slew, slew);
+        }
+    }
+
+    fn walls(&self) -> Option<TimeRange> {
+        TimeRange::of_majority(self.peers().map(|peer| peer.wall).chain([self.local.wall]))
     }
 
     /// What the peers' clocks read now.

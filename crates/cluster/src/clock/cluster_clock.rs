@@ -1,10 +1,11 @@
 //! The cluster clock of a running node: [`Agreement`] on the real clocks, shared between threads.
 
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU8, Ordering};
 use std::time::{Duration, SystemTime};
 
 use abreast_log::Mark;
 use abreast_replication::Name;
+use abreast_view::ClockAccuracy;
 use parking_lot::Mutex;
 
 use super::agreement::{
@@ -16,17 +17,19 @@ use super::agreement::{
 pub struct ClusterClock {
     /// No other lock is taken while this is held.
     agreement: Mutex<Agreement>,
-    /// The time less the monotonic clock, as of the last update. Requests read only this and `limit`.
+    /// The time less the monotonic clock, as of the last update. Requests read only the atomics.
     origin: AtomicI64,
     /// The time stops here unless there is another update.
     limit: AtomicI64,
+    /// A [`ClockAccuracy`].
+    accuracy: AtomicU8,
 }
 
 impl ClusterClock {
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
-        let clock = Self { agreement, origin: 0.into(), limit: 0.into() };
+        let clock = Self { agreement, origin: 0.into(), limit: 0.into(), accuracy: 0.into() };
         clock.change(Agreement::update);
         clock
     }
@@ -36,6 +39,13 @@ impl ClusterClock {
     pub fn now_ms(&self) -> u64 {
         let time = monotonic() + self.origin.load(Ordering::Acquire);
         (time.min(self.limit.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
+    }
+
+    /// Which deadlines can be kept. It holds for times that are read afterwards, so ask this first.
+    #[inline]
+    pub fn accuracy(&self) -> ClockAccuracy {
+        use ClockAccuracy::{Durations, TimeOfDay, Unknown};
+        [Unknown, Durations, TimeOfDay][usize::from(self.accuracy.load(Ordering::Acquire))]
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -76,6 +86,7 @@ impl ClusterClock {
         change(&mut agreement, local);
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
         self.limit.store(agreement.time() + MAX_STRIDE, Ordering::Release);
+        self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);
         agreement.reading()
     }
 }
@@ -86,7 +97,7 @@ pub(crate) fn troubles(skews: &[(&str, i64)]) -> Vec<String> {
     let behind = skews.iter().filter(|(_, skew)| *skew < -max_ms).count();
     let lead = (behind >= 2 && behind > skews.len() / 2).then(|| {
         "the cluster's clock is ahead of most nodes' clocks, so deadlines given as times of day \
-         come early: if the nodes' clocks are right, run `abreast reset-clock`"
+         are refused: if the nodes' clocks are right, run `abreast reset-clock`"
             .to_owned()
     });
     let skewed = skews.iter().filter(|(_, skew)| skew.abs() > max_ms).map(|(name, skew)| {

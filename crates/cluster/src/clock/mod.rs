@@ -2,6 +2,7 @@
 
 mod agreement;
 mod cluster_clock;
+mod holdover;
 
 use std::time::{Duration, SystemTime};
 

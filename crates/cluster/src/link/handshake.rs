@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::Link;
 use super::transport::{Binding, PeerTls, Socket, Transport};
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the nodes of a cluster know, and strangers do not.

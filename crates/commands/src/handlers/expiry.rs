@@ -1,7 +1,7 @@
 //! Deadlines. They are stored in the log's time, whichever way they were given.
 
 use abreast_resp::Reply;
-use abreast_view::View;
+use abreast_view::{ClockAccuracy, View};
 
 use super::answer;
 use crate::args::{self, Args, integer, keyword};
@@ -24,11 +24,15 @@ impl Clock {
     /// A `time` of at least `min` on this clock, in the log's time.
     pub(super) fn deadline(
         self,
-        view: &dyn View,
+        view: &mut dyn View,
         args: Args,
         time: &[u8],
         min: i64,
     ) -> Outcome<i64> {
+        view.require_clock(match self.from_now {
+            true => ClockAccuracy::Durations,
+            false => ClockAccuracy::TimeOfDay,
+        });
         (Some(integer(time)?).filter(|&time| time >= min))
             .and_then(|time| time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(view)))
             .ok_or_else(|| {

@@ -90,7 +90,15 @@ impl Primary {
         let outcome = with_command(line, |single| {
             let job = &Counted(single, runs);
             match job.writes() {
-                true => execute::transact(job, store, sequencer, || 0, Pace::Quick, None, reply),
+                true => execute::transact(
+                    job,
+                    store,
+                    sequencer,
+                    || 0,
+                    Pace::Quick,
+                    Default::default(),
+                    reply,
+                ),
                 false => execute::read(job, store, None, || 0, Pace::Quick, reply),
             }
         });

@@ -3,6 +3,8 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+mod simulation;
+
 const STEP: Micros = 50 * MILLISECOND;
 const DAY: Micros = 86_400 * SECOND;
 const START: Micros = 20_000 * DAY;
@@ -15,6 +17,10 @@ struct World {
     nodes: Vec<Option<Agreement>>,
     primary: Option<usize>,
     log: LogState,
+    /// When the log's time was written.
+    logged_at: Micros,
+    /// How old a reading is when it arrives.
+    delay: Micros,
 }
 
 impl World {
@@ -22,7 +28,15 @@ impl World {
     fn new(wall_errors: &[Micros]) -> Self {
         let errors = wall_errors.iter().map(|&wall| LocalClocks { monotonic: 0, wall }).collect();
         let nodes = wall_errors.iter().map(|_| None).collect();
-        let mut world = Self { now: START, errors, nodes, primary: None, log: LogState::default() };
+        let mut world = Self {
+            now: START,
+            errors,
+            nodes,
+            primary: None,
+            log: LogState::default(),
+            logged_at: 0,
+            delay: 0,
+        };
         (0..wall_errors.len()).for_each(|node| world.restart(node));
         world.elect(0);
         world
@@ -52,7 +66,7 @@ impl World {
             (0..self.nodes.len()).for_each(|node| self.broadcast(node));
             if let Some(primary) = self.primary {
                 assert!(self.node(primary).time() >= self.log.time, "the log's time went back");
-                self.log.time = self.node(primary).time();
+                (self.log.time, self.logged_at) = (self.node(primary).time(), self.now);
             }
         }
     }
@@ -65,6 +79,7 @@ impl World {
 
     fn broadcast(&mut self, from: usize) {
         let Some(reading) = self.nodes[from].as_ref().map(Agreement::reading) else { return };
+        let reading = reading.after(-self.delay);
         for to in (0..self.nodes.len()).filter(|&to| to != from) {
             let (local, name) = (self.local(to), format!("n{from}").parse().unwrap());
             self.nodes[to].iter_mut().for_each(|clock| clock.hear(local, name, reading));
@@ -126,9 +141,26 @@ fn two_nodes_that_start_in_disagreement_take_the_earlier_time_and_keep_running()
     let mut world = World::new(&[0, -DAY]);
     world.run(10 * SECOND);
     world.assert_error(-DAY);
+    assert_eq!(world.node(0).accuracy(), ClockAccuracy::Unknown);
     world.set_walls(0);
     world.run(2 * STEP);
     world.assert_error(0);
+    assert_eq!(world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
+}
+
+#[test]
+fn a_primary_whose_clocks_drift_together_is_outvoted() {
+    for (size, gain) in [(3, 45), (3, -45), (4, 45), (4, -45)] {
+        let mut world = World::new(&vec![0; size]);
+        for _ in 0..600 * SECOND / STEP {
+            world.errors[0].monotonic += STEP * gain / 1000;
+            world.errors[0].wall = world.errors[0].monotonic;
+            world.run(STEP);
+            assert!((world.log.time - world.now).abs() <= MAX_DELAY + JITTER);
+            assert_eq!(world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
+        }
+        world.assert_error(0);
+    }
 }
 
 #[test]
@@ -158,7 +190,7 @@ fn a_jump_of_the_primarys_monotonic_clock_is_not_believed() {
         world.errors[0] = LocalClocks { monotonic: jump, wall: jump };
         world.run(STEP);
         assert!(world.log.time <= world.now + MAX_STRIDE);
-        world.run(15 * SECOND);
+        world.run(20 * SECOND);
         world.assert_error(0);
     }
 }
@@ -166,7 +198,9 @@ fn a_jump_of_the_primarys_monotonic_clock_is_not_believed() {
 /// Has the first node hear of clocks that were right `delay` ago, from each of `peers`.
 fn hear_late(world: &mut World, peers: &[&str], delay: Micros) {
     let (local, then) = (world.local(0), world.now - delay);
-    let reading = Reading { wall: then, cluster: then, offset: Some(0), is_primary: false };
+    let holdover = Holdover::new(then);
+    let reading =
+        Reading { wall: then, holdover, cluster: then, offset: Some(0), is_primary: false };
     for peer in peers {
         world.nodes[0].as_mut().unwrap().hear(local, peer.parse().unwrap(), reading);
     }
@@ -195,9 +229,9 @@ fn a_pause_counts_as_soon_as_one_peer_confirms_it() {
 fn a_small_step_back_of_all_clocks_is_followed_without_stopping() {
     let mut world = World::new(&[0, 0, 0]);
     world.set_walls(-5 * SECOND);
-    world.run(10 * SECOND);
+    world.run(19 * SECOND);
     world.assert_error(-SECOND);
-    world.run(60 * SECOND);
+    world.run(80 * SECOND);
     world.assert_error(-5 * SECOND);
 }
 
@@ -207,6 +241,7 @@ fn after_all_clocks_were_far_ahead_it_runs_on_until_the_offset_is_raised() {
     world.set_walls(0);
     world.run(10 * SECOND);
     world.assert_error(DAY);
+    assert_eq!(world.node(0).accuracy(), ClockAccuracy::Durations);
     world.log.offset += world.node(0).excess().unwrap();
     world.run(STEP);
     world.assert_error(0);
