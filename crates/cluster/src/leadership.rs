@@ -9,7 +9,7 @@ use abreast_replication::Time;
 
 use crate::{ClusterClock, Service, Tuning, clock};
 
-/// How often an idle primary moves the log's time on, while any key has a deadline.
+/// How often an idle primary moves the log's time on, while some key is about to expire.
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(10);
 /// Under load, sealing waits up to this long after the last, so that per-batch costs stay small.
 const MAX_PACE: Duration = Duration::from_millis(4);
@@ -135,8 +135,7 @@ impl Leadership {
                 (self.due, self.scrubbed_at) = (Point::Scrub(slice), now);
             }
             let idle = now >= self.sealed_at + IDLE_TICK;
-            let wanted =
-                self.due != Point::Plain || idle && self.sequencer.end().totals.expiring > 0;
+            let wanted = self.due != Point::Plain || idle && self.is_expiry_due(service);
             if wanted && !self.has_unsealed() {
                 self.sequencer
                     .append(Draft::tick(self.cluster_clock.now_ms()))
@@ -160,6 +159,13 @@ impl Leadership {
             self.update_overload();
         }
         batches
+    }
+
+    /// Whether some key's deadline may have passed. Backups judge deadlines by the log's time, so
+    /// that time has to move on then. Otherwise an idle log stays silent.
+    fn is_expiry_due(&self, service: &Service) -> bool {
+        self.sequencer.end().totals.expiring > 0
+            && service.store.earliest_deadline_ms() <= self.cluster_clock.now_ms()
     }
 
     /// A congested store has checkpoints enough. Time records go on while writes are refused, and

@@ -185,6 +185,7 @@ impl Services {
         until: Time,
         allowance: u64,
     ) -> Arc<Service> {
+        store.reset_expiry_bounds();
         self.begin(store, clock, Some(Arc::clone(sequencer)), until, allowance)
     }
 

@@ -5,8 +5,8 @@ mod common;
 use std::collections::{HashMap, HashSet};
 
 use abreast_budget::{Account, Budget, OverBudget};
-use abreast_commands::{deadline, reap, stored_key};
-use abreast_view::Totals;
+use abreast_commands::{deadline, stored_key};
+use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
 use common::{Cost, Local, Target};
 
 /// A hash, a set, a sorted set and a list, of the members `0..len`.
@@ -65,6 +65,14 @@ fn a_clock_offset_moves_times_of_day_and_not_times_to_live() {
 }
 
 #[test]
+fn a_clock_offset_revives_no_key_that_is_expired_and_still_stored() {
+    let mut local = Local::default();
+    check(&mut local, &[("set k v px 500", "OK")]);
+    (local.map.now_ms, local.map.clock_offset_ms) = (1_000_000, 1_000_000);
+    check(&mut local, &[("exists k", "0"), ("dbsize", "1")]);
+}
+
+#[test]
 fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
     let mut local = collections(100);
     for key in ["h", "s", "z", "l"] {
@@ -82,10 +90,7 @@ fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
     check(&mut local, &[("sadd s 1", "1"), ("smembers s", "1"), ("ttl s", "-1"), ("incr z", "1")]);
     local.reads_may_write = true;
     check(&mut local, &[("llen l", "0"), ("dbsize", "3")]);
-    for key in [b"h", b"s"] {
-        reap(&mut local.map, key).unwrap();
-    }
-    local.audit();
+    check(&mut local, &[("exists h s", "1")]);
     assert_eq!(local.map.totals, Totals { keys: 2, expiring: 0 });
 }
 
@@ -199,6 +204,12 @@ fn a_long_key_is_not_confused_with_its_alias() {
     let alias = stored_key(long.as_bytes());
     assert!(alias.len() < 40 && stored_key(&alias) != alias);
     check(&mut local, &[("del h s l", "3"), ("randomkey", &long), (&format!("del {long}"), "1")]);
+}
+
+#[test]
+fn no_name_reaches_a_key_of_the_stores_own() {
+    let name = [RESERVED_PREFIX, 0, 7];
+    assert!(is_reserved(&name) && !is_reserved(&stored_key(&name)));
 }
 
 #[test]

@@ -154,7 +154,7 @@ pub(crate) fn read<J: Job>(
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace));
+    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&now_ms));
     // A slow read is judged by when it began.
     let began_ms = (pace == Pace::Patient).then(now_ms);
     let effect = match job.run(&mut snapshot, reply) {

@@ -1,82 +1,74 @@
-//! Deletes keys that have expired and that nobody touches.
+//! Active expiry: deletes the keys that have expired and that nobody touches.
 //!
 //! Reads already treat such a key as gone, so this only frees its space and corrects `DBSIZE`.
-//! There is no index of deadlines, which would cost every write that sets one. Instead the primary
-//! walks all the keys: slowly while it finds little, and faster while it finds a lot.
+//! The store's expiry index says which shards have keys that are due. In each *lap*, the primary
+//! runs one short transaction on each of those shards, and backups replay the deletions.
 
 use std::time::Duration;
 
-use abreast_budget::thread_cpu_time;
-use abreast_cluster::{Node, Service};
-use abreast_commands::{deadline, key_name, reap, stored_key};
-use abreast_resp::{Protocol, Reply};
-use abreast_store::{Pace, Scope, Store, Versioned};
-use abreast_view::{Interrupted, View};
+use abreast_cluster::{Node, Service, Unavailable};
+use abreast_store::{IndexShard, Pace};
+use abreast_view::Interrupted;
 
-use crate::execute::{Job, execute};
-
-const KEYS_A_STEP: usize = 500;
-const PAUSE: Duration = Duration::from_millis(100);
-const HURRIED_PAUSE: Duration = Duration::from_millis(2);
-/// While it finds little, the sweeper rests for at least this many times the CPU time of its last
-/// step. A step reads its keys' values, so with a fixed pause a few large ones kept a core busy.
-const REST_PER_WORK: u32 = 10;
+/// The pause between laps, unless keys are waiting.
+const PAUSE: Duration = Duration::from_millis(25);
+/// Each shard of a lap adds this to the pause, up to 0.4 s for them all. So when many keys expire,
+/// several go in each record.
+const PAUSE_A_SHARD: Duration = Duration::from_micros(100);
+/// How many threads sweep the shards whose part of the index has to be read from the disk.
+const BLOCKING_THREADS: usize = 16;
 
 pub(crate) fn run(node: &Node) {
-    let mut cursor = 0;
     loop {
         let service = node.service().filter(|service| service.may_delete().is_ok());
-        let cpu_before = thread_cpu_time();
-        // An interrupted step is simply taken again.
-        let found = service.and_then(|service| step(&service, &mut cursor).ok()).unwrap_or(0);
-        let rest = PAUSE.max((thread_cpu_time() - cpu_before) * REST_PER_WORK);
-        std::thread::sleep(if found > KEYS_A_STEP / 10 { HURRIED_PAUSE } else { rest });
+        std::thread::sleep(service.map_or(PAUSE, |service| lap(&service)));
     }
 }
 
-/// Looks at the next few keys, and returns how many had expired.
-fn step(service: &Service, cursor: &mut u64) -> Result<usize, Interrupted> {
-    let mut snapshot = service.store.snapshot(Pace::Patient);
-    if snapshot.totals().expiring == 0 {
-        return Ok(0);
-    }
-    let (mut keys, mut expired) = (Vec::new(), Vec::new());
-    *cursor = snapshot.keys(*cursor, KEYS_A_STEP, &mut keys)?;
-    for key in keys {
-        let key = key_name(&mut snapshot, key)?;
-        if deadline(&mut snapshot, &key)?.is_some_and(|at| snapshot.has_passed(at)) {
-            expired.push(key);
+/// Sweeps each shard that is due, and returns how long to pause.
+fn lap(service: &Service) -> Duration {
+    let due = service.store.shards_due(service.clock.now_ms());
+    let (mut blocked, mut has_more) = (Vec::new(), false);
+    for &shard in &due {
+        match sweep(service, shard, Pace::Quick) {
+            Ok(more) => has_more |= more,
+            Err(_) => blocked.push(shard),
         }
     }
-    drop(snapshot);
-    for key in &expired {
-        let mut unused = Vec::new();
-        let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
-        execute(&Reap(key), service, false, Pace::Patient, reply);
-    }
-    Ok(expired.len())
+    std::thread::scope(|scope| {
+        // A shard that is interrupted again is still due in the next lap.
+        let sweep_all = |shards: &[IndexShard]| {
+            let outcomes = shards.iter().map(|shard| sweep(service, *shard, Pace::Patient));
+            outcomes.fold(false, |has_more, outcome| has_more | (outcome == Ok(true)))
+        };
+        let shares = blocked.chunks(blocked.len().div_ceil(BLOCKING_THREADS).max(1));
+        let threads: Vec<_> = shares.map(|share| scope.spawn(move || sweep_all(share))).collect();
+        for thread in threads {
+            has_more |= thread.join().expect("a sweep panicked");
+        }
+    });
+    if has_more { Duration::ZERO } else { PAUSE + PAUSE_A_SHARD * due.len() as u32 }
 }
 
-struct Reap<'a>(&'a [u8]);
-
-impl Job for Reap<'_> {
-    type Effect = ();
-
-    fn writes(&self) -> bool {
-        true
+/// Deletes some of a shard's expired keys, and says whether more can be deleted at once.
+fn sweep(service: &Service, shard: IndexShard, pace: Pace) -> Result<bool, Interrupted> {
+    let Service { store, clock, sequencer: Some(sequencer), .. } = service else {
+        return Ok(false);
+    };
+    if service.may_delete().is_err() {
+        return Ok(false);
     }
-
-    fn only_deletes(&self) -> bool {
-        true
+    if pace == Pace::Patient {
+        // A dry run, so that it does not wait for the disk with the shard locked.
+        store.rehearse(sequencer, clock.now_ms(), pace)?.delete_expired(shard)?;
     }
-
-    fn scope(&self, store: &Store) -> Scope {
-        let mut scope = store.scope();
-        scope.add(&stored_key(self.0));
-        scope
-    }
-
-    fn run(&self, view: &mut dyn Versioned, _: &mut Reply<'_>) -> Result<(), Interrupted> {
-        reap(view, self.0).map(drop)
-    }
+    let mut scope = store.scope();
+    scope.add(&shard.key());
+    let mut transaction = store.begin(sequencer, scope, clock.now_ms(), pace)?;
+    let swept = transaction.delete_expired(shard)?;
+    let has_room = || {
+        service.may_write() != Err(Unavailable::Full)
+            || service.take_room(transaction.record_bytes())
+    };
+    Ok(swept.keys > 0 && has_room() && transaction.commit().is_ok() && swept.has_more)
 }

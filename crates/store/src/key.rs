@@ -5,9 +5,12 @@
 //! tries keys one by one can learn which share a shard, but not which would share a bucket there.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use abreast_engine::{MAX_PARTITIONS, RESERVED_HASH};
 use abreast_view::HashSecret;
+
+use crate::expiry::IndexShard;
 
 /// Far more than there are threads, so that two rarely want the same one, and so that the work
 /// done under one lock (growing a table, a checkpoint's visit) stays short.
@@ -28,7 +31,12 @@ pub(crate) struct Key<'a> {
 impl<'a> Key<'a> {
     #[inline]
     pub(crate) fn new(secret: &HashSecret, bytes: &'a [u8]) -> Self {
-        Self { bytes, hash: secret.hash_key(bytes).min(RESERVED_HASH - 1) }
+        let hash = match (secret.hash_key(bytes), IndexShard::of_reserved_key(bytes)) {
+            (hash, None) => hash,
+            // A shard's part of the expiry index lies in that shard.
+            (hash, Some(IndexShard(shard))) => first_hash(shard) | u64::from(Tag::of(hash).bits()),
+        };
+        Self { bytes, hash: hash.min(RESERVED_HASH - 1) }
     }
 
     /// Under [`HashSecret::PUBLIC`].
@@ -71,6 +79,11 @@ pub(crate) fn shard_of(hash: u64) -> usize {
 
 /// The least hash that belongs to `shard`, or to none if that is one past the last.
 pub(crate) fn first_hash(shard: usize) -> u64 {
+    static ALL: LazyLock<Vec<u64>> = LazyLock::new(|| (0..=SHARDS).map(find_first_hash).collect());
+    ALL[shard]
+}
+
+fn find_first_hash(shard: usize) -> u64 {
     if shard == 0 || shard == SHARDS {
         return if shard == 0 { 0 } else { RESERVED_HASH };
     }
@@ -136,6 +149,14 @@ mod tests {
         for shard in 0..SHARDS {
             assert_eq!(shard_of(first_hash(shard)), shard);
             assert_eq!(shard_of(first_hash(shard + 1) - 1), shard);
+        }
+    }
+
+    #[test]
+    fn each_part_of_the_expiry_index_lies_in_its_own_shard() {
+        let secret = HashSecret::random();
+        for shard in 0..SHARDS {
+            assert_eq!(Key::new(&secret, &IndexShard(shard).key()).shard(), shard);
         }
     }
 

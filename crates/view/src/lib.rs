@@ -18,6 +18,24 @@ pub use map::MapView;
 // `&[]` has no real address, and glibc's AVX-512 `memcmp` takes over 100 ns to compare with that.
 pub const HEADER: &[u8] = b"\0".split_at(0).0;
 
+/// The first byte of a [reserved](is_reserved) key. UTF-8 never uses it.
+pub const RESERVED_PREFIX: u8 = 0xff;
+
+/// Whether the store keeps `key` for objects of its own. No command may use such a key.
+#[inline]
+pub fn is_reserved(key: &[u8]) -> bool {
+    matches!(key, [RESERVED_PREFIX, _, _])
+}
+
+/// All that the store has to know in order to delete a key when it expires, without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// In the log's time.
+    pub deadline_ms: u64,
+    /// Whether the key may have members as well as a header.
+    pub has_members: bool,
+}
+
 /// Why a view cannot go on. The command is abandoned and whatever it wrote is dropped. The reason
 /// tells the caller whether to run it again, and where.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +99,8 @@ pub trait View {
     /// What members are hashed with. It is the same on every node, and never changes.
     fn hash_secret(&self) -> &HashSecret;
 
-    /// The log's time, in milliseconds. It stands still for the life of the view.
+    /// The time that times to live count from, in milliseconds. It is no earlier than the log's time,
+    /// and stands still for the life of the view.
     fn now_ms(&self) -> u64;
 
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
@@ -90,7 +109,7 @@ pub trait View {
     /// Notes that a deadline is being set, which only a clock of this accuracy can keep.
     fn require_clock(&mut self, _accuracy: ClockAccuracy) {}
 
-    /// Whether `deadline_ms <= now_ms()`. Judge a stored key's expiry only by this: a transaction
+    /// Whether the log has reached `deadline_ms`. Judge a key's expiry only by this: a transaction
     /// notes the answer, and is run again if it is no longer true when it takes its position.
     fn has_passed(&mut self, deadline_ms: u64) -> bool;
 
@@ -137,4 +156,8 @@ pub trait View {
 
     /// Records that keys, or their deadlines, came or went.
     fn add_to_totals(&mut self, change: Totals);
+
+    /// Records that a key's expiry has changed. Every change must be recorded, the key's deletion
+    /// included, since the store deletes the key once the last recorded deadline has passed.
+    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>);
 }

@@ -5,7 +5,9 @@ use std::ops::RangeBounds;
 
 use abreast_log::{Record, Write};
 
-use crate::{Direction, FieldRange, HEADER, HashSecret, Interrupted, Totals, View, Visitor};
+use crate::{
+    Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, Totals, View, Visitor,
+};
 
 /// All the data, in one ordered map.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,6 +20,8 @@ pub struct MapView {
     pub clock_offset_ms: u64,
     /// What [`View::totals`] answers.
     pub totals: Totals,
+    /// What [`View::update_expiry`] was last told of each key. Nothing acts on it.
+    pub expiries: BTreeMap<Vec<u8>, Expiry>,
 }
 
 impl MapView {
@@ -124,10 +128,16 @@ impl View for MapView {
 
     fn clear_all(&mut self) {
         self.objects.clear();
+        self.expiries.clear();
         self.totals = Totals::default();
     }
 
     fn add_to_totals(&mut self, change: Totals) {
         self.totals = self.totals + change;
+    }
+
+    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>) {
+        assert_eq!(self.expiries.remove(key), old, "a change of expiry went unrecorded");
+        self.expiries.extend(new.map(|new| (key.to_vec(), new)));
     }
 }

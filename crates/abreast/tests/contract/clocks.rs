@@ -246,7 +246,6 @@ fn a_key_expires_while_every_node_is_down() {
 fn after_every_clock_was_ahead_a_reset_revives_no_key() {
     let mut cluster = Skewed::start(&[0, 0, 0]);
     let mut primary = cluster.0.connect_primary();
-    // The sweeper deletes 500 keys at a step, so some are still stored after the reset.
     let keys: Vec<String> = (0..100_000).map(|key| format!("k{key}")).collect();
     for keys in keys.chunks(1000) {
         primary.pipeline(&keys.iter().map(|k| format!("SET {k} v EX {HOUR}")).collect::<Vec<_>>());

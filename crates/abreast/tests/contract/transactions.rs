@@ -160,6 +160,26 @@ fn keys_expire_on_every_node_and_are_swept() {
 }
 
 #[test]
+fn an_idle_cluster_logs_nothing_until_a_key_expires() {
+    let cluster = Cluster::start(2);
+    let (mut primary, mut backup) = (cluster.connect_primary(), cluster.connect_backup());
+    primary.ask("SET lasting 1 EX 1000");
+    after(&mut primary, &mut backup, "EXISTS lasting");
+    for node in [&mut primary, &mut backup] {
+        wait_until("the time to live falls by 300 ms at one position", || {
+            let before = node.pipeline(&["PTTL lasting", "POSITION"]);
+            sleep(Duration::from_millis(310));
+            let now = node.pipeline(&["PTTL lasting", "POSITION"]);
+            let fall = |at: usize| before.list()[at].int() - now.list()[at].int();
+            fall(0) >= 300 && fall(1) == 0
+        });
+    }
+    primary.ask("SET brief 1 PX 300");
+    after(&mut primary, &mut backup, "EXISTS brief");
+    wait_until("it is swept", || backup.ask("DBSIZE") == "1");
+}
+
+#[test]
 fn the_primary_never_shows_a_key_past_its_deadline() {
     let cluster = Cluster::start(2);
     let mut primary = cluster.connect_primary();

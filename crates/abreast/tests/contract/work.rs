@@ -66,13 +66,13 @@ fn looking_for_expired_keys_among_large_values_does_not_keep_a_core_busy() {
         let stat = stats.find(|stat| stat.contains("(expire)")).unwrap();
         stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
     };
-    // The first step that it finishes is followed by a rest, however long it took.
+    write(&mut primary, &["SET", "brief", "1", "PX", "1"]);
+    crate::common::wait_until("the sweeper has worked", || primary.ask("DBSIZE") == "9");
     let (mut idle_spells, mut before) = (0, sweeper_cpu());
-    crate::common::wait_until("the sweeper has worked, and then rested for half a second", || {
+    crate::common::wait_until("the sweeper has rested for half a second", || {
         std::thread::sleep(Duration::from_millis(100));
         let now = sweeper_cpu();
-        idle_spells =
-            if now > 2 && now == std::mem::replace(&mut before, now) { idle_spells + 1 } else { 0 };
+        idle_spells = if now == std::mem::replace(&mut before, now) { idle_spells + 1 } else { 0 };
         idle_spells == 5
     });
 }

@@ -7,7 +7,7 @@ use abreast_commands::Command;
 use abreast_log::{RecordBuilder, Totals, Write};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::Digest;
-use abreast_view::{Direction, FieldRange, HEADER, HashSecret, Interrupted, View, Visitor};
+use abreast_view::{Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, View, Visitor};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 type Bytes = Box<[u8]>;
@@ -148,4 +148,8 @@ impl View for Model {
     }
 
     fn add_to_totals(&mut self, _: Totals) {}
+
+    fn update_expiry(&mut self, _: &[u8], _: Option<Expiry>, _: Option<Expiry>) {
+        unreachable!("{ONE_KEY}")
+    }
 }

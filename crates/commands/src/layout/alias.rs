@@ -7,7 +7,7 @@
 
 use std::borrow::Cow;
 
-use abreast_view::{HEADER, Interrupted, View};
+use abreast_view::{HEADER, Interrupted, View, is_reserved};
 
 /// A longer key gets an alias. So this bounds what a key adds to the cost of each of its members.
 const LONGEST_PLAIN_KEY: usize = 256;
@@ -20,10 +20,10 @@ fn is_alias(key: &[u8]) -> bool {
 }
 
 /// The key under which the store knows the key that clients call `name`. A name that looks like an
-/// alias gets one too, so two names never share a stored key.
+/// alias, or like one of the store's own keys, gets one too, so two names never share a stored key.
 #[inline]
 pub fn stored_key(name: &[u8]) -> Cow<'_, [u8]> {
-    if name.len() <= LONGEST_PLAIN_KEY && !is_alias(name) {
+    if name.len() <= LONGEST_PLAIN_KEY && !is_alias(name) && !is_reserved(name) {
         return Cow::Borrowed(name);
     }
     Cow::Owned([&[MARKER][..], blake3::hash(name).as_bytes()].concat())

@@ -9,7 +9,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_log::varint;
-use abreast_view::{Direction, HEADER, Interrupted, Totals, View};
+use abreast_view::{Direction, Expiry, HEADER, Interrupted, Totals, View};
 
 use super::Rows;
 use super::alias::{append_name, split_name, stored_key};
@@ -56,8 +56,15 @@ pub(crate) struct Entry<'k> {
     pub(crate) body: Body,
     /// Whether the key has members. If so, the body starts with the collection's length.
     pub(super) spilled: bool,
-    /// What the header now in the view adds to the totals.
-    counted: Totals,
+    /// The header that is now in the view.
+    stored: Stored,
+}
+
+/// What the view's totals and its expiry index know of a header.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Stored {
+    exists: bool,
+    expiry: Option<Expiry>,
 }
 
 impl<'k> Entry<'k> {
@@ -76,9 +83,9 @@ impl<'k> Entry<'k> {
 
     #[inline(always)]
     fn load_even_if_expired(view: &mut dyn View, name: &'k [u8]) -> Result<Self, Interrupted> {
-        let (key, body, counted) = (stored_key(name), Body::new(), Totals::default());
+        let (key, body, stored) = (stored_key(name), Body::new(), Stored::default());
         let mut entry =
-            Self { name, key, kind: Kind::String, deadline: None, body, spilled: false, counted };
+            Self { name, key, kind: Kind::String, deadline: None, body, spilled: false, stored };
         let exists = view.get(&entry.key, HEADER, &mut entry.body)?;
         let len = entry.body.len();
         entry.body.charge(len)?;
@@ -99,8 +106,14 @@ impl<'k> Entry<'k> {
             entry.deadline = Some(u64::from_le_bytes(*deadline));
             entry.body.truncate(len);
         }
-        entry.counted = Totals { keys: 1, expiring: entry.deadline.is_some().into() };
+        entry.stored = entry.as_stored();
         Ok(entry)
+    }
+
+    #[inline]
+    fn as_stored(&self) -> Stored {
+        let expiry = |deadline_ms| Expiry { deadline_ms, has_members: self.spilled };
+        Stored { exists: true, expiry: self.deadline.map(expiry) }
     }
 
     fn has_alias(&self) -> bool {
@@ -108,7 +121,7 @@ impl<'k> Entry<'k> {
     }
 
     pub(crate) fn exists(&self) -> bool {
-        self.counted.keys == 1
+        self.stored.exists
     }
 
     /// Fails if the key is of another kind. If it is absent, it will be of this one.
@@ -133,7 +146,7 @@ impl<'k> Entry<'k> {
             append_name(&mut self.body, self.name);
         }
         view.put(&self.key, HEADER, &self.body);
-        self.count_as(view, Totals { keys: 1, expiring: self.deadline.is_some().into() });
+        self.record_change(view, self.as_stored());
     }
 
     /// Saves the key with this deadline, or deletes it if that is not in the future.
@@ -151,7 +164,7 @@ impl<'k> Entry<'k> {
         self.reset(view, self.kind)?;
         if self.exists() {
             view.delete(&self.key, HEADER);
-            self.count_as(view, Totals::default());
+            self.record_change(view, Stored::default());
         }
         Ok(())
     }
@@ -214,15 +227,20 @@ impl<'k> Entry<'k> {
 
     /// Makes this the entry of an absent key.
     fn forget(&mut self) {
-        (self.deadline, self.spilled, self.counted) = (None, false, Totals::default());
+        (self.deadline, self.spilled, self.stored) = (None, false, Stored::default());
         self.body.clear();
     }
 
-    fn count_as(&mut self, view: &mut dyn View, now: Totals) {
-        let was = std::mem::replace(&mut self.counted, now);
-        if now != was {
-            let (keys, expiring) = (now.keys - was.keys, now.expiring - was.expiring);
+    /// Brings the totals and the expiry index into line with a header that was written or deleted.
+    fn record_change(&mut self, view: &mut dyn View, new: Stored) {
+        let old = std::mem::replace(&mut self.stored, new);
+        if new != old {
+            let keys = i64::from(new.exists) - i64::from(old.exists);
+            let expiring = i64::from(new.expiry.is_some()) - i64::from(old.expiry.is_some());
             view.add_to_totals(Totals { keys, expiring });
+        }
+        if new.expiry != old.expiry {
+            view.update_expiry(&self.key, old.expiry, new.expiry);
         }
     }
 }
@@ -230,9 +248,4 @@ impl<'k> Entry<'k> {
 /// A key's stored deadline in the log's time, even if it has passed.
 pub fn deadline(view: &mut dyn View, key: &[u8]) -> Result<Option<u64>, Interrupted> {
     Ok(Entry::load_even_if_expired(view, key)?.deadline)
-}
-
-/// Deletes a key if it has expired and the view can write.
-pub fn reap(view: &mut dyn View, key: &[u8]) -> Result<(), Interrupted> {
-    Entry::load(view, key).map(drop)
 }

@@ -41,8 +41,8 @@ mod score;
 mod sorted;
 
 pub use alias::{key_name, stored_key};
+pub use header::deadline;
 pub(crate) use header::{Entry, Kind};
-pub use header::{deadline, reap};
 pub(crate) use hints::Hint;
 pub(crate) use list::List;
 pub(crate) use map::Map;

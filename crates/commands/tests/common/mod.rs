@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use abreast_commands::{Access, Command, deadline, key_name, unknown_command};
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{HEADER, MapView, Totals};
+use abreast_view::{Expiry, HEADER, MapView, Totals};
 pub(crate) use strict::Cost;
 use strict::StrictView;
 
@@ -135,13 +135,13 @@ impl Local {
         Some(value)
     }
 
-    /// Checks that every object belongs to a key, and that the totals are exact.
+    /// Checks that every object belongs to a key, and that the totals and the expiries are exact.
     pub(crate) fn audit(&mut self) {
         let mut totals = Totals::default();
         let mut timeless =
             Self { map: MapView { now_ms: 0, ..self.map.clone() }, ..Self::default() };
-        for (key, fields) in &self.map.objects {
-            let key = key_name(&mut timeless.map, key.clone()).unwrap();
+        for (stored, fields) in &self.map.objects {
+            let key = key_name(&mut timeless.map, stored.clone()).unwrap();
             let key = str::from_utf8(&key).unwrap();
             assert!(fields.contains_key(HEADER), "{key} has members and no header");
             let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
@@ -155,9 +155,12 @@ impl Local {
             assert!(len > 0, "{key} is empty");
             assert!([0, len * objects_each].contains(&(fields.len() - 1)), "{key} has strays");
             totals.keys += 1;
-            totals.expiring +=
-                deadline(&mut timeless.map, key.as_bytes()).unwrap().map_or(0, |_| 1);
+            let expiry = (deadline(&mut timeless.map, key.as_bytes()).unwrap())
+                .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
+            assert_eq!(self.map.expiries.get(stored), expiry.as_ref(), "{key}");
+            totals.expiring += i64::from(expiry.is_some());
         }
+        assert_eq!(self.map.expiries.len() as i64, totals.expiring);
         assert_eq!(self.map.totals, totals);
     }
 }

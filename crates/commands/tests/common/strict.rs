@@ -2,7 +2,7 @@
 
 use abreast_commands::Command;
 use abreast_view::{
-    Direction, FieldRange, HashSecret, Interrupted, MapView, Totals, View, Visitor,
+    Direction, Expiry, FieldRange, HashSecret, Interrupted, MapView, Totals, View, Visitor,
 };
 
 /// What a command asked of its view.
@@ -137,5 +137,9 @@ impl View for StrictView<'_> {
     fn add_to_totals(&mut self, change: Totals) {
         assert!(self.writable, "a read wrote");
         self.map.add_to_totals(change);
+    }
+
+    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>) {
+        self.write(Some(key)).update_expiry(key, old, new);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use abreast_log::{Position, Record};
+use abreast_view::is_reserved;
 use parking_lot::Mutex;
 
 /// One record in this many is counted. It is prime, so as not to fall in step with a client.
@@ -45,7 +46,8 @@ impl HotKeys {
 impl Counts {
     #[cold]
     fn add(&mut self, record: Record<'_>) {
-        let mut keys: Vec<_> = record.writes().filter_map(|w| w.key()).take(64).collect();
+        let keys = record.writes().take(64).filter_map(|write| write.key());
+        let mut keys: Vec<_> = keys.filter(|key| !is_reserved(key)).collect();
         keys.dedup();
         for key in keys.into_iter().take(KEYS_A_RECORD) {
             *self.keys.entry(key[..key.len().min(KEY_BYTES)].to_vec()).or_default() += 1;

@@ -1,7 +1,9 @@
 //! A view of one committed prefix.
 
+use std::cell::OnceCell;
+
 use abreast_log::{Mark, Position, Totals};
-use abreast_view::{Direction, FieldRange, HashSecret, Interrupted, View, Visitor};
+use abreast_view::{Direction, Expiry, FieldRange, HashSecret, Interrupted, View, Visitor};
 
 use crate::cache::reader::Reader;
 use crate::key::Cursor;
@@ -11,11 +13,21 @@ use crate::{Misses, Versioned};
 /// The store at the position that was readable when this was taken. Nothing pauses for it.
 pub struct Snapshot<'a> {
     reader: Reader<'a>,
+    clock: &'a dyn Fn() -> u64,
+    /// What the clock said when it was first asked. Most reads never ask.
+    clock_ms: OnceCell<u64>,
 }
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
-        Self { reader }
+        Self { reader, clock: &|| 0, clock_ms: OnceCell::new() }
+    }
+
+    /// Has times to live count from `clock`, since the log's time stands still in an idle cluster.
+    /// Whether a key has expired still goes by the log's time alone.
+    #[must_use]
+    pub fn with_clock(self, clock: &'a dyn Fn() -> u64) -> Self {
+        Self { clock, ..self }
     }
 
     /// The earliest deadline that it was asked about and took to lie in the future.
@@ -48,7 +60,7 @@ impl View for Snapshot<'_> {
     }
 
     fn now_ms(&self) -> u64 {
-        self.end().time_ms
+        self.end().time_ms.max(*self.clock_ms.get_or_init(self.clock))
     }
 
     fn clock_offset_ms(&self) -> u64 {
@@ -56,7 +68,7 @@ impl View for Snapshot<'_> {
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
-        self.reader.has_passed(deadline_ms, self.now_ms())
+        self.reader.has_passed(deadline_ms, self.end().time_ms)
     }
 
     fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
@@ -107,6 +119,10 @@ impl View for Snapshot<'_> {
     }
 
     fn add_to_totals(&mut self, _: Totals) {
+        panic!("{READ_ONLY}");
+    }
+
+    fn update_expiry(&mut self, _: &[u8], _: Option<Expiry>, _: Option<Expiry>) {
         panic!("{READ_ONLY}");
     }
 }
