@@ -32,6 +32,7 @@ use abreast_view::{
 
 use crate::key::{Key, SHARDS};
 use crate::mvcc::pages::Field;
+use crate::mvcc::trail::Goal;
 
 /// A slot is two to this power milliseconds.
 const SLOT_BITS: u32 = 7;
@@ -99,6 +100,11 @@ impl Entry {
         let mut field = Field::from_slice(&self.place.0.to_be_bytes());
         field.extend_from_slice(key.bytes);
         field
+    }
+
+    /// For prefetching the page where it is to be written.
+    pub(crate) fn goal(self) -> Goal {
+        Goal::Insert(self.place.0)
     }
 
     pub(crate) fn value(self) -> &'static [u8] {
