@@ -145,17 +145,23 @@ impl Headers {
         }
     }
 
-    /// The newest version of each key that has been written after `position`.
-    pub(crate) fn written_after(&self, position: Position) -> impl Iterator<Item = Version<'_>> {
-        let versions =
-            self.chunks.newer_than(position).flat_map(|n| self.chunks.get(n).versions(n));
-        let versions = versions.map(|(_, version)| version);
-        versions.filter(move |v| v.links.position > position && v.links.newer.is_none())
+    /// The versions that a reader at `through` sees, of those that were written `after` a position.
+    pub(crate) fn written_between(
+        &self,
+        after: Position,
+        through: Position,
+    ) -> impl Iterator<Item = Version<'_>> {
+        let versions = self.chunks.newer_than(after).flat_map(|n| self.chunks.get(n).versions(n));
+        versions.map(|(_, version)| version).filter(move |Version { links, .. }| {
+            (after < links.position && links.position <= through)
+                && (links.newer.is_none() || links.replaced > through)
+        })
     }
 
     /// Undoes everything after `position`.
     pub(crate) fn roll_back(&mut self, secret: &HashSecret, position: Position) {
-        let keys: Vec<_> = self.written_after(position).map(|v| v.key.to_vec()).collect();
+        let undone = self.written_between(position, Position::MAX);
+        let keys: Vec<_> = undone.map(|version| version.key.to_vec()).collect();
         for key in keys.iter().map(|key| Key::new(secret, key)) {
             let Gap { place, older, newer } = self.gap(key, position);
             let mut undone = newer.map(|(at, _)| at);

@@ -131,11 +131,6 @@ impl Shard {
             || has_forgotten && self.on_disk.may_have_evicted(key.tag().for_members())
     }
 
-    /// The keys whose header may differ from the engine's.
-    pub(crate) fn unsaved_keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.headers.written_after(self.checkpointed).map(|version| version.key)
-    }
-
     /// Adds a version of an object.
     #[inline]
     pub(crate) fn insert(&mut self, key: Key<'_>, row: Row<'_>, context: Context<'_>) {
