@@ -44,6 +44,8 @@ const READS_STRING: &str = "Reads the whole string.";
 const REWRITES_STRING: &str = "Writes the whole string again.";
 const REWRITES_IF_STRING: &str = "A string is written again whole.";
 const CONSTANT: &str = "The same for a collection of any size.";
+const MEETS_DELETED: &str =
+    "The first call after a mass deletion also steps over the deleted keys.";
 const COPIES: &str = "Writes every member again, and must fit in one record.";
 const STORES: &str = "The result must fit in one record.";
 const FROM_NEARER_END: &str = "Walks from the nearer end to the rank.";
@@ -191,10 +193,10 @@ const KEYS: &[Command] = &[
     write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970.").costs(REWRITES_IF_STRING),
     read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
     read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
-    read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random."),
+    read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random.").costs(MEETS_DELETED),
     write("rename", 3, TWO, keys::rename, "Renames a key.").costs(COPIES),
     write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(COPIES),
-    read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor."),
+    read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor.").costs(MEETS_DELETED),
     read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
     read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
     read("type", 2, ONE, keys::kind, "Gives a key's type."),
