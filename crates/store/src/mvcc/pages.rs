@@ -4,13 +4,14 @@
 //! absent; in any other page, a field with no version has to be looked for in the engine.
 
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_log::Position;
 use abreast_view::{Direction, FieldRange};
 use smallvec::SmallVec;
 
 use crate::mvcc::rows::{Context, Row, Rows, compare};
-use crate::mvcc::tree::{Node, Page, Sweep, Target};
+use crate::mvcc::tree::{DeadMark, Node, Page, Sweep, Target};
 
 /// A page is searched from its start and shifted on every insert, so it is kept small.
 const PAGE_BYTES: usize = 896;
@@ -77,6 +78,15 @@ impl Window {
             && self.end.as_deref().is_none_or(|end| compare(field, end).is_lt())
     }
 
+    /// The page that a scan of it meets first.
+    #[inline]
+    fn near_end(&self, direction: Direction) -> Target<'_> {
+        match direction {
+            Direction::Forward => Target::At(&self.start),
+            Direction::Backward => self.end.as_deref().map_or(Target::Last, Target::Before),
+        }
+    }
+
     pub(crate) fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
         (Included(&self.start), self.end.as_deref().map_or(Unbounded, Excluded))
     }
@@ -94,13 +104,15 @@ pub(crate) struct Pages {
     /// Most collections have one page, and so need no branch.
     pub(crate) root: Node,
     bytes: usize,
+    /// Each [`DeadMark`] is true for readers at this position or later. It is raised before a mark is set.
+    dead_since: AtomicU64,
 }
 
 impl Pages {
     pub(crate) fn new(complete: bool, newest: Position) -> Self {
-        let (untidy, used, scanned) = Default::default();
-        let page = Page { rows: Rows::new(&[]), newest, complete, untidy, used, scanned };
-        Self { bytes: page.bytes(), root: Node::Page(page) }
+        let (untidy, used, scanned, dead) = Default::default();
+        let page = Page { rows: Rows::new(&[]), newest, complete, untidy, used, scanned, dead };
+        Self { bytes: page.bytes(), root: Node::Page(page), dead_since: 0.into() }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -124,10 +136,7 @@ impl Pages {
         window: &'a Window,
         direction: Direction,
     ) -> (&'a Page, impl FnOnce() -> Option<Window>) {
-        let (page, next_start) = self.root.find(match direction {
-            Direction::Forward => Target::At(&window.start),
-            Direction::Backward => window.end.as_deref().map_or(Target::Last, Target::Before),
-        });
+        let (page, next_start) = self.root.find(window.near_end(direction));
         let rest = move || {
             let (start, end) = match direction {
                 Direction::Forward => (next_start()?, window.end.as_deref()),
@@ -137,6 +146,42 @@ impl Pages {
             Some(rest).filter(|rest| !rest.is_empty())
         };
         (page, rest)
+    }
+
+    /// Marks one of the pages if it is dead by the `readable` position, and says whether it is.
+    #[inline]
+    pub(crate) fn mark_if_dead(&self, page: &Page, readable: Position) -> bool {
+        let is_dead = page.complete
+            && page.newest <= readable
+            && page.rows.at(Position::MAX).all(|row| row.value.is_none());
+        if is_dead {
+            self.dead_since.fetch_max(page.newest.0, Ordering::SeqCst);
+            page.dead.set();
+        }
+        is_dead
+    }
+
+    /// What is left of `window`, for a scan at `position`, beyond the dead pages that it begins with.
+    pub(crate) fn skip_dead(
+        &self,
+        window: Window,
+        direction: Direction,
+        position: Position,
+    ) -> Option<Window> {
+        let page = self.root.first_unmarked(Some(window.near_end(direction)), direction);
+        // This comes second, since other readers may be setting marks.
+        if position.0 < self.dead_since.load(Ordering::SeqCst) {
+            return Some(window);
+        }
+        let start = page?.rows.start();
+        let onward = match direction {
+            Direction::Forward => abreast_engine::FieldRange { start: start.into(), end: None },
+            Direction::Backward => {
+                let end = self.root.find(Target::At(start)).1().map(Field::from_slice);
+                abreast_engine::FieldRange { start: Field::new(), end }
+            }
+        };
+        Some(window.within(&onward)).filter(|rest| !rest.is_empty())
     }
 
     /// Changes the page that covers `field`, and divides it at the field that `change` returns.
@@ -149,6 +194,7 @@ impl Pages {
                 rows: page.rows.split_off(&at),
                 used: (*page.used.get_mut()).into(),
                 scanned: (*page.scanned.get_mut()).into(),
+                dead: DeadMark::default(),
                 ..*page
             });
             growth = (page.bytes() + upper.as_ref().map_or(0, Page::bytes)).wrapping_sub(before);

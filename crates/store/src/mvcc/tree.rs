@@ -2,10 +2,12 @@
 //!
 //! The standard library's would do for correctness. This one can be walked a step at a time, so
 //! that many lookups wait for memory together, and it knows which branches a checkpoint can skip.
+//! It also knows which a scan can skip: see [`DeadMark`].
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_log::Position;
+use abreast_view::Direction;
 
 use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::rows::Rows;
@@ -14,6 +16,32 @@ use crate::mvcc::rows::Rows;
 const FAN_OUT: usize = 64;
 /// How many pages a sweep visits, at least, before it pauses.
 const SWEEP_PAGES: usize = 16;
+
+/// Says that a page, or every page under a branch, is complete and has only deleted members.
+///
+/// Tombstones stay in memory until they are checkpointed, and the head of a busy queue may have
+/// millions. The first scan to step over a dead page marks it, and later scans skip marked subtrees,
+/// as in path compression. Any change clears the marks on its way down, and that is all a writer pays.
+#[derive(Debug, Default)]
+pub(crate) struct DeadMark(AtomicBool);
+
+impl DeadMark {
+    pub(crate) fn set(&self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+
+    fn is_set(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+
+    /// Other cores keep their copies of a node that is not written to.
+    #[inline]
+    fn clear(&mut self) {
+        if *self.0.get_mut() {
+            *self = Self::default();
+        }
+    }
+}
 
 /// The rows of all the fields from its [`start`](Rows::start) up to the next page's.
 #[derive(Debug)]
@@ -29,6 +57,7 @@ pub(crate) struct Page {
     pub(crate) used: AtomicBool,
     /// Read by a scan since it came into memory.
     pub(crate) scanned: AtomicBool,
+    pub(crate) dead: DeadMark,
 }
 
 impl Page {
@@ -80,6 +109,7 @@ pub(crate) struct Branch {
     children: Vec<Node>,
     /// Some page below may be untidy.
     untidy: bool,
+    dead: DeadMark,
 }
 
 /// A visit to some pages in order.
@@ -102,6 +132,41 @@ impl Node {
     pub(crate) fn is_untidy(&self) -> bool {
         let (Self::Page(Page { untidy, .. }) | Self::Branch(Branch { untidy, .. })) = self;
         *untidy
+    }
+
+    fn dead(&self) -> &DeadMark {
+        let (Self::Page(Page { dead, .. }) | Self::Branch(Branch { dead, .. })) = self;
+        dead
+    }
+
+    #[inline]
+    fn clear_dead(&mut self) {
+        let (Self::Page(Page { dead, .. }) | Self::Branch(Branch { dead, .. })) = self;
+        dead.clear();
+    }
+
+    /// The first page that is not marked dead, going in `direction` from the page `from`, or else from
+    /// this node's near end. It marks the branches whose children are all marked.
+    pub(crate) fn first_unmarked(
+        &self,
+        mut from: Option<Target<'_>>,
+        direction: Direction,
+    ) -> Option<&Page> {
+        let branch = match self {
+            _ if self.dead().is_set() => return None,
+            Self::Page(page) => return Some(page),
+            Self::Branch(branch) => branch,
+        };
+        let (children, first) = (&branch.children, from.map(|from| branch.index_of(from)));
+        let search = |index: usize| children[index].first_unmarked(from.take(), direction);
+        let found = match direction {
+            Direction::Forward => (first.unwrap_or(0)..children.len()).find_map(search),
+            Direction::Backward => (0..=first.unwrap_or(children.len() - 1)).rev().find_map(search),
+        };
+        if found.is_none() && children.iter().all(|child| child.dead().is_set()) {
+            branch.dead.set();
+        }
+        found
     }
 
     /// Its page, if it has only one.
@@ -144,7 +209,8 @@ impl Node {
     pub(crate) fn edit(&mut self, field: &[u8], change: impl FnOnce(&mut Page) -> Option<Page>) {
         if let Some(upper) = self.edit_below(field, change) {
             let (heads, untidy) = (vec![0, head(upper.start())], true);
-            let root = Self::Branch(Branch { heads, children: Vec::new(), untidy });
+            let (children, dead) = Default::default();
+            let root = Self::Branch(Branch { heads, children, untidy, dead });
             let lower = std::mem::replace(self, root);
             if let Self::Branch(root) = self {
                 root.children = vec![lower, upper];
@@ -158,6 +224,7 @@ impl Node {
         field: &[u8],
         change: impl FnOnce(&mut Page) -> Option<Page>,
     ) -> Option<Self> {
+        self.clear_dead();
         let branch = match self {
             Self::Page(page) => return change(page).map(Self::Page),
             Self::Branch(branch) => branch,
@@ -192,6 +259,7 @@ impl Node {
         mut from: Option<&[u8]>,
         sweep: &mut Sweep<F>,
     ) -> Option<Vec<u8>> {
+        self.clear_dead();
         let branch = match self {
             Self::Page(page) => {
                 sweep.bytes -= page.bytes();
@@ -284,6 +352,7 @@ impl Branch {
             heads: self.heads.split_off(FAN_OUT / 2),
             children: self.children.split_off(FAN_OUT / 2),
             untidy: self.untidy,
+            dead: DeadMark::default(),
         })
     }
 
