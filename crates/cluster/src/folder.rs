@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::digests::{Coverage, Lineage};
 use crate::{Error, clock, format};
 
-/// Rises with the store's format too, or an older store would be set aside as damaged.
-const FORMAT: u32 = 4;
+/// Rises with the store's format too, or an older store would be set aside as damaged, and with
+/// the layout of values, which would be misread.
+const FORMAT: u32 = 5;
 const OWNER: &str = "node.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";

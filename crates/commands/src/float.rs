@@ -10,7 +10,7 @@ use rustc_apfloat::{Float, Round, Status};
 use crate::failure::{Outcome, error};
 
 /// Redis's bound, which is a little over the longest text that a sum can have.
-const MAX_TEXT_BYTES: usize = 5 << 10;
+pub(crate) const MAX_TEXT_BYTES: usize = 5 << 10;
 
 const DECIMALS: usize = 17;
 

@@ -1,5 +1,7 @@
 //! Every size that the commands are tuned or bounded by. Memory is bounded by `abreast_budget`.
 
+use std::cell::Cell;
+
 /// How large a collection may be while it is packed into its header.
 #[derive(Clone, Copy, Debug)]
 pub struct Packing {
@@ -15,11 +17,47 @@ pub const PACKING: Packing = Packing { members: 8, bytes: 384 };
 /// For hashes, which are mostly rows that are written and read whole.
 pub const HASH_PACKING: Packing = Packing { members: 24, bytes: 768 };
 
-/// Up to this many objects are deleted one by one, which spares the disk a range tombstone.
+/// A list that loses more elements than this at once, and most of them, is cleared and rebuilt.
 pub const MAX_SINGLE_DELETES: usize = 64;
 
-/// The same, for their size. Each deletion logs its field, which for a set is the whole member.
-pub const MAX_SINGLE_DELETE_BYTES: usize = 8 << 10;
+/// The most bytes of members that one deletion moves away from tombstones.
+pub const MOST_MOVED_BYTES: usize = 64 << 10;
+
+/// The sizes of the parts that large values are made of.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The bytes in a piece of a string that is written whole. A multiple of `block`.
+    pub piece: usize,
+    /// The bytes in a piece of a string that is written in parts. This one is a stored format.
+    pub block: usize,
+    /// The members at which a chunk of a sorted set is split.
+    pub chunk: usize,
+    /// The children at which a node of a sorted set's index is split.
+    pub fan_out: usize,
+    /// The deletions from one step of rehashing to the next.
+    pub rehash_step: usize,
+}
+
+impl Sizes {
+    /// What nodes run with.
+    pub const USUAL: Self =
+        Self { piece: 16 << 10, block: 512, chunk: 96, fan_out: 64, rehash_step: 16 };
+
+    /// For tests. With these a few dozen members or bytes reach every case of every layout.
+    pub const TINY: Self = Self { piece: 16, block: 4, chunk: 6, fan_out: 4, rehash_step: 1 };
+
+    /// For tests: has the commands that this thread runs use these sizes.
+    pub fn use_on_this_thread(self) {
+        SIZES.set(self);
+    }
+}
+
+thread_local!(static SIZES: Cell<Sizes> = const { Cell::new(Sizes::USUAL) });
+
+#[inline]
+pub(crate) fn sizes() -> Sizes {
+    SIZES.get()
+}
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

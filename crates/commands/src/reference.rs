@@ -1,7 +1,7 @@
 //! `docs/commands.md`: the table, for people.
 
 use crate::command::Access;
-use crate::limits::{HASH_PACKING, MAX_STRING_BYTES, PACKING};
+use crate::limits::{HASH_PACKING, MAX_STRING_BYTES, MOST_MOVED_BYTES, PACKING, Sizes};
 use crate::table::GROUPS;
 
 /// The reference page, in Markdown.
@@ -22,6 +22,7 @@ pub fn reference_page() -> String {
 
 fn introduction() -> String {
     let record = MAX_STRING_BYTES >> 20;
+    let (piece, moved) = (Sizes::USUAL.piece >> 10, MOST_MOVED_BYTES >> 10);
     format!(
         "\
 # Commands
@@ -32,10 +33,14 @@ fn introduction() -> String {
 These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets
 `ERR unknown command`. [Compatibility](compatibility.md) says how that is tested, and what differs.
 
-- Adding a member, counting, reading a page from either end and deleting a whole collection cost about the same at any size.
+- A command costs what Redis documents, within a logarithm, in time and in bytes logged. That holds however large its key is, whatever was
+  deleted from it, and from disk too. The tables give the exceptions, and [`abreast bench commands`](benchmarking.md#every-command) measures it.
 - A collection of up to {} members and {} bytes (a hash: {} and {}) is stored as one object. Once it has been larger, each
   member is stored by itself, and a hash's fields no longer come back in the order they were added.
-- A string is one object, and any command that names it reads all of it, even `EXISTS` or `TTL`.
+- A string of more than {piece} KiB is stored in pieces. The first change to part of a piece, or to the deadline of a shorter string, logs that once more.
+  The exception is a string within 128 KiB of the limit that was written at once: any command reads all of it, and any change logs all of it.
+- Now and then a deletion also moves a few dozen members away from deleted ones, which scans would have to step over. Members of more than
+  {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
 - A key may have 64 KiB at most.
 - A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
   reply must together fit [the memory budget](operations.md#clients-memory). Beyond these it gets an error and writes nothing.

@@ -40,28 +40,26 @@ const COUNTED: Keys = Keys::CountedAt(1);
 const ONE_AND_COUNTED: Keys = Keys::CountedAt(2);
 const WHOLE: Keys = Keys::Whole;
 
-const READS_STRING: &str = "Reads the whole string.";
-const REWRITES_STRING: &str = "Writes the whole string again.";
-const REWRITES_IF_STRING: &str = "A string is written again whole.";
+const BLOCKS: &str = "Logs each 512-byte block that it touches or adds.";
 const CONSTANT: &str = "The same for a collection of any size.";
 const MEETS_DELETED: &str =
     "The first call after a mass deletion also steps over the deleted keys.";
 const COPIES: &str = "Writes every member again, and must fit in one record.";
 const STORES: &str = "The result must fit in one record.";
-const FROM_NEARER_END: &str = "Walks from the nearer end to the rank.";
-const COUNTS: &str = "Walks the members that it counts, unless they are all.";
+const LEX_ORDER: &str = "Walks the whole set if its scores differ.";
+const WHOLE_VALUE: &str = "Reads the field's whole value.";
 const DRAWS: &str = "A negative count draws at most 1,048,576.";
 const SHIFTS: &str = "Writes again the elements between the change and the nearer end.";
 
 #[rustfmt::skip]
 const STRINGS: &[Command] = &[
-    write("append", 3, ONE, strings::append, "Adds to the end of a string.").costs(REWRITES_STRING),
+    write("append", 3, ONE, strings::append, "Adds to the end of a string.").costs(BLOCKS),
     write("decr", 2, ONE, strings::decrby, "Subtracts one from an integer."),
     write("decrby", 3, ONE, strings::decrby, "Subtracts from an integer."),
     read("get", 2, ONE, strings::get, "Reads a string."),
     delete("getdel", 2, ONE, strings::getdel, "Reads a string and deletes it."),
-    write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline.").costs(REWRITES_STRING),
-    read("getrange", 4, ONE, strings::getrange, "Reads part of a string.").costs(READS_STRING),
+    write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline."),
+    read("getrange", 4, ONE, strings::getrange, "Reads part of a string."),
     write("getset", 3, ONE, strings::getset, "Sets a string and gives its old value."),
     write("incr", 2, ONE, strings::incrby, "Adds one to an integer."),
     write("incrby", 3, ONE, strings::incrby, "Adds to an integer."),
@@ -73,15 +71,15 @@ const STRINGS: &[Command] = &[
     write("set", -3, ONE, strings::set, "Sets a string. Takes NX, XX, GET, EX, PX, EXAT, PXAT and KEEPTTL."),
     write("setex", 4, ONE, strings::setex, "Sets a string that lasts some seconds."),
     write("setnx", 3, ONE, strings::msetnx, "Sets a string, if the key does not exist."),
-    write("setrange", 4, ONE, strings::setrange, "Overwrites part of a string.").costs(REWRITES_STRING),
-    read("strlen", 2, ONE, strings::strlen, "Gives a string's length.").costs(READS_STRING),
-    read("substr", 4, ONE, strings::getrange, "The old name of GETRANGE.").costs(READS_STRING),
+    write("setrange", 4, ONE, strings::setrange, "Overwrites part of a string.").costs(BLOCKS),
+    read("strlen", 2, ONE, strings::strlen, "Gives a string's length."),
+    read("substr", 4, ONE, strings::getrange, "The old name of GETRANGE."),
 ];
 
 #[rustfmt::skip]
 const HASHES: &[Command] = &[
     delete("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields.").at(Member(2)),
-    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").at(Member(2)),
+    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").costs(WHOLE_VALUE).at(Member(2)),
     read("hget", 3, ONE, hashes::hget, "Reads a field.").at(Member(2)),
     read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
     write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field.").at(Member(2)),
@@ -94,7 +92,7 @@ const HASHES: &[Command] = &[
     read("hscan", -3, ONE, scans::hscan, "Reads some fields, from a cursor."),
     write("hset", -4, ONE, hashes::hset, "Sets fields.").at(Member(2)),
     write("hsetnx", 4, ONE, hashes::hsetnx, "Sets a field, if it does not exist.").at(Member(2)),
-    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value.").at(Member(2)),
+    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value.").costs(WHOLE_VALUE).at(Member(2)),
     read("hvals", 2, ONE, hashes::hvals, "Lists the values."),
 ];
 
@@ -123,32 +121,32 @@ const SETS: &[Command] = &[
 const SORTED_SETS: &[Command] = &[
     write("zadd", -4, ONE, sorted_sets::zadd, "Adds members or sets their scores. Takes NX, XX, GT, LT, CH and INCR.").at(Scored),
     read("zcard", 2, ONE, maps::len::<ZSET>, "Counts the members."),
-    read("zcount", 4, ONE, ranges::count::<SCORE>, "Counts the members between two scores.").costs(COUNTS),
+    read("zcount", 4, ONE, ranges::count::<SCORE>, "Counts the members between two scores."),
     read("zdiff", -3, COUNTED, algebra::zsets::<DIFF>, "Lists what is in the first set and no other."),
     write("zdiffstore", -4, ONE_AND_COUNTED, algebra::zstore::<DIFF>, "Stores a difference.").costs(STORES),
     write("zincrby", 4, ONE, sorted_sets::zincrby, "Adds to a member's score.").at(Member(3)),
     read("zinter", -3, COUNTED, algebra::zsets::<INTER>, "Lists what is in every set."),
     read("zintercard", -3, COUNTED, algebra::zintercard, "Counts what is in every set."),
     write("zinterstore", -4, ONE_AND_COUNTED, algebra::zstore::<INTER>, "Stores an intersection.").costs(STORES),
-    read("zlexcount", 4, ONE, ranges::count::<LEX>, "Counts the members between two strings.").costs(COUNTS),
+    read("zlexcount", 4, ONE, ranges::count::<LEX>, "Counts the members between two strings.").costs(LEX_ORDER),
     delete("zmpop", -4, COUNTED, sorted_sets::zmpop, "Pops from the first set that has members."),
     read("zmscore", -3, ONE, sorted_sets::zmscore, "Reads several scores.").at(Member(2)),
     delete("zpopmax", -2, ONE, sorted_sets::zpopmax, "Removes the highest members.").at(Highest),
     delete("zpopmin", -2, ONE, sorted_sets::zpopmin, "Removes the lowest members.").at(Lowest),
     read("zrandmember", -2, ONE, maps::random::<ZSET>, "Draws members at random.").costs(DRAWS),
-    read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").costs(FROM_NEARER_END).at(Ranked),
-    read("zrangebylex", -4, ONE, ranges::up::<LEX>, "Reads the members between two strings."),
+    read("zrange", -4, ONE, ranges::zrange, "Reads a range. Takes BYSCORE, BYLEX, REV, LIMIT and WITHSCORES.").at(Ranked),
+    read("zrangebylex", -4, ONE, ranges::up::<LEX>, "Reads the members between two strings.").costs(LEX_ORDER),
     read("zrangebyscore", -4, ONE, ranges::up::<SCORE>, "Reads the members between two scores."),
     write("zrangestore", -5, TWO, ranges::zrangestore, "Stores a range.").costs(STORES),
-    read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").costs(FROM_NEARER_END).at(Member(2)),
+    read("zrank", -3, ONE, sorted_sets::zrank, "Gives a member's rank from the lowest.").at(Member(2)),
     delete("zrem", -3, ONE, maps::remove::<ZSET>, "Removes members.").at(Member(2)),
-    delete("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings."),
-    delete("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks.").costs(FROM_NEARER_END),
+    delete("zremrangebylex", 4, ONE, ranges::remove::<LEX>, "Removes the members between two strings.").costs(LEX_ORDER),
+    delete("zremrangebyrank", 4, ONE, ranges::remove::<RANK>, "Removes the members between two ranks."),
     delete("zremrangebyscore", 4, ONE, ranges::remove::<SCORE>, "Removes the members between two scores."),
-    read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").costs(FROM_NEARER_END).at(Highest),
-    read("zrevrangebylex", -4, ONE, ranges::down::<LEX>, "Reads between two strings, highest first."),
+    read("zrevrange", -4, ONE, ranges::down::<RANK>, "Reads between two ranks, highest first.").at(Highest),
+    read("zrevrangebylex", -4, ONE, ranges::down::<LEX>, "Reads between two strings, highest first.").costs(LEX_ORDER),
     read("zrevrangebyscore", -4, ONE, ranges::down::<SCORE>, "Reads between two scores, highest first."),
-    read("zrevrank", -3, ONE, sorted_sets::zrevrank, "Gives a member's rank from the highest.").costs(FROM_NEARER_END).at(Member(2)),
+    read("zrevrank", -3, ONE, sorted_sets::zrevrank, "Gives a member's rank from the highest.").at(Member(2)),
     read("zscan", -3, ONE, scans::zscan, "Reads some members, from a cursor."),
     read("zscore", 3, ONE, sorted_sets::zscore, "Reads a score.").at(Member(2)),
     read("zunion", -3, COUNTED, algebra::zsets::<UNION>, "Lists what is in any of the sets."),
@@ -182,15 +180,15 @@ const KEYS: &[Command] = &[
     read("dbsize", 1, WHOLE, keys::dbsize, "Counts the keys, with expired ones that are not yet deleted."),
     delete("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT),
     read("exists", -2, ALL, keys::exists, "Counts the given keys that exist."),
-    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now.").costs(REWRITES_IF_STRING),
-    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970.").costs(REWRITES_IF_STRING),
+    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now."),
+    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970."),
     read("expiretime", 2, ONE, expiry::expiretime, "Reads a deadline, in seconds since 1970."),
     delete("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record."),
     delete("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record."),
     read("keys", 2, WHOLE, scans::keys, "Lists the keys that match a pattern.").costs("Reads every key, from disk if need be."),
-    write("persist", 2, ONE, expiry::persist, "Removes a deadline.").costs(REWRITES_IF_STRING),
-    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now.").costs(REWRITES_IF_STRING),
-    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970.").costs(REWRITES_IF_STRING),
+    write("persist", 2, ONE, expiry::persist, "Removes a deadline."),
+    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now."),
+    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970."),
     read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
     read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
     read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random.").costs(MEETS_DELETED),

@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Child, Command as Process, Stdio};
 use std::time::{Duration, Instant};
 
+use abreast_commands::limits::Sizes;
 use abreast_commands::{Access, Command};
 use abreast_resp::Protocol;
 use common::{Local, Remote, Target, Value};
@@ -212,10 +213,47 @@ fn replies_match_in_resp3() {
 }
 
 #[test]
+fn replies_match_when_every_value_is_in_many_parts() {
+    Sizes::TINY.use_on_this_thread();
+    run(&mut Local::at_present(), Local::audit, Protocol::Resp2);
+}
+
+/// A few keys that are seldom deleted, so that their members move and their indexes grow and shrink.
+fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
+    let mut redis = Redis::start();
+    // A large map is scanned in several steps, which are not the same here as in Redis.
+    let is_left_out = |shape: &str| ["store", " A", "scan"].iter().any(|it| shape.contains(it));
+    for (seed, kind) in ["z", "z", "z", "h", "s", "k"].into_iter().enumerate() {
+        let mut shapes = shapes();
+        shapes.retain(|shape| family(shape) == kind && !is_left_out(shape));
+        let (rng, members) = (StdRng::seed_from_u64(seed as u64), [300, 1000, 60][seed % 3]);
+        let mut requests = Requests { rng, shapes, members };
+        assert_eq!(redis.client.line("flushall"), ours.line("flushall"));
+        for _ in 0..4000 {
+            let args = requests.next();
+            let args: Vec<_> = args.iter().map(String::as_str).collect();
+            let outcome = compare(&mut redis.client, ours, &args);
+            outcome.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        }
+        audit(ours);
+    }
+}
+
+#[test]
+fn replies_match_after_long_histories() {
+    for sizes in [Sizes::USUAL, Sizes::TINY] {
+        sizes.use_on_this_thread();
+        run_long_histories(&mut Local::at_present(), Local::audit);
+    }
+}
+
+#[test]
 #[ignore = "needs SERVER, the HOST:PORT of a primary that it may empty"]
 fn replies_match_from_a_running_cluster() {
     let address = std::env::var("SERVER").expect("SERVER is the primary's address");
-    run(&mut Remote::new(TcpStream::connect(address).unwrap()), |_| (), Protocol::Resp2);
+    let ours = &mut Remote::new(TcpStream::connect(address).unwrap());
+    run(ours, |_| (), Protocol::Resp2);
+    run_long_histories(ours, |_| ());
 }
 
 #[test]
@@ -228,6 +266,13 @@ fn every_command_is_tried() {
 
 #[test]
 fn an_interrupted_command_says_so_and_leaves_no_reply() {
+    for sizes in [Sizes::USUAL, Sizes::TINY] {
+        sizes.use_on_this_thread();
+        interrupt_at_every_read();
+    }
+}
+
+fn interrupt_at_every_read() {
     let mut requests = Requests { rng: StdRng::seed_from_u64(0), shapes: shapes(), members: 40 };
     let mut local = Local::default();
     for _ in 0..5000 {

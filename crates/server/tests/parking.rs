@@ -52,7 +52,8 @@ fn an_attempt_at_a_block_that_is_given_up_leaves_the_connection_as_it_was() {
     let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
     let (_nodes, mut client) = start(dir.path(), &free, 0, &Storage::default());
     // Reading it is too much work for a first attempt, which is given up at that point.
-    client.ask_until("SETRANGE large 1000000 x", ":");
+    // A string this near the limit is one object, which every command on it has to read.
+    client.ask_until("SETRANGE large 67000000 x", ":");
     for command in ["STRLEN large", "APPEND large x"] {
         client.ask(&["RESET", "MULTI", "CLIENT GETNAME", "CLIENT SETNAME later", "CLIENT GETNAME"]);
         assert_eq!(client.ask(&[command, "EXEC"]), "*4");

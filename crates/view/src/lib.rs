@@ -148,7 +148,7 @@ pub trait View {
     fn delete(&mut self, key: &[u8], field: &[u8]);
 
     /// Deletes all of a key's members, at a cost that does not depend on their number, and leaves
-    /// its header. It leaves a range tombstone on disk, so delete a few members one by one.
+    /// its header. No scan has to step over them.
     fn clear_members(&mut self, key: &[u8]);
 
     /// Deletes everything, and sets the totals to zero.

@@ -1,7 +1,7 @@
 //! A view too simple to be wrong, for tests to compare with.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::Bound::{Excluded, Included};
 
 use abreast_log::{Record, Write};
 
@@ -81,9 +81,14 @@ impl View for MapView {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        let mut members = (self.objects.get(key).into_iter().flatten()).filter(|(field, _)| {
-            *field != HEADER && RangeBounds::<[u8]>::contains(&range, &field[..])
-        });
+        // The standard library panics at a range that is the wrong way round.
+        if let (Included(low) | Excluded(low), Included(high) | Excluded(high)) = range
+            && (low > high || low == high && range != (Included(low), Included(high)))
+        {
+            return Ok(());
+        }
+        let fields = self.objects.get(key).map(|fields| fields.range::<[u8], _>(range));
+        let mut members = fields.unwrap_or_default().filter(|(field, _)| *field != HEADER);
         let _ = match direction {
             Direction::Forward => members.try_for_each(|(field, value)| visit(field, value)),
             Direction::Backward => members.rev().try_for_each(|(field, value)| visit(field, value)),

@@ -36,12 +36,14 @@ fn a_block_that_goes_over_the_budget_writes_nothing() {
     let cluster = Cluster::start(2);
     let mut primary = cluster.connect_primary();
     write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
+    // This one is not in pieces, so the buffer of a copy outlasts the copy's deletion.
+    write(&mut primary, &[b"SET", &b"icon"[..], &noise(2, MIB / 64)]);
     let position = primary.ask("POSITION");
     let greedy: [Vec<String>; 5] = [
         times(1000, "GET pic").collect(),
         (0..1000).map(|n| format!("COPY pic {n}")).collect(),
         (0..20).map(|n| format!("SETRANGE {n} 60000000 x")).collect(),
-        (0..1000).flat_map(|n| [format!("COPY pic {n}"), format!("DEL {n}")]).collect(),
+        (0..30_000).flat_map(|n| [format!("COPY icon {n}"), format!("DEL {n}")]).collect(),
         times(30_000, "COMMAND").collect(),
     ];
     for commands in greedy {
@@ -49,10 +51,11 @@ fn a_block_that_goes_over_the_budget_writes_nothing() {
         let reply = block(&mut primary, times(1, "INCR counter").chain(commands));
         assert_eq!(reply, TOO_MUCH, "{first}");
     }
-    assert_eq!(primary.pipeline(&["POSITION", "DBSIZE"]), format!("[{position} 1]"));
+    assert_eq!(primary.pipeline(&["POSITION", "DBSIZE"]), format!("[{position} 2]"));
 
     // What is overwritten is not counted again.
     assert_eq!(block(&mut primary, times(1000, "APPEND pic x")).list().len(), 1000);
+    assert_eq!(block(&mut primary, times(1000, "COPY pic other REPLACE")).list().len(), 1000);
     assert_bounded(&cluster);
 }
 
@@ -85,16 +88,18 @@ fn many_readers_of_large_values_on_the_disk_keep_to_the_budget() {
     const VALUES: usize = 20;
     let mut cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
     let mut primary = cluster.connect_primary();
+    // A field's value is one object, where a string as long would be pieces.
+    let value = vec![0; 30_000_001];
     for key in 0..VALUES {
-        let request = format!("SETRANGE video{key} 30000000 x");
-        wait_until("the write is taken", || primary.ask(&request) == "30000001");
+        let key = format!("video{key}");
+        assert_eq!(write(&mut primary, &[b"HSET", key.as_bytes(), b"bytes", &value]), "1");
     }
     cluster.admin("verify", &[]).success();
     (0..2).for_each(|node| cluster.kill(node));
     cluster.start_all();
     let mut readers: Vec<_> = (0..100).map(|_| cluster.connect_primary()).collect();
     for (number, reader) in readers.iter_mut().enumerate() {
-        reader.queue(&format!("EXISTS video{}", number % VALUES)).flush().unwrap();
+        reader.queue(&format!("HEXISTS video{} bytes", number % VALUES)).flush().unwrap();
     }
     let replies: Vec<_> = readers.iter_mut().map(Connection::receive).collect();
     assert!(replies.iter().all(|reply| *reply == "1" || reply.code() == "TRYAGAIN"), "{replies:?}");

@@ -18,7 +18,8 @@ fn block(node: &mut Connection, command: &str, times: usize) -> Value {
 fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
     let cluster = Cluster::start_with(2, &["--max-cpu-ms", "300"]);
     let mut primary = cluster.connect_primary();
-    write(&mut primary, &["SETRANGE", "long", "4000000", "x"]);
+    // A string this near the limit is one object, which every command on it has to read.
+    write(&mut primary, &["SETRANGE", "long", "67000000", "x"]);
     write(&mut primary, &["SADD", "few", "x"]);
     for part in 0..20 {
         let members: String = (0..1000).map(|n| format!(" {part}.{n}")).collect();

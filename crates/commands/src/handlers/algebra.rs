@@ -2,6 +2,7 @@
 //! `OP` says which operation a command is.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use abreast_budget::Charge;
 use abreast_resp::Reply;
@@ -16,8 +17,8 @@ pub(crate) const UNION: u8 = 0;
 pub(crate) const INTER: u8 = 1;
 pub(crate) const DIFF: u8 = 2;
 
-/// A source is read this many members at a time.
-const STEP: usize = 256;
+/// A source is read this many members at a time: few at first, in case a `LIMIT` is soon met.
+const STEP: RangeInclusive<usize> = 16..=256;
 
 /// What a member of a result takes besides its row: a score, and a place in a table or an order.
 const BYTES_A_MEMBER: usize = 80;
@@ -38,10 +39,10 @@ impl Source<'_> {
         view: &mut dyn View,
         mut each: impl FnMut(&mut dyn View, &[u8], f64) -> Outcome<bool>,
     ) -> Outcome {
-        let mut cursor = 0;
+        let (mut cursor, mut step) = (0, *STEP.start());
         loop {
             let rows = Rows::collect(|visit| {
-                self.map.scan(view, cursor, STEP, visit).map(|next| cursor = next)
+                self.map.scan(view, cursor, step, visit).map(|next| cursor = next)
             })?;
             for (member, value) in rows.iter() {
                 if !each(view, member, or_zero(self.weigh(value)))? {
@@ -51,6 +52,7 @@ impl Source<'_> {
             if cursor == 0 {
                 return Ok(());
             }
+            step = (4 * step).min(*STEP.end());
         }
     }
 }

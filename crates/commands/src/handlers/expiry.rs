@@ -47,10 +47,11 @@ impl Clock {
     fn set(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
         let condition = Condition::parse(&args[3..])?;
         let deadline = self.deadline(view, args, args[2], i64::MIN)?;
-        let entry = Entry::load(view, args[1])?;
+        let mut entry = Entry::load(view, args[1])?;
         let allowed = entry.exists() && condition.allows(entry.deadline, deadline);
         if allowed {
-            entry.save_until(view, deadline)?;
+            entry.slim_header(view);
+            entry.save_until(view, deadline);
         }
         answer(reply, allowed)
     }
@@ -145,6 +146,7 @@ pub(crate) fn persist(view: &mut dyn View, args: Args, reply: &mut Reply) -> Out
     let mut entry = Entry::load(view, args[1])?;
     let had_deadline = entry.deadline.take().is_some();
     if had_deadline {
+        entry.slim_header(view);
         entry.save(view);
     }
     answer(reply, had_deadline)

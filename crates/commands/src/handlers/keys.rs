@@ -14,7 +14,7 @@ pub(crate) fn del(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome
     for key in &args[1..] {
         let mut entry = Entry::load(view, key)?;
         deleted += usize::from(entry.exists());
-        entry.delete(view)?;
+        entry.delete(view);
     }
     answer(reply, deleted)
 }
@@ -45,15 +45,14 @@ pub(crate) fn renamenx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Ou
 }
 
 fn move_key(view: &mut dyn View, from: &[u8], to: &[u8], replace: bool) -> Outcome<bool> {
-    let mut source = Entry::load(view, from)?;
+    let source = Entry::load(view, from)?;
     if !source.exists() {
         return Err(NO_SUCH_KEY);
     }
-    let moved = from != to && copy_key(view, &source, to, replace)?;
-    if moved {
-        source.delete(view)?;
+    if from == to {
+        return Ok(false);
     }
-    Ok(moved)
+    Ok(copy_key(view, source, to, replace)?.map(|mut source| source.delete(view)).is_some())
 }
 
 pub(crate) fn copy(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
@@ -70,16 +69,18 @@ pub(crate) fn copy(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
         return Err(error("ERR source and destination objects are the same"));
     }
     let source = Entry::load(view, args[1])?;
-    answer(reply, source.exists() && copy_key(view, &source, args[2], replace)?)
+    answer(reply, source.exists() && copy_key(view, source, args[2], replace)?.is_some())
 }
 
-fn copy_key(view: &mut dyn View, source: &Entry, to: &[u8], replace: bool) -> Outcome<bool> {
+/// Gives `source` back if it was copied.
+fn copy_key<'k>(
+    view: &mut dyn View,
+    source: Entry<'k>,
+    to: &[u8],
+    replace: bool,
+) -> Outcome<Option<Entry<'k>>> {
     let target = Entry::load(view, to)?;
-    let allowed = replace || !target.exists();
-    if allowed {
-        source.copy_to(view, target)?;
-    }
-    Ok(allowed)
+    (replace || !target.exists()).then(|| source.copy_to(view, target)).transpose()
 }
 
 pub(crate) fn dbsize(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outcome {

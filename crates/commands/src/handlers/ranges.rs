@@ -125,12 +125,7 @@ pub(crate) fn count<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut R
     if set.is_covered_by(&interval) {
         return answer(reply, set.len());
     }
-    let mut count = 0usize;
-    set.select(view, &Selection::new(interval, Forward), &mut |_, _| {
-        count += 1;
-        Continue(())
-    })?;
-    answer(reply, count)
+    answer(reply, set.count(view, interval)?)
 }
 
 pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {

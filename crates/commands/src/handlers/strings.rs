@@ -1,13 +1,13 @@
 //! Strings.
 
-use abreast_resp::Reply;
+use abreast_resp::{Reply, parse_integer};
 use abreast_view::View;
 
 use super::answer;
 use super::expiry::Clock;
 use crate::args::{self, Args, integer, keyword, value};
-use crate::failure::{NOT_A_FLOAT, OVERFLOW, Outcome, SYNTAX, arity, error};
-use crate::float::Extended;
+use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, arity, error};
+use crate::float::{Extended, MAX_TEXT_BYTES};
 use crate::layout::{Entry, Kind};
 use crate::limits::MAX_STRING_BYTES;
 
@@ -16,24 +16,37 @@ fn open<'k>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Entry<'k>> {
     Entry::load(view, key)?.of_kind(Kind::String)
 }
 
-fn contents<'a>(entry: &'a Entry) -> Option<&'a [u8]> {
-    (entry.exists() && entry.kind == Kind::String).then_some(&entry.body)
+/// Replies with a key's value, or with null if it is not a string.
+#[inline]
+fn show(view: &mut dyn View, entry: &Entry, reply: &mut Reply) -> Outcome {
+    if !entry.exists() || entry.kind != Kind::String {
+        reply.null();
+        return Ok(());
+    }
+    entry.read_string(view, 0..entry.string_len(), |value| reply.bulk(value))
 }
 
-/// Makes a key of any kind a string with no deadline. It must then be saved.
+/// A string as a number, or `None` if it is not one. An absent key is zero.
 #[inline]
-fn overwrite(view: &mut dyn View, entry: &mut Entry, value: &[u8]) -> Outcome {
-    entry.reset(view, Kind::String)?;
-    entry.body.make_room(value.len())?;
-    entry.body.extend_from_slice(value);
-    Ok(())
+fn number<T>(
+    view: &mut dyn View,
+    entry: &Entry,
+    parse: fn(&[u8]) -> Option<T>,
+) -> Outcome<Option<T>> {
+    match entry.string_len() {
+        _ if !entry.exists() => Ok(parse(b"0")),
+        len @ ..MAX_TEXT_BYTES => entry.read_string(view, 0..len, parse),
+        _ => Ok(None),
+    }
 }
 
 /// Gives a string another value, and keeps its deadline.
-fn update(view: &mut dyn View, mut entry: Entry, value: &str) {
-    entry.body.clear();
-    entry.body.extend_from_slice(value.as_bytes());
+fn update(view: &mut dyn View, mut entry: Entry, value: &str) -> Outcome {
+    let deadline = entry.deadline;
+    entry.set_string(view, value.as_bytes())?;
+    entry.deadline = deadline;
     entry.save(view);
+    Ok(())
 }
 
 /// What `SET` and `GETEX` are told to do about a key's deadline.
@@ -119,7 +132,7 @@ fn set_with(
     let allowed = options.only_if_exists.is_none_or(|exists| exists == entry.exists());
     if options.get {
         entry = entry.of_kind(Kind::String)?;
-        reply.bulk_or_null(contents(&entry));
+        show(view, &entry, reply)?;
     } else if allowed {
         reply.ok();
     } else {
@@ -129,12 +142,12 @@ fn set_with(
         return Ok(());
     }
     let kept = entry.deadline.filter(|_| options.lifetime == Lifetime::Keep);
-    overwrite(view, &mut entry, value)?;
-    if let Some(deadline) = deadline {
-        return entry.save_until(view, deadline);
-    }
+    entry.set_string(view, value)?;
     entry.deadline = kept;
-    entry.save(view);
+    match deadline {
+        Some(deadline) => entry.save_until(view, deadline),
+        None => entry.save(view),
+    }
     Ok(())
 }
 
@@ -166,29 +179,31 @@ fn pairs<'a>(args: Args<'a>) -> Outcome<&'a [[&'a [u8]; 2]]> {
 fn set_all(view: &mut dyn View, pairs: &[[&[u8]; 2]]) -> Outcome {
     for [key, value] in pairs {
         let mut entry = Entry::load(view, key)?;
-        overwrite(view, &mut entry, value)?;
+        entry.set_string(view, value)?;
         entry.save(view);
     }
     Ok(())
 }
 
 pub(crate) fn get(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    reply.bulk_or_null(contents(&open(view, args[1])?));
-    Ok(())
+    let entry = open(view, args[1])?;
+    show(view, &entry, reply)
 }
 
 pub(crate) fn mget(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 1);
     for key in &args[1..] {
-        reply.bulk_or_null(contents(&Entry::load(view, key)?));
+        let entry = Entry::load(view, key)?;
+        show(view, &entry, reply)?;
     }
     Ok(())
 }
 
 pub(crate) fn getdel(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     let mut entry = open(view, args[1])?;
-    reply.bulk_or_null(contents(&entry));
-    Ok(entry.delete(view)?)
+    show(view, &entry, reply)?;
+    entry.delete(view);
+    Ok(())
 }
 
 pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
@@ -200,36 +215,37 @@ pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
         return Err(SYNTAX);
     }
     let mut entry = open(view, args[1])?;
-    reply.bulk_or_null(contents(&entry));
+    show(view, &entry, reply)?;
     if !entry.exists() {
         return Ok(());
     }
     if let Some(deadline) = lifetime.deadline(view, args)? {
-        return entry.save_until(view, deadline);
-    }
-    if lifetime == Lifetime::Persist && entry.deadline.take().is_some() {
+        entry.slim_header(view);
+        entry.save_until(view, deadline);
+    } else if lifetime == Lifetime::Persist && entry.deadline.take().is_some() {
+        entry.slim_header(view);
         entry.save(view);
     }
     Ok(())
 }
 
 pub(crate) fn strlen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, open(view, args[1])?.body.len())
+    answer(reply, open(view, args[1])?.string_len())
 }
 
 pub(crate) fn getrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     let (start, stop) = (integer(args[2])?, integer(args[3])?);
-    let body = open(view, args[1])?.body;
+    let entry = open(view, args[1])?;
+    let len = entry.string_len();
     // Unlike in a list, a stop before the first byte means the first byte.
     let backwards = stop < start && start < 0;
-    let stop = stop.max(-(body.len() as i64));
-    reply.bulk(&body[if backwards { 0..0 } else { args::span(start, stop, body.len()) }]);
-    Ok(())
+    let range = if backwards { 0..0 } else { args::span(start, stop.max(-(len as i64)), len) };
+    entry.read_string(view, range, |bytes| reply.bulk(bytes))
 }
 
 pub(crate) fn append(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     let entry = open(view, args[1])?;
-    let end = entry.body.len();
+    let end = entry.string_len();
     write_at(view, entry, end, args[2], reply)
 }
 
@@ -237,7 +253,7 @@ pub(crate) fn setrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Ou
     let offset = integer(args[2])?.try_into().map_err(|_| error("ERR offset is out of range"))?;
     let entry = open(view, args[1])?;
     if args[3].is_empty() {
-        return answer(reply, entry.body.len());
+        return answer(reply, entry.string_len());
     }
     write_at(view, entry, offset, args[3], reply)
 }
@@ -253,10 +269,8 @@ fn write_at(
     if end > MAX_STRING_BYTES {
         return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
     }
-    let len = end.max(entry.body.len());
-    entry.body.make_room(len)?;
-    entry.body.resize(len, 0);
-    entry.body[offset..end].copy_from_slice(bytes);
+    entry.write_string(view, offset, bytes)?;
+    let len = entry.string_len();
     entry.save(view);
     answer(reply, len)
 }
@@ -274,17 +288,18 @@ pub(crate) fn decrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outc
 
 fn add(view: &mut dyn View, key: &[u8], by: i64, reply: &mut Reply) -> Outcome {
     let entry = open(view, key)?;
-    let sum = contents(&entry).map_or(Ok(0), integer)?.checked_add(by).ok_or(OVERFLOW)?;
-    update(view, entry, itoa::Buffer::new().format(sum));
+    let old = number(view, &entry, parse_integer)?.ok_or(NOT_AN_INTEGER)?;
+    let sum = old.checked_add(by).ok_or(OVERFLOW)?;
+    update(view, entry, itoa::Buffer::new().format(sum))?;
     reply.integer(sum);
     Ok(())
 }
 
 pub(crate) fn incrbyfloat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     let entry = open(view, args[1])?;
-    let old = contents(&entry).map_or(Some(Extended::ZERO), Extended::parse).ok_or(NOT_A_FLOAT)?;
+    let old = number(view, &entry, Extended::parse)?.ok_or(NOT_A_FLOAT)?;
     let sum = old.add(Extended::parse(args[2]).ok_or(NOT_A_FLOAT)?)?;
-    update(view, entry, &sum);
+    update(view, entry, &sum)?;
     reply.bulk(sum);
     Ok(())
 }

@@ -1,10 +1,10 @@
 //! What lists and maps share: a length, two forms, and a header that is written only if changed.
 //!
 //! A packed body is its rows and then their number, in one byte. A spilled body is the length,
-//! and then for a list the index of its first element, both as varints.
+//! as a varint, and then *details* that are up to the list or the map.
 
 use abreast_log::varint;
-use abreast_view::{Interrupted, View};
+use abreast_view::View;
 
 use super::packed::Packed;
 use super::{Entry, Kind};
@@ -16,31 +16,31 @@ pub(super) struct Collection<'k> {
     /// While packed, its body is the rows alone. While spilled, it is as it was stored.
     pub(super) entry: Entry<'k>,
     pub(super) len: usize,
-    /// The index of a spilled list's first element, and otherwise zero.
-    pub(super) head: i64,
-    /// Whether the header differs from the view's.
+    /// Whether the header may differ from the view's.
     pub(super) changed: bool,
 }
 
 impl<'k> Collection<'k> {
     #[inline(always)]
     pub(super) fn new(mut entry: Entry<'k>) -> Self {
-        let (len, head) = if entry.spilled {
-            let mut body = &entry.body[..];
-            let len = varint::take(&mut body).expect("a spilled body starts with its length");
-            let zigzag = varint::take(&mut body).unwrap_or(0);
-            (len as usize, (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1))
-        } else {
-            (entry.body.pop().map_or(0, usize::from), 0)
+        let len = match entry.spilled {
+            true => entry.spilled_body().0,
+            false => entry.body.pop().map_or(0, usize::from),
         };
-        Self { entry, len, head, changed: false }
+        Self { entry, len, changed: false }
     }
 
     /// An empty collection in the place of whatever `key` holds.
     pub(super) fn replacing(view: &mut dyn View, key: &'k [u8], kind: Kind) -> Outcome<Self> {
         let mut entry = Entry::load(view, key)?;
-        entry.reset(view, kind)?;
-        Ok(Self { entry, len: 0, head: 0, changed: true })
+        entry.reset(view, kind);
+        Ok(Self { entry, len: 0, changed: true })
+    }
+
+    /// The details as they were stored. Ask before any change.
+    #[inline]
+    pub(super) fn details(&self) -> &[u8] {
+        if self.entry.spilled { self.entry.spilled_body().1 } else { &[] }
     }
 
     /// The rows, unless they have spilled.
@@ -62,25 +62,25 @@ impl<'k> Collection<'k> {
 
     /// Writes the header if it has changed, or deletes it if the last member has gone.
     #[inline]
-    pub(super) fn save(self, view: &mut dyn View) -> Result<(), Interrupted> {
-        let Self { mut entry, len, head, changed } = self;
+    pub(super) fn save(self, view: &mut dyn View, put_details: impl FnOnce(&mut Vec<u8>)) {
+        let Self { mut entry, len, changed } = self;
         if !changed {
-            return Ok(());
+            return;
         }
         if len == 0 {
-            entry.spilled = false;
             return entry.delete(view);
         }
         if entry.spilled {
-            entry.body.clear();
+            let stored = entry.body.len();
             varint::put(&mut entry.body, len as u64);
-            if head != 0 {
-                varint::put(&mut entry.body, (head << 1 ^ head >> 63) as u64);
+            put_details(&mut entry.body);
+            if entry.body[..stored].iter().eq(&entry.body[stored..]) {
+                return;
             }
+            entry.body.drain(..stored);
         } else {
             entry.body.push(len.try_into().expect("a longer collection has spilled"));
         }
         entry.save(view);
-        Ok(())
     }
 }

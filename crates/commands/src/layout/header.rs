@@ -5,17 +5,13 @@
 //! [name](super::alias) follows the tag.
 
 use std::borrow::Cow;
-use std::ops::Bound::Unbounded;
-use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_log::varint;
-use abreast_view::{Direction, Expiry, HEADER, Interrupted, Totals, View};
+use abreast_view::{Expiry, HEADER, Interrupted, Totals, View};
 
-use super::Rows;
 use super::alias::{append_name, split_name, stored_key};
 use super::body::Body;
 use crate::failure::{Outcome, WRONG_TYPE};
-use crate::limits::{MAX_SINGLE_DELETE_BYTES, MAX_SINGLE_DELETES};
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
@@ -52,9 +48,9 @@ pub(crate) struct Entry<'k> {
     /// Means nothing until the key exists or [`of_kind`](Self::of_kind) has been called.
     pub(crate) kind: Kind,
     pub(crate) deadline: Option<u64>,
-    /// A string's value, or what `collection` makes of it.
-    pub(crate) body: Body,
-    /// Whether the key has members. If so, the body starts with the collection's length.
+    /// What `string` or `collection` makes of it.
+    pub(super) body: Body,
+    /// Whether the key has members. If so, the body starts with its length.
     pub(super) spilled: bool,
     /// The header that is now in the view.
     stored: Stored,
@@ -74,7 +70,7 @@ impl<'k> Entry<'k> {
         let mut entry = Self::load_even_if_expired(view, key)?;
         if entry.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
             if view.is_writable() {
-                entry.delete(view)?;
+                entry.delete(view);
             }
             entry.forget();
         }
@@ -124,6 +120,14 @@ impl<'k> Entry<'k> {
         self.stored.exists
     }
 
+    /// The length that a spilled key's body starts with, and the rest.
+    #[inline]
+    pub(super) fn spilled_body(&self) -> (usize, &[u8]) {
+        let mut rest = &self.body[..];
+        let len = varint::take(&mut rest).expect("a spilled body starts with its length");
+        (len as usize, rest)
+    }
+
     /// Fails if the key is of another kind. If it is absent, it will be of this one.
     #[inline(always)]
     pub(crate) fn of_kind(mut self, kind: Kind) -> Outcome<Self> {
@@ -150,79 +154,32 @@ impl<'k> Entry<'k> {
     }
 
     /// Saves the key with this deadline, or deletes it if that is not in the future.
-    pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: i64) -> Outcome {
+    pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: i64) {
         if deadline_ms <= view.now_ms() as i64 {
-            return Ok(self.delete(view)?);
+            return self.delete(view);
         }
         self.deadline = Some(deadline_ms as u64);
         self.save(view);
-        Ok(())
     }
 
     /// Deletes the key, if it exists.
-    pub(crate) fn delete(&mut self, view: &mut dyn View) -> Result<(), Interrupted> {
-        self.reset(view, self.kind)?;
+    pub(crate) fn delete(&mut self, view: &mut dyn View) {
+        self.reset(view, self.kind);
         if self.exists() {
             view.delete(&self.key, HEADER);
             self.record_change(view, Stored::default());
         }
-        Ok(())
     }
 
     /// Drops the key's contents and deadline, to make way for others. It must then be saved.
     #[inline]
-    pub(crate) fn reset(&mut self, view: &mut dyn View, kind: Kind) -> Result<(), Interrupted> {
+    pub(crate) fn reset(&mut self, view: &mut dyn View, kind: Kind) {
+        // Even if no member is left: their tombstones would lie in the way of the key's next life.
         if self.spilled {
-            self.delete_members(view)?;
+            view.clear_members(&self.key);
         }
         (self.kind, self.deadline, self.spilled) = (kind, None, false);
         self.body.clear();
-        Ok(())
-    }
-
-    /// Replaces another key with a copy of this one.
-    pub(crate) fn copy_to(&self, view: &mut dyn View, mut target: Entry) -> Outcome {
-        let members = self.members(view)?;
-        target.reset(view, self.kind)?;
-        target.body.make_room(self.body.len())?;
-        members.iter().for_each(|(field, value)| view.put(&target.key, field, value));
-        (target.deadline, target.spilled) = (self.deadline, self.spilled);
-        target.body.extend_from_slice(&self.body);
-        target.save(view);
-        Ok(())
-    }
-
-    fn members(&self, view: &mut dyn View) -> Outcome<Rows> {
-        if !self.spilled {
-            return Ok(Rows::default());
-        }
-        Rows::collect(|visit| {
-            view.scan(&self.key, (Unbounded, Unbounded), Direction::Forward, visit)
-        })
-    }
-
-    fn delete_members(&self, view: &mut dyn View) -> Result<(), Interrupted> {
-        let len = varint::take(&mut &self.body[..]).expect("a spilled body starts with its length");
-        let objects = if self.kind == Kind::SortedSet { 2 * len } else { len };
-        if objects > MAX_SINGLE_DELETES as u64 {
-            view.clear_members(&self.key);
-            return Ok(());
-        }
-        let (mut fields, mut bytes) = (Vec::new(), 0);
-        view.scan(&self.key, (Unbounded, Unbounded), Direction::Forward, &mut |field, value| {
-            bytes += field.len() + value.len();
-            if bytes > MAX_SINGLE_DELETE_BYTES {
-                return Break(());
-            }
-            fields.push(field.to_vec());
-            Continue(())
-        })?;
-        if bytes > MAX_SINGLE_DELETE_BYTES {
-            view.clear_members(&self.key);
-        } else {
-            fields.iter().for_each(|field| view.delete(&self.key, field));
-        }
-        Ok(())
     }
 
     /// Makes this the entry of an absent key.

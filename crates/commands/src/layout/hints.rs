@@ -1,14 +1,16 @@
 //! Guesses, from a command's arguments alone, at the fields that it will touch if its collection
 //! has spilled. A store uses them to fetch early. A wrong guess only wastes a little time.
+//! They are right for a map that is still in its first generation, as most are.
 
 use abreast_resp::parse_integer;
 use abreast_view::HashSecret;
 
 use super::Score;
-use super::map::{member_field, score_field};
+use super::field::{order_field, sort_key};
+use super::hashed::Hashed;
 use crate::args::{Args, float};
 
-/// Below and above every field of a list.
+/// Below and above every field.
 const FRONT: &[u8] = &[0];
 const BACK: &[u8] = &[0xff];
 
@@ -42,7 +44,7 @@ impl Hint {
         step: usize,
         mut each: impl FnMut(&[u8]),
     ) {
-        let each = |member: &&[u8]| each(&member_field(secret, member));
+        let each = |member: &&[u8]| each(&Hashed::default().field(secret, member));
         match self {
             Self::Member(at) => args[at..].iter().step_by(step).for_each(each),
             Self::Scored => args[3..].iter().rev().step_by(step).for_each(each),
@@ -54,23 +56,22 @@ impl Hint {
     pub(crate) fn fields(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
         let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);
         match self {
-            Self::Member(at) => each(&member_field(secret, args[at])),
+            Self::Member(at) => each(&Hashed::default().field(secret, args[at])),
             Self::Scored => {
                 let [score, member] = args.last_chunk().expect("the arity allows no fewer");
-                each(&member_field(secret, member));
+                each(&Hashed::default().field(secret, member));
                 if let Ok(score) = float(score) {
-                    each(&score_field(Score::new(score), member));
+                    each(&order_field(0, &sort_key(Score::new(score), member)));
                 }
             }
-            Self::Lowest => each(&score_field(Score::MIN, &[])),
-            Self::Highest => each(&score_field(Score::MAX, &[])),
+            Self::Lowest => each(&order_field(0, &[])),
+            Self::Highest | Self::Back => each(BACK),
             Self::Ranked => {
                 let reversed = args[4..].iter().any(|option| option.eq_ignore_ascii_case(b"rev"));
-                let end = if reversed == counts_from_back() { Score::MIN } else { Score::MAX };
-                each(&score_field(end, &[]));
+                let end = if reversed == counts_from_back() { Self::Lowest } else { Self::Highest };
+                end.fields(secret, args, each);
             }
             Self::Front => each(FRONT),
-            Self::Back => each(BACK),
             Self::Indexed => each(if counts_from_back() { BACK } else { FRONT }),
         }
     }

@@ -5,40 +5,48 @@ use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
+use abreast_log::varint;
 use abreast_view::{Direction, Interrupted, View};
-use smallvec::SmallVec;
 
 use super::collection::Collection;
+use super::number::sortable;
 use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows};
 use crate::failure::Outcome;
 use crate::limits::MAX_SINGLE_DELETES;
 
-/// An index as bytes that sort as the numbers do: one for its sign and width, and then as few as
-/// hold it.
-fn index_field(index: i64) -> SmallVec<[u8; 16]> {
-    let width = 8 - (index ^ index >> 63).leading_zeros() as u8 / 8;
-    let mut field = SmallVec::from_slice(&[if index < 0 { 0x7f - width } else { 0x80 + width }]);
-    field.extend_from_slice(&index.to_be_bytes()[8 - usize::from(width)..]);
-    field
-}
-
 /// A list. After a change it must be saved.
-pub(crate) struct List<'k>(Collection<'k>);
+pub(crate) struct List<'k> {
+    pub(super) collection: Collection<'k>,
+    /// The index of a spilled list's first element. The header has it, unless it is zero.
+    head: i64,
+}
 
 impl<'k> List<'k> {
     #[inline]
     pub(crate) fn open(view: &mut dyn View, key: &'k [u8]) -> Outcome<Self> {
-        Ok(Self(Collection::new(Entry::load(view, key)?.of_kind(Kind::List)?)))
+        Ok(Self::new(Collection::new(Entry::load(view, key)?.of_kind(Kind::List)?)))
+    }
+
+    #[inline]
+    pub(super) fn new(collection: Collection<'k>) -> Self {
+        let zigzag = varint::take(&mut collection.details()).unwrap_or(0);
+        Self { collection, head: (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1) }
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.0.len
+        self.collection.len
     }
 
     #[inline]
     pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
-        Ok(self.0.save(view)?)
+        let head = self.head;
+        self.collection.save(view, |details| {
+            if head != 0 {
+                varint::put(details, (head << 1 ^ head >> 63) as u64);
+            }
+        });
+        Ok(())
     }
 
     /// Visits the elements at `places`, each with its place.
@@ -52,7 +60,7 @@ impl<'k> List<'k> {
         if places.is_empty() {
             return Ok(());
         }
-        let mut ahead = if self.0.entry.spilled { places.clone() } else { 0..self.len() };
+        let mut ahead = if self.collection.entry.spilled { places.clone() } else { 0..self.len() };
         let mut step = |element: &[u8]| {
             let next =
                 if direction == Direction::Forward { ahead.next() } else { ahead.next_back() };
@@ -62,13 +70,13 @@ impl<'k> List<'k> {
             }
             if ahead.is_empty() { Break(()) } else { Continue(()) }
         };
-        if let Some(rows) = self.0.packed() {
+        if let Some(rows) = self.collection.packed() {
             rows.walk(direction, |row| step(row.member));
             return Ok(());
         }
-        let [from, to] = [places.start, places.end].map(|at| index_field(self.0.head + at as i64));
+        let [from, to] = [places.start, places.end].map(|at| sortable(self.head + at as i64));
         let range = (Included(&from[..]), Excluded(&to[..]));
-        view.scan(&self.0.entry.key, range, direction, &mut |_, element| step(element))
+        view.scan(&self.collection.entry.key, range, direction, &mut |_, element| step(element))
     }
 
     /// The elements at `places`, as the members of rows.
@@ -92,19 +100,19 @@ impl<'k> List<'k> {
         if removed == 0 && added == 0 {
             return Ok(());
         }
-        if self.0.entry.spilled {
+        if self.collection.entry.spilled {
             return self.splice_members(view, places, new);
         }
-        let body = &mut self.0.entry.body;
+        let body = &mut self.collection.entry.body;
         let least = body.len() + new.clone().map(<[u8]>::len).sum::<usize>();
         body.charge(least)?;
         let [from, to] = [places.start, places.end].map(|place| {
             Packed::new(Kind::List, body).nth(place).map_or(body.len(), |row| row.place.start)
         });
         packed::splice(Kind::List, body, from..to, new.map(|element| (element, &[][..])));
-        self.0.len = self.0.len - removed + added;
-        self.0.changed = true;
-        if let Some(body) = self.0.take_overflow() {
+        self.collection.len = self.collection.len - removed + added;
+        self.collection.changed = true;
+        if let Some(body) = self.collection.take_overflow() {
             self.put(view, &mut 0, Packed::new(Kind::List, &body).map(|row| row.member));
         }
         Ok(())
@@ -131,7 +139,7 @@ impl<'k> List<'k> {
         places: Range<usize>,
         new: impl ExactSizeIterator<Item = &'a [u8]>,
     ) -> Outcome {
-        let Collection { head, len, .. } = self.0;
+        let (head, len) = (self.head, self.len());
         let (front, back) = (0..places.start, places.end..len);
         let new_len = front.len() + new.len() + back.len();
         let rebuild = self.is_cheaper_to_rebuild(new_len);
@@ -142,20 +150,20 @@ impl<'k> List<'k> {
         };
         let (front, back) = (load(front, front_moves)?, load(back, !front_moves)?);
 
-        let (key, tail) = (&self.0.entry.key, head + len as i64);
+        let (key, tail) = (&self.collection.entry.key, head + len as i64);
         let new_head = if front_moves { tail - new_len as i64 } else { head };
         if rebuild {
             view.clear_members(key);
         } else {
             let vacated = (head..new_head).chain(new_head + new_len as i64..tail);
-            vacated.for_each(|index| view.delete(key, &index_field(index)));
+            vacated.for_each(|index| view.delete(key, &sortable(index)));
         }
         let mut next = new_head + (places.start - front.len()) as i64;
         self.put(view, &mut next, front.members());
         self.put(view, &mut next, new);
         self.put(view, &mut next, back.members());
-        (self.0.head, self.0.len) = (new_head, new_len);
-        self.0.changed |= new_len != len;
+        (self.head, self.collection.len) = (new_head, new_len);
+        self.collection.changed |= new_len != len;
         Ok(())
     }
 
@@ -166,7 +174,7 @@ impl<'k> List<'k> {
         elements: impl Iterator<Item = &'a [u8]>,
     ) {
         for element in elements {
-            view.put(&self.0.entry.key, &index_field(*next), element);
+            view.put(&self.collection.entry.key, &sortable(*next), element);
             *next += 1;
         }
     }

@@ -3,26 +3,30 @@
 //! Every object written is logged, shipped and replayed on each backup, so the aim is few objects
 //! and few bytes. A key's *header* holds its type, its deadline, and then one of three things:
 //!
-//! - a string's value;
+//! - a short string's value;
 //! - a small collection, *packed* whole, so that any change to it is one object;
-//! - the count of a large collection, which has *spilled* into members and never packs again.
+//! - the length of a long string or a large collection, which has *spilled* into members and never
+//!   packs again.
 //!
-//! | type | field of a member | its value |
-//! | --- | --- | --- |
-//! | set | hash, member | nothing |
-//! | hash | hash, field | value |
-//! | sorted set | hash, member | score |
-//! | | `0x80`, score, member | nothing |
-//! | list | index | element |
+//! | type | field of a member | its value | see |
+//! | --- | --- | --- | --- |
+//! | string | offset | a piece | `string` |
+//! | set | hash, member | nothing | `hashed` |
+//! | hash | hash, field | value | `hashed` |
+//! | sorted set | hash, member | score | `hashed` |
+//! | | score, member | nothing | `order` |
+//! | list | index | element | `list` |
 //!
 //! The hash is 31 bits of the cluster's keyed hash, in four bytes. Members in its order make a
 //! scan's cursor a plain number that means the same on any node, and a random member one seek away.
 //! Scores and indexes are encoded to sort as bytes. A list's indexes have no gaps, and grow outwards
 //! from zero.
 //!
-//! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
+//! A deleted object leaves a tombstone that the store's scans have to step over for a while. No
+//! layout lets a scan meet more than a few for each live member: a list's lie beyond its ends, and
+//! maps move their members away from theirs.
 //!
-//! Left out: nothing counts the members below a score, so a rank is found by walking from an end.
+//! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
 //!
 //! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
 //! the checksums of the log and the disk, so they are a bug.
@@ -30,15 +34,22 @@
 mod alias;
 mod body;
 mod collection;
+mod copy;
+mod details;
+mod field;
+mod hashed;
 mod header;
 mod hints;
 mod list;
 mod map;
+mod number;
+mod order;
 mod packed;
 mod rows;
 mod sample;
 mod score;
 mod sorted;
+mod string;
 
 pub use alias::{key_name, stored_key};
 pub use header::deadline;

@@ -2,7 +2,7 @@
 //!
 //! A seek to a random hash favours members that follow a wide gap. Stepping on a random distance
 //! from there evens that out, to about the fairness of Redis's own sampling. A small map, or a
-//! large share of a map, is loaded whole and sampled exactly.
+//! large share of a map, is sampled exactly.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow::{Break, Continue};
@@ -12,7 +12,7 @@ use abreast_view::View;
 use rand::seq::index;
 use rand::{Rng, rng};
 
-use super::map::HASH_END;
+use super::field::HASH_END;
 use super::{Map, Rows};
 use crate::failure::Outcome;
 
@@ -41,6 +41,11 @@ impl Map<'_> {
                 }
             }
         }
+        if count == 1 && self.len() > 1 {
+            let (member, value) = self.nth_from(view, [0], rng().random_range(0..self.len()))?;
+            let mut rows = Rows::default();
+            return rows.push(&member, &value).map(|()| rows);
+        }
         if count >= self.len() {
             return Rows::collect(|visit| self.each(view, visit));
         }
@@ -64,7 +69,7 @@ impl Map<'_> {
     }
 
     fn is_worth_seeking(&self, count: usize) -> bool {
-        self.0.entry.spilled && self.len() > SMALL && count < self.len() / WINDOW
+        self.collection.entry.spilled && self.len() > SMALL && count < self.len() / WINDOW
     }
 
     fn pick(&self, view: &mut dyn View, indexes: impl IntoIterator<Item = usize>) -> Outcome<Rows> {
@@ -78,8 +83,19 @@ impl Map<'_> {
     }
 
     fn draw(&self, view: &mut dyn View) -> Outcome<(Vec<u8>, Vec<u8>)> {
-        let (mut steps, mut found) = (rng().random_range(0..WINDOW), None);
-        for cursor in [rng().random_range(0..HASH_END).into(), 0] {
+        let cursors = [rng().random_range(0..HASH_END).into(), 0];
+        self.nth_from(view, cursors, rng().random_range(0..WINDOW))
+    }
+
+    /// The row that is `steps` on from the first cursor. At the end it goes on from the next.
+    fn nth_from(
+        &self,
+        view: &mut dyn View,
+        cursors: impl IntoIterator<Item = u64>,
+        mut steps: usize,
+    ) -> Outcome<(Vec<u8>, Vec<u8>)> {
+        let mut found = None;
+        for cursor in cursors {
             self.scan(view, cursor, usize::MAX, &mut |member, value| {
                 if steps > 0 {
                     steps -= 1;
@@ -92,6 +108,6 @@ impl Map<'_> {
                 break;
             }
         }
-        Ok(found.expect("the map has more members than a window"))
+        Ok(found.expect("the map has more members than steps"))
     }
 }

@@ -1,12 +1,12 @@
 //! A sorted set in its order: by score, and by member among equal scores.
 
-use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{Interrupted, View, Visitor};
 
-use super::map::{score_field, split_score_field};
+use super::field::{sort_key, split_sort_key};
+use super::order::Walk;
 use super::{Map, Rows, Score};
 use crate::args::span;
 use crate::failure::Outcome;
@@ -72,26 +72,35 @@ impl Map<'_> {
         rows: &Selection,
         visit: &mut Visitor,
     ) -> Outcome {
-        let Selection { direction, offset, limit, .. } = *rows;
-        match &rows.interval {
+        let Selection { direction, mut offset, mut limit, .. } = *rows;
+        let edges = match &rows.interval {
             Interval::Ranks(start, stop) => {
-                self.select_ranks(view, *start, *stop, direction, visit)
+                let ranks = span(*start, *stop, self.len());
+                (offset, limit) = (ranks.start, ranks.len());
+                (FIRST, LAST)
             }
-            Interval::Scores(from, to) => {
-                let edges = ((*from, &[][..]), (*to, &[][..]));
-                Ok(self.walk(view, edges, direction, &mut page(offset, limit, visit))?)
-            }
-            Interval::Members(from, to) => {
-                // With scores that differ, the members are not in order, and all must be tried.
-                let score = self.common_score(view)?;
-                let edges = score.map_or((FIRST, LAST), |score| (from.at(score), to.at(score)));
-                let mut page = page(offset, limit, visit);
-                Ok(self.walk(view, edges, direction, &mut |member, score| {
-                    let inside = from.precedes(member) && !to.precedes(member);
-                    if inside { page(member, score) } else { Continue(()) }
-                })?)
-            }
+            interval => match self.edges(view, interval)? {
+                Some(edges) => edges,
+                None => return self.select_unordered(view, rows, visit),
+            },
+        };
+        if limit > 0 {
+            self.walk(view, edges, direction, offset, &mut page(0, limit, visit))?;
         }
+        Ok(())
+    }
+
+    /// How many members are in an interval of scores or of members.
+    pub(crate) fn count(&self, view: &mut dyn View, interval: Interval) -> Outcome<usize> {
+        if let Some(edges) = self.edges(view, &interval)? {
+            return self.count_between(view, edges);
+        }
+        let mut count = 0;
+        self.select_unordered(view, &Selection::new(interval, Forward), &mut |_, _| {
+            count += 1;
+            Continue(())
+        })?;
+        Ok(count)
     }
 
     pub(crate) fn load(&self, view: &mut dyn View, selection: &Selection) -> Outcome<Rows> {
@@ -116,60 +125,42 @@ impl Map<'_> {
 
     /// How many members come before one that is present.
     pub(crate) fn rank(&self, view: &mut dyn View, member: &[u8], score: Score) -> Outcome<usize> {
-        let here = (score, member);
-        // Nothing says which end is nearer, so each is tried, further every time.
-        let mut reach = 64;
-        loop {
-            if let Some(below) = self.count_up_to(view, (FIRST, here), reach)? {
-                return Ok(below);
-            }
-            if let Some(others) = self.count_up_to(view, (here, LAST), reach)? {
-                return Ok(self.len() - others);
-            }
-            reach *= 4;
-        }
+        self.count_between(view, (FIRST, (score, member)))
     }
 
-    fn count_up_to(
-        &self,
-        view: &mut dyn View,
-        edges: (Edge, Edge),
-        max: usize,
-    ) -> Outcome<Option<usize>> {
-        let mut count = 0;
-        self.walk(view, edges, Forward, &mut |_, _| {
-            count += 1;
-            if count > max { Break(()) } else { Continue(()) }
-        })?;
-        Ok((count <= max).then_some(count))
+    fn count_between(&self, view: &mut dyn View, edges: (Edge, Edge)) -> Outcome<usize> {
+        Ok(self.walk(view, edges, Forward, usize::MAX, &mut |_, _| Continue(()))?)
     }
 
-    fn select_ranks(
+    /// Where an interval of scores or members lies. One of members has no such place if the scores
+    /// differ, since the members are then not in order.
+    fn edges<'a>(
         &self,
         view: &mut dyn View,
-        start: i64,
-        stop: i64,
-        direction: Direction,
+        interval: &'a Interval,
+    ) -> Outcome<Option<(Edge<'a>, Edge<'a>)>> {
+        Ok(match interval {
+            Interval::Scores(from, to) => Some(((*from, &[]), (*to, &[]))),
+            Interval::Members(from, to) => {
+                self.common_score(view)?.map(|score| (from.at(score), to.at(score)))
+            }
+            Interval::Ranks(..) => unreachable!("ranks are counted, not looked up"),
+        })
+    }
+
+    /// Selects from an interval of members by trying them all.
+    fn select_unordered(
+        &self,
+        view: &mut dyn View,
+        rows: &Selection,
         visit: &mut Visitor,
     ) -> Outcome {
-        let ranks = span(start, stop, self.len());
-        let (before, count, after) = (ranks.start, ranks.len(), self.len() - ranks.end);
-        if count == 0 {
-            return Ok(());
-        }
-        if before <= after + count {
-            return Ok(self.walk(
-                view,
-                (FIRST, LAST),
-                direction,
-                &mut page(before, count, visit),
-            )?);
-        }
-        let opposite = if direction == Forward { Backward } else { Forward };
-        let rows = Rows::collect(|collect| {
-            self.walk(view, (FIRST, LAST), opposite, &mut page(after, count, collect))
+        let Interval::Members(from, to) = &rows.interval else { unreachable!("it has edges") };
+        let mut page = page(rows.offset, rows.limit, visit);
+        self.walk(view, (FIRST, LAST), rows.direction, 0, &mut |member, score| {
+            let inside = from.precedes(member) && !to.precedes(member);
+            if inside { page(member, score) } else { Continue(()) }
         })?;
-        let _ = rows.iter().rev().try_for_each(|(member, score)| visit(member, score));
         Ok(())
     }
 
@@ -177,7 +168,7 @@ impl Map<'_> {
     fn common_score(&self, view: &mut dyn View) -> Outcome<Option<Score>> {
         let mut ends = [None, None];
         for (end, direction) in ends.iter_mut().zip([Forward, Backward]) {
-            self.walk(view, (FIRST, LAST), direction, &mut |_, score| {
+            self.walk(view, (FIRST, LAST), direction, 0, &mut |_, score| {
                 *end = Some(Score::decode(score));
                 Break(())
             })?;
@@ -185,33 +176,38 @@ impl Map<'_> {
         Ok(ends[0].filter(|_| ends[0] == ends[1]))
     }
 
+    /// Visits the rows between two edges, after the first `skip`. Returns how many it skipped.
     fn walk(
         &self,
         view: &mut dyn View,
         (from, to): (Edge, Edge),
         direction: Direction,
+        skip: usize,
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), Interrupted> {
-        if let Some(rows) = self.0.packed() {
+    ) -> Result<usize, Interrupted> {
+        if let Some(rows) = self.collection.packed() {
+            let mut seen = 0;
             rows.walk(direction, |row| {
                 let inside = (from..to).contains(&(Score::decode(row.value), row.member));
-                if inside { visit(row.member, row.value) } else { Continue(()) }
+                seen += usize::from(inside);
+                if inside && seen > skip { visit(row.member, row.value) } else { Continue(()) }
             });
-            return Ok(());
+            return Ok(seen.min(skip));
         }
-        if from >= to {
-            return Ok(());
-        }
-        let (from, to) = (score_field(from.0, from.1), score_field(to.0, to.1));
-        view.scan(
-            &self.0.entry.key,
-            (Included(&from), Excluded(&to)),
+        let (lower, upper) = (sort_key(from.0, from.1), sort_key(to.0, to.1));
+        let mut walk = Walk {
+            // The first chunk starts here, and can be skipped only if the walk covers it.
+            from: if from.0 == Score::MIN { &[] } else { &lower },
+            to: &upper,
             direction,
-            &mut |field, _| {
-                let (member, score) = split_score_field(field);
+            skip,
+            visit: |sort_key: &[u8]| {
+                let (member, score) = split_sort_key(sort_key);
                 visit(member, score)
             },
-        )
+        };
+        self.order.walk(view, &self.collection.entry.key, &mut walk)?;
+        Ok(skip - walk.skip)
     }
 }
 

@@ -11,8 +11,8 @@ use std::time::UNIX_EPOCH;
 use abreast_commands::{Access, Command, deadline, key_name, unknown_command};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{Expiry, HEADER, MapView, Totals};
-pub(crate) use strict::Cost;
 use strict::StrictView;
+pub(crate) use strict::{Cost, Wear};
 
 /// A reply: its marker, and its text or the replies it holds.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +97,7 @@ pub(crate) struct Local {
     pub(crate) reads_may_write: bool,
     /// What the last command did.
     pub(crate) cost: Cost,
+    pub(crate) wear: Wear,
 }
 
 impl Local {
@@ -119,7 +120,8 @@ impl Local {
             }
             Some(command) => {
                 let writable = command.access == Access::Write || self.reads_may_write;
-                let mut view = StrictView::new(&mut self.map, command, &args, writable, reads);
+                let store = (&mut self.map, &mut self.wear);
+                let mut view = StrictView::new(store, command, &args, writable, reads);
                 let outcome = command.run(&mut view, &args, &mut reply);
                 self.cost = view.cost;
                 if outcome.is_err() {
@@ -145,15 +147,23 @@ impl Local {
             let key = str::from_utf8(&key).unwrap();
             assert!(fields.contains_key(HEADER), "{key} has members and no header");
             let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
-                "string" => ("exists", 0),
+                "string" => ("strlen", 0),
                 "hash" => ("hlen", 1),
                 "set" => ("scard", 1),
                 "zset" => ("zcard", 2),
                 _ => ("llen", 1),
             };
             let len: usize = timeless.call(&[counter, key]).texts()[0].parse().unwrap();
-            assert!(len > 0, "{key} is empty");
-            assert!([0, len * objects_each].contains(&(fields.len() - 1)), "{key} has strays");
+            let members = fields.iter().filter(|(field, _)| *field != HEADER);
+            if counter == "strlen" {
+                assert!([0, len].contains(&end_of_pieces(members)), "{key} has strays");
+            } else {
+                // The nodes of a sorted set's index are audited by that index's own tests.
+                let objects = members.filter(|(field, _)| counter != "zcard" || field[0] != 0x81);
+                assert!(len > 0, "{key} is empty");
+                let is_packed = fields.len() == 1;
+                assert!(is_packed || objects.count() == len * objects_each, "{key} has strays");
+            }
             totals.keys += 1;
             let expiry = (deadline(&mut timeless.map, key.as_bytes()).unwrap())
                 .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
@@ -163,6 +173,15 @@ impl Local {
         assert_eq!(self.map.expiries.len() as i64, totals.expiring);
         assert_eq!(self.map.totals, totals);
     }
+}
+
+/// Checks that a string's pieces follow one another, and says where the last one ends.
+fn end_of_pieces<'a>(pieces: impl Iterator<Item = (&'a Vec<u8>, &'a Vec<u8>)>) -> usize {
+    pieces.fold(0, |end, (field, piece)| {
+        let start = field[1..].iter().fold(0, |start, byte| start << 8 | usize::from(*byte));
+        assert!(usize::from(field[0]) == 0x7f + field.len() && start == end && !piece.is_empty());
+        start + piece.len()
+    })
 }
 
 impl Target for Local {

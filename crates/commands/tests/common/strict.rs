@@ -1,8 +1,11 @@
 //! A view that allows a command only what the store would, and counts what it does.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::Included;
+
 use abreast_commands::Command;
 use abreast_view::{
-    Direction, Expiry, FieldRange, HashSecret, Interrupted, MapView, Totals, View, Visitor,
+    Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, MapView, Totals, View, Visitor,
 };
 
 /// What a command asked of its view.
@@ -17,7 +20,20 @@ pub(crate) struct Cost {
     pub(crate) deletes: usize,
 }
 
+/// What a command would cost a store beyond its [`Cost`], if that store never dropped a tombstone.
+#[derive(Debug, Default)]
+pub(crate) struct Wear {
+    /// The deleted members of each key, since it was last cleared.
+    tombstones: BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>,
+    /// The tombstones that the last command's scans stepped over.
+    pub(crate) tombstones_passed: usize,
+    /// Of the fields and values that the last command read, and of those that it wrote.
+    pub(crate) bytes_read: usize,
+    pub(crate) bytes_written: usize,
+}
+
 pub(super) struct StrictView<'a> {
+    wear: &'a mut Wear,
     map: &'a mut MapView,
     /// `None` is the whole keyspace.
     declared: Option<Vec<Vec<u8>>>,
@@ -28,7 +44,7 @@ pub(super) struct StrictView<'a> {
 
 impl<'a> StrictView<'a> {
     pub(super) fn new(
-        map: &'a mut MapView,
+        (map, wear): (&'a mut MapView, &'a mut Wear),
         command: &Command,
         args: &[&[u8]],
         writable: bool,
@@ -37,7 +53,8 @@ impl<'a> StrictView<'a> {
         let mut keys = Vec::new();
         command.stored_keys(args, |key| keys.push(key.to_vec()));
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
-        Self { map, declared, writable, max_reads, cost: Cost::default() }
+        (wear.tombstones_passed, wear.bytes_read, wear.bytes_written) = (0, 0, 0);
+        Self { map, wear, declared, writable, max_reads, cost: Cost::default() }
     }
 
     /// Checks that a key, or with `None` the whole keyspace, was declared.
@@ -78,7 +95,9 @@ impl View for StrictView<'_> {
 
     fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
         self.read(Some(key))?;
-        self.map.get(key, field, value)
+        let found = self.map.get(key, field, value)?;
+        self.wear.bytes_read += if found { field.len() + value.len() } else { 0 };
+        Ok(found)
     }
 
     fn scan(
@@ -89,10 +108,23 @@ impl View for StrictView<'_> {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
         self.read(Some(key))?;
+        let mut stopped_at = None;
         self.map.scan(key, range, direction, &mut |field, value| {
             self.cost.rows += 1;
-            visit(field, value)
-        })
+            self.wear.bytes_read += field.len() + value.len();
+            let flow = visit(field, value);
+            stopped_at = flow.is_break().then(|| field.to_vec());
+            flow
+        })?;
+        let passed = match (&stopped_at, direction) {
+            (None, _) => range,
+            (Some(field), Direction::Forward) => (range.0, Included(&field[..])),
+            (Some(field), Direction::Backward) => (Included(&field[..]), range.1),
+        };
+        let tombstones = self.wear.tombstones.get(key);
+        self.wear.tombstones_passed +=
+            tombstones.map_or(0, |all| all.range::<[u8], _>(passed).count());
+        Ok(())
     }
 
     fn keys(
@@ -116,21 +148,29 @@ impl View for StrictView<'_> {
 
     fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
         self.cost.puts += 1;
+        self.wear.bytes_written += field.len() + value.len();
+        self.wear.tombstones.get_mut(key).map(|tombstones| tombstones.remove(field));
         self.write(Some(key)).put(key, field, value);
     }
 
     fn delete(&mut self, key: &[u8], field: &[u8]) {
         self.cost.deletes += 1;
+        self.wear.bytes_written += field.len();
+        if field != HEADER {
+            self.wear.tombstones.entry(key.to_vec()).or_default().insert(field.to_vec());
+        }
         self.write(Some(key)).delete(key, field);
     }
 
     fn clear_members(&mut self, key: &[u8]) {
         self.cost.deletes += 1;
+        self.wear.tombstones.remove(key);
         self.write(Some(key)).clear_members(key);
     }
 
     fn clear_all(&mut self) {
         self.cost.deletes += 1;
+        self.wear.tombstones.clear();
         self.write(None).clear_all();
     }
 

@@ -1,0 +1,38 @@
+//! Copying a key. A collection is read through its own type and built anew, so the copy neither
+//! steps over the original's deleted members nor takes over its history.
+
+use abreast_view::{Direction, View};
+
+use super::collection::Collection;
+use super::{Entry, Interval, Kind, List, Map, Rows, Selection};
+use crate::failure::Outcome;
+
+impl<'k> Entry<'k> {
+    /// Replaces another key with a copy of this one, and gives this entry back.
+    pub(crate) fn copy_to(self, view: &mut dyn View, mut target: Entry) -> Outcome<Self> {
+        target.reset(view, self.kind);
+        if self.kind == Kind::String {
+            self.copy_string_to(view, &mut target)?;
+            target.deadline = self.deadline;
+            target.save(view);
+            return Ok(self);
+        }
+        target.deadline = self.deadline;
+        let (kind, source, target) = (self.kind, Collection::new(self), Collection::new(target));
+        if kind == Kind::List {
+            let (source, mut target) = (List::new(source), List::new(target));
+            let elements = source.load(view, 0..source.len(), Direction::Forward)?;
+            target.splice(view, 0..0, elements.members())?;
+            target.save(view)?;
+            return Ok(source.collection.entry);
+        }
+        let source = Map::new(source);
+        let rows = if kind == Kind::SortedSet {
+            source.load(view, &Selection::new(Interval::Ranks(0, -1), Direction::Forward))?
+        } else {
+            Rows::collect(|visit| source.each(view, visit))?
+        };
+        Map::new(target).fill(view, &rows)?;
+        Ok(source.collection.entry)
+    }
+}

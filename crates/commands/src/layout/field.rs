@@ -1,0 +1,80 @@
+//! The fields of a spilled map's objects. The first byte tells them apart:
+//!
+//! | first byte | field | value |
+//! | --- | --- | --- |
+//! | below `0x80` | hash, member: a member in generation 0 | its value or score |
+//! | `0x80` | generation, hash, member: a member in a later one | the same |
+//! | `0x81` | id, part: a node of a sorted set's [index](super::order) | |
+//! | from `0x90` | generation, score, member: a sorted set's order | nothing |
+//!
+//! Most maps stay in generation 0, which therefore takes no byte of its own.
+
+use smallvec::SmallVec;
+
+use super::Score;
+use super::number::sortable;
+
+/// Every hash is below this.
+pub(super) const HASH_END: u32 = 1 << 31;
+
+const REHASHED: u8 = 0x80;
+const NODE: u8 = 0x81;
+/// What is added to the first byte of a [`sortable`] generation, to keep it clear of the others.
+const ORDER_OFFSET: u8 = 0x10;
+
+const USUAL_FIELD: usize = 64;
+pub(super) type Field = SmallVec<[u8; USUAL_FIELD]>;
+
+#[inline(always)]
+pub(super) fn hashed_field(generation: u64, hash: u32, member: &[u8]) -> Field {
+    match generation {
+        0 => joined(&[&hash.to_be_bytes(), member]),
+        _ => joined(&[&[REHASHED], &sortable(generation as i64), &hash.to_be_bytes(), member]),
+    }
+}
+
+/// The hash and the member in a [`hashed_field`] whose member starts at `at`.
+#[inline]
+pub(super) fn split_hashed_field(field: &[u8], at: usize) -> (u32, &[u8]) {
+    let (front, member) = field.split_at(at);
+    (u32::from_be_bytes(*front.last_chunk().expect("a hash comes before the member")), member)
+}
+
+pub(super) fn node_field(id: u64, part: u8) -> Field {
+    joined(&[&[NODE], &sortable(id as i64), &[part]])
+}
+
+/// A score and a member as bytes that sort as a sorted set does: its *sort key*.
+#[inline(always)]
+pub(super) fn sort_key(score: Score, member: &[u8]) -> Field {
+    joined(&[score.padded(), member])
+}
+
+/// The member and the score in a [`sort_key`].
+#[inline]
+pub(super) fn split_sort_key(sort_key: &[u8]) -> (&[u8], &[u8]) {
+    let (score, member) = sort_key.split_at(size_of::<Score>());
+    (member, score)
+}
+
+#[inline(always)]
+pub(super) fn order_field(generation: u64, sort_key: &[u8]) -> Field {
+    let mut field = match generation {
+        0 => joined(&[&[0x80], sort_key]),
+        _ => joined(&[&sortable(generation as i64), sort_key]),
+    };
+    field[0] += ORDER_OFFSET;
+    field
+}
+
+/// This is several times quicker than extending a `SmallVec`, and a command makes many.
+#[inline(always)]
+fn joined(parts: &[&[u8]]) -> Field {
+    let (mut bytes, mut len) = ([0; USUAL_FIELD], 0);
+    for part in parts {
+        let Some(room) = bytes[len..].get_mut(..part.len()) else { return parts.concat().into() };
+        room.copy_from_slice(part);
+        len += part.len();
+    }
+    Field::from_buf_and_len(bytes, len)
+}

@@ -1,0 +1,129 @@
+//! The members of a spilled map, in the order of their hashes, and *incremental rehashing*.
+//!
+//! A deleted member leaves a tombstone, which a scan has to step over until a checkpoint and a
+//! compaction have dropped it. A set of ten that a million members have passed through would take
+//! a million steps to list, or to draw from. So fields start with a *generation*, and once the
+//! deleted members far outnumber the living, those move to the next generation, whose range of
+//! fields is clean. The tombstones stay behind, where no scan goes.
+//!
+//! As in Redis's hash tables, the move is spread over later commands. It goes in the order of
+//! hashes, and the header says how far it has come, so a member is still found with one lookup:
+//!
+//! ```text
+//! hashes          0 ................ moved_below ................ 2^31
+//! live members    in generation + 1  |  in generation
+//! ```
+//!
+//! It costs one move for [`DEAD_A_MEMBER`] deletions. Left out: a member of more than
+//! [`MOST_MOVED_BYTES`] is never moved, and the rehashing waits at it.
+
+use std::ops::Bound::{Excluded, Included};
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use abreast_view::{Direction, HashSecret, Interrupted, View};
+
+use super::Rows;
+use super::field::{Field, HASH_END, hashed_field, split_hashed_field};
+use crate::failure::Outcome;
+use crate::limits::{MOST_MOVED_BYTES, sizes};
+
+/// Rehashing starts when there are this many tombstones for each member.
+const DEAD_A_MEMBER: u64 = 8;
+/// From then on, this many members are moved for each deletion.
+const MOVES_A_DELETION: usize = 4;
+
+pub(super) fn hash_of(secret: &HashSecret, member: &[u8]) -> u32 {
+    secret.hash_member(member) as u32 % HASH_END
+}
+
+/// Where a map's members are. This much is in its header.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hashed {
+    pub(super) generation: u64,
+    /// Members with lower hashes are in the next generation. Zero unless rehashing has started.
+    pub(super) moved_below: u32,
+    /// The deletions since the last rehashing ended.
+    pub(super) dead: u64,
+}
+
+impl Hashed {
+    #[inline(always)]
+    pub(super) fn field(&self, secret: &HashSecret, member: &[u8]) -> Field {
+        let hash = hash_of(secret, member);
+        hashed_field(self.generation + u64::from(hash < self.moved_below), hash, member)
+    }
+
+    /// Visits the hash, the member and the value of each row whose hash is at least `from`.
+    pub(super) fn scan(
+        &self,
+        view: &mut dyn View,
+        key: &[u8],
+        from: u32,
+        mut visit: impl FnMut(u32, &[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), Interrupted> {
+        let mut flow = Continue(());
+        for (generation, hashes) in [
+            (self.generation + 1, from..self.moved_below),
+            (self.generation, from.max(self.moved_below)..HASH_END),
+        ] {
+            if hashes.is_empty() || flow.is_break() {
+                continue;
+            }
+            let [start, end] = [hashes.start, hashes.end].map(|h| hashed_field(generation, h, &[]));
+            let range = (Included(&start[..]), Excluded(&end[..]));
+            view.scan(key, range, Direction::Forward, &mut |field, value| {
+                let (hash, member) = split_hashed_field(field, start.len());
+                flow = visit(hash, member, value);
+                flow
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Deletes a member that is present, which leaves `len` of them.
+    pub(super) fn delete(
+        &mut self,
+        view: &mut dyn View,
+        key: &[u8],
+        member: &[u8],
+        len: usize,
+    ) -> Outcome {
+        view.delete(key, &self.field(view.hash_secret(), member));
+        self.dead += 1;
+        let step = sizes().rehash_step;
+        let is_due = self.dead >= DEAD_A_MEMBER * len as u64 + 4 * step as u64;
+        if (is_due || self.moved_below > 0) && self.dead.is_multiple_of(step as u64) {
+            self.rehash(view, key, step * MOVES_A_DELETION)?;
+        }
+        Ok(())
+    }
+
+    /// Moves about `count` more members to the next generation.
+    fn rehash(&mut self, view: &mut dyn View, key: &[u8], count: usize) -> Outcome {
+        let (mut rows, mut bytes, mut last, mut end) = (Rows::default(), 0, None, HASH_END);
+        let mut pushed = Ok(());
+        self.scan(view, key, self.moved_below, |hash, member, value| {
+            bytes += member.len() + value.len();
+            if bytes > MOST_MOVED_BYTES || rows.len() >= count && last != Some(hash) {
+                end = hash;
+                return Break(());
+            }
+            (last, pushed) = (Some(hash), rows.push(member, value));
+            if pushed.is_ok() { Continue(()) } else { Break(()) }
+        })?;
+        pushed?;
+        for (member, value) in rows.iter() {
+            // Members that share a hash move together or not at all.
+            let hash = hash_of(view.hash_secret(), member);
+            if hash < end {
+                view.delete(key, &hashed_field(self.generation, hash, member));
+                view.put(key, &hashed_field(self.generation + 1, hash, member), value);
+            }
+        }
+        self.moved_below = end;
+        if end == HASH_END {
+            *self = Self { generation: self.generation + 1, ..Self::default() };
+        }
+        Ok(())
+    }
+}

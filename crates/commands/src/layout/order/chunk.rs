@@ -1,0 +1,106 @@
+//! The tree's leaves: splitting a chunk that is full, and moving one away from its tombstones.
+
+use std::ops::Bound::{Excluded, Included};
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use abreast_view::{Direction, Interrupted, View};
+
+use super::{Editor, Subtree};
+use crate::failure::Outcome;
+use crate::layout::field::order_field;
+use crate::limits::{MOST_MOVED_BYTES, sizes};
+
+/// A chunk is moved when it has this many tombstones for each member.
+const DEAD_A_MEMBER: usize = 4;
+/// A move may log this many bytes of members for each deletion that led to it.
+const MOVED_BYTES_A_DELETION: usize = 512;
+/// The longest start of a chunk. It is as long as what two neighbouring members have in common.
+const LONGEST_START: usize = 1024;
+
+/// Some of the objects of one chunk.
+pub(super) struct Chunk<'a> {
+    pub(super) key: &'a [u8],
+    pub(super) generation: u64,
+    pub(super) from: &'a [u8],
+    pub(super) to: &'a [u8],
+}
+
+impl Chunk<'_> {
+    /// Visits their sort keys.
+    pub(super) fn scan(
+        &self,
+        view: &mut dyn View,
+        direction: Direction,
+        mut visit: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) -> Result<(), Interrupted> {
+        let (from, to) =
+            (order_field(self.generation, self.from), order_field(self.generation, self.to));
+        let prefix = from.len() - self.from.len();
+        let range = (Included(&from[..]), Excluded(&to[..]));
+        view.scan(self.key, range, direction, &mut |field, _| visit(&field[prefix..]))
+    }
+}
+
+impl Editor<'_> {
+    /// Splits off the last third of a full chunk. Both parts keep their fields. A new tail then
+    /// has enough for a page of the newest members, and for those that come a little late.
+    #[inline]
+    pub(super) fn split_chunk(
+        &mut self,
+        tree: &mut Subtree,
+        end: &[u8],
+    ) -> Outcome<Option<Subtree>> {
+        // If the chunk cannot be split, it is tried again when it has grown by as much.
+        if tree.count < sizes().chunk || !tree.count.is_multiple_of(sizes().chunk) {
+            return Ok(None);
+        }
+        let chunk = Chunk { key: self.key, generation: tree.id, from: &tree.start, to: end };
+        let (count, mut seen) = (tree.count / 3, 0);
+        let (mut start, mut shared) = (Vec::new(), 0);
+        chunk.scan(self.view, Direction::Backward, |sort_key| {
+            seen += 1;
+            if seen == count {
+                start.extend(sort_key.iter().take(LONGEST_START));
+            } else if seen > count {
+                shared = sort_key.iter().zip(&start).take_while(|(a, b)| a == b).count();
+                return Break(());
+            }
+            Continue(())
+        })?;
+        assert!(seen > count, "a chunk has as many members as its count says");
+        // The shortest key that is above the last of the lower part, and not above the next.
+        let Some(start) = start.get(..=shared) else { return Ok(None) };
+        tree.count -= count;
+        Ok(Some(Subtree { id: tree.id, count, dead: tree.dead, ..Subtree::gap(start, 0) }))
+    }
+
+    /// Moves a chunk's members to a new generation, if it has too many tombstones.
+    #[inline]
+    pub(super) fn clean_chunk(&mut self, tree: &mut Subtree, end: &[u8]) -> Outcome {
+        if tree.count == 0 || tree.dead < DEAD_A_MEMBER * tree.count + sizes().chunk / 2 {
+            return Ok(());
+        }
+        let chunk = Chunk { key: self.key, generation: tree.id, from: &tree.start, to: end };
+        let allowance = MOST_MOVED_BYTES.min(MOVED_BYTES_A_DELETION * tree.dead);
+        let (mut sort_keys, mut bytes) = (Vec::new(), 0);
+        chunk.scan(self.view, Direction::Forward, |sort_key| {
+            bytes += sort_key.len();
+            if bytes > allowance {
+                return Break(());
+            }
+            sort_keys.push(sort_key.to_vec());
+            Continue(())
+        })?;
+        tree.dead = 0;
+        if bytes > allowance {
+            return Ok(());
+        }
+        assert_eq!(sort_keys.len(), tree.count, "a chunk has as many members as its count says");
+        let old = std::mem::replace(&mut tree.id, self.new_id());
+        for sort_key in sort_keys {
+            self.view.delete(self.key, &order_field(old, &sort_key));
+            self.view.put(self.key, &order_field(tree.id, &sort_key), &[]);
+        }
+        Ok(())
+    }
+}

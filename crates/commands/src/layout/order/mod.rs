@@ -1,0 +1,302 @@
+//! The order of a spilled sorted set: a *counted B+ tree* (or order-statistic tree) over its
+//! members, which finds a rank in a logarithm of the set's size, and skips deleted members.
+//!
+//! Each member has an object of its own whose field holds its [sort key](super::field::sort_key),
+//! so the store already keeps them in order. The tree only divides that order into *chunks* of a
+//! few dozen members, and counts them. Its nodes are objects too, so it works from disk, and
+//! replay knows nothing of it. A change logs the counts of the nodes on its path.
+//!
+//! ```text
+//! header:   root: 130 members                         tail: from "t", 40 members
+//!           |
+//! node:     from "": 0     from "f": 70    from "m": 60
+//!           (a gap)        (a chunk)       (a chunk)
+//! ```
+//!
+//! The last chunk, the *tail*, is described in the header and not in a node. So a small set has no
+//! nodes, and a set that grows by time reads and writes none, except when a full tail is split.
+//!
+//! A deleted member leaves a tombstone, and a scan steps over those within its range. So each
+//! chunk also counts its deletions, and its fields start with a *generation*. When the tombstones
+//! far outnumber its members, the members move to a generation that was never used before. A chunk
+//! or a subtree that has lost all its members becomes a *gap*, which no scan enters, and which
+//! takes a new generation when it gets a member again.
+//!
+//! Invariants:
+//!
+//! - A subtree covers the sort keys from its `start` up to the next one's. Its `count` is exact.
+//! - A chunk's range never grows, so its `dead` bounds the tombstones in it. Only gaps are merged.
+//! - A gap has no objects, and no gap follows another in a node.
+//!
+//! Left out: nodes are freed when they are empty, and never merged, so the height follows the
+//! largest size that the set has had. A chunk is not split or moved if that would take many bytes,
+//! as with very long members. That costs time, and never a right answer.
+
+mod chunk;
+mod node;
+#[cfg(test)]
+mod tests;
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use abreast_view::{Direction, Interrupted, View};
+
+use self::chunk::Chunk;
+use self::node::Node;
+pub(super) use self::node::Subtree;
+use super::field::order_field;
+use crate::failure::Outcome;
+
+/// Above every sort key, since no score is all ones.
+pub(super) const END: &[u8] = &[0xff; 8];
+
+/// A sorted set's order. What is not in the header is read when it is first needed, and a change
+/// to it is kept until it is saved.
+#[derive(Default)]
+pub(super) struct Order {
+    /// Everything before the tail.
+    pub(super) root: Subtree,
+    pub(super) tail: Subtree,
+    /// The last number that was given to a node or a generation.
+    pub(super) last_id: u64,
+}
+
+/// A visit to the members from one sort key up to another.
+pub(super) struct Walk<'a, V> {
+    pub(super) from: &'a [u8],
+    pub(super) to: &'a [u8],
+    pub(super) direction: Direction,
+    /// How many more to pass over before the first is visited. Whole subtrees are passed unread.
+    pub(super) skip: usize,
+    /// Is given sort keys.
+    pub(super) visit: V,
+}
+
+impl Order {
+    /// Adds a sort key that is absent.
+    #[inline]
+    pub(super) fn insert(&mut self, view: &mut dyn View, key: &[u8], sort_key: &[u8]) -> Outcome {
+        let editor = &mut Editor { view, key, last_id: &mut self.last_id };
+        if sort_key < &self.tail.start[..] {
+            let upper = editor.insert(&mut self.root, &self.tail.start, sort_key)?;
+            return editor.grow(&mut self.root, upper);
+        }
+        let Some(upper) = editor.insert(&mut self.tail, END, sort_key)? else { return Ok(()) };
+        let full = std::mem::replace(&mut self.tail, upper);
+        if full.start.is_empty() {
+            self.root = full;
+            return Ok(());
+        }
+        let upper = editor.append(&mut self.root, full)?;
+        editor.grow(&mut self.root, upper)
+    }
+
+    /// Removes a sort key that is present.
+    #[inline]
+    pub(super) fn remove(&mut self, view: &mut dyn View, key: &[u8], sort_key: &[u8]) -> Outcome {
+        let editor = &mut Editor { view, key, last_id: &mut self.last_id };
+        if sort_key >= &self.tail.start[..] {
+            return editor.remove(&mut self.tail, END, sort_key);
+        }
+        editor.remove(&mut self.root, &self.tail.start, sort_key)?;
+        if self.root.count == 0 {
+            self.root = Subtree::default();
+        }
+        Ok(())
+    }
+
+    /// Writes the nodes that have changed.
+    #[inline]
+    pub(super) fn save(&self, view: &mut dyn View, key: &[u8]) {
+        self.root.save(view, key);
+    }
+
+    pub(super) fn walk(
+        &self,
+        view: &mut dyn View,
+        key: &[u8],
+        walk: &mut Walk<impl FnMut(&[u8]) -> ControlFlow<()>>,
+    ) -> Result<(), Interrupted> {
+        let mut halves = [(&self.root, &self.tail.start[..]), (&self.tail, END)];
+        if walk.direction == Direction::Backward {
+            halves.reverse();
+        }
+        walk.through(view, key, halves.into_iter()).map(drop)
+    }
+}
+
+impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
+    /// Goes through neighbouring subtrees, each of which comes with where it ends.
+    fn through<'t>(
+        &mut self,
+        view: &mut dyn View,
+        key: &[u8],
+        subtrees: impl Iterator<Item = (&'t Subtree, &'t [u8])>,
+    ) -> Result<ControlFlow<()>, Interrupted> {
+        for (subtree, end) in subtrees {
+            if self.enter(view, key, subtree, end)?.is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Ok(Continue(()))
+    }
+
+    fn enter(
+        &mut self,
+        view: &mut dyn View,
+        key: &[u8],
+        subtree: &Subtree,
+        end: &[u8],
+    ) -> Result<ControlFlow<()>, Interrupted> {
+        let start = &subtree.start[..];
+        let is_inside = || compare(self.from, start).is_le() && compare(end, self.to).is_le();
+        if subtree.count == 0 || subtree.count <= self.skip && is_inside() {
+            self.skip -= subtree.count;
+            return Ok(Continue(()));
+        }
+        let from = std::cmp::max_by(self.from, start, |a, b| compare(a, b));
+        let to = std::cmp::min_by(self.to, end, |a, b| compare(a, b));
+        if compare(from, to).is_ge() {
+            return Ok(Continue(()));
+        }
+        if subtree.height > 0 {
+            let node = subtree.node(view, key)?;
+            let places = node.place_of(from)..=node.place_of(to);
+            let child = |place| (&node.children[place], node.end_of(place, end));
+            return match self.direction {
+                Direction::Forward => self.through(view, key, places.map(child)),
+                Direction::Backward => self.through(view, key, places.rev().map(child)),
+            };
+        }
+        let chunk = Chunk { key, generation: subtree.id, from, to };
+        let (mut flow, mut unseen) = (Continue(()), subtree.count);
+        chunk.scan(view, self.direction, |sort_key| {
+            match self.skip.checked_sub(1) {
+                Some(fewer) => self.skip = fewer,
+                None => flow = (self.visit)(sort_key),
+            }
+            unseen -= 1;
+            if unseen == 0 { Break(()) } else { flow }
+        })?;
+        Ok(flow)
+    }
+}
+
+/// Compares sort keys. Most differ in their scores, and this then spares a call.
+#[inline]
+fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
+    match (a.first_chunk(), b.first_chunk()) {
+        (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
+        _ => a.iter().cmp(b),
+    }
+}
+
+/// Changes a tree. Where a method returns a subtree, that has been split off the end of the one
+/// that it was given, and must be placed after it.
+struct Editor<'a> {
+    view: &'a mut dyn View,
+    key: &'a [u8],
+    last_id: &'a mut u64,
+}
+
+impl Editor<'_> {
+    fn new_id(&mut self) -> u64 {
+        *self.last_id += 1;
+        *self.last_id
+    }
+
+    /// Makes a gap fit to take members.
+    fn open_gap(&mut self, gap: &mut Subtree) -> Outcome {
+        (gap.id, gap.dead) = (self.new_id(), 0);
+        if gap.height > 0 {
+            let below = Subtree::gap(&gap.start, gap.height - 1);
+            gap.node = Node::new(vec![below])?.into();
+        }
+        Ok(())
+    }
+
+    fn insert(
+        &mut self,
+        tree: &mut Subtree,
+        end: &[u8],
+        sort_key: &[u8],
+    ) -> Outcome<Option<Subtree>> {
+        // A new set's first chunk is the one gap that is known to be clean.
+        if tree.count == 0 && (tree.dead > 0 || end != END || !tree.start.is_empty()) {
+            self.open_gap(tree)?;
+        }
+        tree.count += 1;
+        if tree.height == 0 {
+            self.view.put(self.key, &order_field(tree.id, sort_key), &[]);
+            return self.split_chunk(tree, end);
+        }
+        let node = tree.node_mut(self.view, self.key)?;
+        let place = node.place_of(sort_key);
+        let (child, child_end) = node.child_mut(place, end);
+        let old_id = child.id;
+        let upper = self.insert(child, child_end, sort_key)?;
+        node.links_changed |= node.children[place].id != old_id;
+        self.adopt(tree, place + 1, upper)
+    }
+
+    /// Adds a chunk after all the others.
+    fn append(&mut self, tree: &mut Subtree, chunk: Subtree) -> Outcome<Option<Subtree>> {
+        if tree.height == 0 {
+            return Ok(Some(chunk));
+        }
+        if tree.count == 0 {
+            self.open_gap(tree)?;
+        }
+        tree.count += chunk.count;
+        let node = tree.node_mut(self.view, self.key)?;
+        let place = node.children.len() - 1;
+        node.links_changed |= node.children[place].count == 0;
+        let upper = self.append(&mut node.children[place], chunk)?;
+        self.adopt(tree, place + 1, upper)
+    }
+
+    /// Gives the node of `tree` another child, which its count includes already.
+    fn adopt(
+        &mut self,
+        tree: &mut Subtree,
+        place: usize,
+        child: Option<Subtree>,
+    ) -> Outcome<Option<Subtree>> {
+        let Some(child) = child else { return Ok(None) };
+        let Some(upper) = tree.node_mut(self.view, self.key)?.insert(place, child) else {
+            return Ok(None);
+        };
+        let upper = Subtree::above(self.new_id(), upper)?;
+        tree.count -= upper.count;
+        assert!(tree.count > 0 && upper.count > 0, "no gap follows another");
+        Ok(Some(upper))
+    }
+
+    /// Adds a level, if the root has been split.
+    fn grow(&mut self, root: &mut Subtree, upper: Option<Subtree>) -> Outcome {
+        if let Some(upper) = upper {
+            *root = Subtree::above(self.new_id(), vec![std::mem::take(root), upper])?;
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, tree: &mut Subtree, end: &[u8], sort_key: &[u8]) -> Outcome {
+        if tree.height == 0 {
+            self.view.delete(self.key, &order_field(tree.id, sort_key));
+            (tree.count, tree.dead) = (tree.count - 1, tree.dead + 1);
+            return self.clean_chunk(tree, end);
+        }
+        let node = tree.node_mut(self.view, self.key)?;
+        let place = node.place_of(sort_key);
+        let (child, child_end) = node.child_mut(place, end);
+        let old_id = child.id;
+        self.remove(child, child_end, sort_key)?;
+        node.links_changed |= node.children[place].id != old_id;
+        node.merge_gaps_at(place);
+        tree.count -= 1;
+        if tree.count == 0 {
+            tree.delete_node(self.view, self.key);
+        }
+        Ok(())
+    }
+}

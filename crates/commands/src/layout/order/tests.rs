@@ -1,0 +1,100 @@
+//! The tree against a plain ordered set, with its invariants checked as it grows and empties.
+
+use std::collections::BTreeSet;
+
+use abreast_view::MapView;
+use rand::prelude::*;
+
+use super::*;
+use crate::layout::details;
+use crate::layout::field::node_field;
+use crate::layout::hashed::Hashed;
+use crate::limits::Sizes;
+
+const KEY: &[u8] = b"key";
+
+/// Saves the order, and gives it back as the next command would find it.
+fn reopened(order: Order, view: &mut MapView) -> Order {
+    order.save(view, KEY);
+    let (mut header, mut reopened) = (Vec::new(), Order::default());
+    details::put(&mut header, &Hashed::default(), &order);
+    details::take(&header, &mut Hashed::default(), &mut reopened);
+    reopened.tail.count = order.tail.count;
+    reopened
+}
+
+/// Checks a subtree, and adds the fields that it should have to `fields`.
+fn audit(
+    (tree, end): (&Subtree, &[u8]),
+    model: &BTreeSet<Vec<u8>>,
+    view: &mut MapView,
+    fields: &mut BTreeSet<Vec<u8>>,
+) {
+    let members = model.range(tree.start.to_vec()..end.to_vec());
+    assert_eq!(tree.count, members.clone().count());
+    if tree.count == 0 || tree.height == 0 {
+        return fields.extend(members.map(|member| order_field(tree.id, member).to_vec()));
+    }
+    assert!((0..2).all(|part| fields.insert(node_field(tree.id, part).to_vec())));
+    let node = tree.node(view, KEY).unwrap();
+    assert_eq!(node.children[0].start, tree.start);
+    assert!(node.children.windows(2).all(|pair| pair[0].count + pair[1].count > 0));
+    for (place, child) in node.children.iter().enumerate() {
+        audit((child, node.end_of(place, end)), model, view, fields);
+    }
+}
+
+fn check_a_walk(order: &Order, model: &BTreeSet<Vec<u8>>, view: &mut MapView, rng: &mut StdRng) {
+    let mut edges = [(); 2].map(|()| rng.random_range(0..5000_u16).to_be_bytes().to_vec());
+    edges.sort();
+    let mut expected: Vec<_> = model.range(edges[0].clone()..edges[1].clone()).cloned().collect();
+    let direction = *[Direction::Forward, Direction::Backward].choose(rng).unwrap();
+    if direction == Direction::Backward {
+        expected.reverse();
+    }
+    let (skip, mut seen) = (rng.random_range(0..=expected.len() + 1), Vec::new());
+    let visit = |sort_key: &[u8]| {
+        seen.push(sort_key.to_vec());
+        Continue(())
+    };
+    let mut walk = Walk { from: &edges[0], to: &edges[1], direction, skip, visit };
+    order.walk(view, KEY, &mut walk).unwrap();
+    assert_eq!(walk.skip, skip.saturating_sub(expected.len()));
+    assert_eq!(seen, expected[skip.min(expected.len())..]);
+}
+
+#[test]
+fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
+    Sizes::TINY.use_on_this_thread();
+    let mut tallest = 0;
+    for seed in 0..30 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut view, mut order, mut model) =
+            (MapView::default(), Order::default(), BTreeSet::new());
+        for _ in 0..60 {
+            // A run of neighbours, up or down, or a scattering, is added or removed.
+            let (first, step) = (rng.random_range(0..5000), *[1, 4999, 37].choose(rng).unwrap());
+            let adds = rng.random_bool(0.4);
+            for nth in 0..rng.random_range(1..if adds { 300 } else { 3000 }) {
+                let sort_key = (((first + nth * step) % 5000_u32) as u16).to_be_bytes().to_vec();
+                if adds && model.insert(sort_key.clone()) {
+                    order.insert(&mut view, KEY, &sort_key).unwrap();
+                } else if !adds && model.remove(&sort_key) {
+                    order.remove(&mut view, KEY, &sort_key).unwrap();
+                }
+                if rng.random_bool(0.2) {
+                    order = reopened(order, &mut view);
+                }
+            }
+            check_a_walk(&order, &model, &mut view, rng);
+            order = reopened(order, &mut view);
+            let mut fields = BTreeSet::new();
+            for half in [(&order.root, &order.tail.start[..]), (&order.tail, END)] {
+                audit(half, &model, &mut view, &mut fields);
+            }
+            assert!(view.objects.values().flat_map(|objects| objects.keys()).eq(&fields));
+            tallest = tallest.max(order.root.height);
+        }
+    }
+    assert!(tallest >= 4);
+}

@@ -1,0 +1,198 @@
+//! Strings. A short one is its header's body, and a long one has spilled into *pieces*.
+//!
+//! A piece is a member whose field is the offset of its first byte. Pieces never overlap, and the
+//! header holds the length. Bytes that no piece holds read as zeros, which leaves room for sparse
+//! bitmaps. As yet nothing leaves such a hole: `SETRANGE` fills a gap, as it does in Redis.
+//!
+//! A string that is written whole is mostly read whole, so it is cut into large pieces, or not at
+//! all if one would hold it. A write to part of a string cuts the pieces that it touches into
+//! *blocks*, which are small, so the next write there logs little. With pieces of 8 bytes and
+//! blocks of 2:
+//!
+//! ```text
+//! SET k abcdefghijkl     0:abcdefgh  8:ijkl
+//! SETRANGE k 9 X         0:abcdefgh  8:iX  10:kl
+//! APPEND k mno           0:abcdefgh  8:iX  10:kl  12:mno
+//! ```
+//!
+//! Every piece starts at a multiple of the block size. So a piece's first block takes its field,
+//! and no piece is ever deleted while the string lives.
+
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
+
+use abreast_budget::Charge;
+use abreast_log::varint;
+use abreast_view::{Direction, View};
+
+use super::number::sortable;
+use super::{Entry, Kind, Rows};
+use crate::failure::Outcome;
+use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES, sizes};
+
+/// The fields of a longer string's pieces might not fit in one record with its bytes and its key. So
+/// if such a string is written at once, it stays in its header.
+const LONGEST_SPILL: usize = MAX_STRING_BYTES - 2 * MAX_KEY_BYTES;
+
+/// All of these need the entry to be a string, or absent. After a change it must be saved.
+impl Entry<'_> {
+    #[inline]
+    pub(crate) fn string_len(&self) -> usize {
+        if self.spilled { self.spilled_body().0 } else { self.body.len() }
+    }
+
+    /// Shows `take` the bytes in `range`, which must lie within the string.
+    #[inline]
+    pub(crate) fn read_string<T>(
+        &self,
+        view: &mut dyn View,
+        range: Range<usize>,
+        take: impl FnOnce(&[u8]) -> T,
+    ) -> Outcome<T> {
+        if !self.spilled {
+            return Ok(take(&self.body[range]));
+        }
+        let mut charge = Charge::default();
+        charge.add(range.len())?;
+        let mut bytes = vec![0; range.len()];
+        self.each_piece(view, range.clone(), |start, piece| {
+            copy_overlap((start, piece), (range.start, &mut bytes));
+        })?;
+        Ok(take(&bytes))
+    }
+
+    /// Makes a key of any kind this string, with no deadline.
+    #[inline]
+    pub(crate) fn set_string(&mut self, view: &mut dyn View, value: &[u8]) -> Outcome {
+        self.reset(view, Kind::String);
+        if (sizes().piece + 1..=LONGEST_SPILL).contains(&value.len()) {
+            self.put_pieces(view, 0, value, sizes().piece);
+            self.set_spilled_len(value.len());
+        } else {
+            self.body.make_room(value.len())?;
+            self.body.extend_from_slice(value);
+        }
+        Ok(())
+    }
+
+    /// Overwrites the bytes from `offset` on, and lengthens the string if need be.
+    pub(crate) fn write_string(
+        &mut self,
+        view: &mut dyn View,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Outcome {
+        let (old_len, end, block) = (self.string_len(), offset + bytes.len(), sizes().block);
+        let len = old_len.max(end);
+        if !self.spilled && !(block + 1..=LONGEST_SPILL).contains(&len) {
+            self.body.make_room(len)?;
+            self.body.resize(len, 0);
+            self.body[offset..end].copy_from_slice(bytes);
+            return Ok(());
+        }
+        self.spill(view);
+
+        // What is written again: the blocks that change, and the rest of any piece that has one.
+        let mut region = offset.min(old_len) / block * block..end.next_multiple_of(block).min(len);
+        let mut pieces = Rows::default();
+        let mut pushed = Ok(());
+        self.each_piece(view, region.start..region.end.min(old_len), |start, piece| {
+            region = region.start.min(start)..region.end.max(start + piece.len());
+            pushed = pieces.push(&sortable(start as i64), piece);
+        })?;
+        pushed?;
+        let mut charge = Charge::default();
+        charge.add(region.len())?;
+        let mut patched = vec![0; region.len()];
+        for (field, piece) in pieces.iter() {
+            copy_overlap((offset_of(field), piece), (region.start, &mut patched));
+        }
+        copy_overlap((offset, bytes), (region.start, &mut patched));
+
+        // Past the old end there are no fields to take over, so a long addition has large pieces.
+        let fresh = old_len.next_multiple_of(block).clamp(region.start, region.end);
+        let (overwritten, added) = patched.split_at(fresh - region.start);
+        self.put_pieces(view, region.start, overwritten, block);
+        self.put_pieces(view, fresh, added, sizes().piece);
+        self.set_spilled_len(len);
+        Ok(())
+    }
+
+    /// Call this before a change to the deadline alone, on a key of any kind. It moves a string of
+    /// more than a block out of the header, so that later changes do not log the string again.
+    pub(crate) fn slim_header(&mut self, view: &mut dyn View) {
+        if self.kind == Kind::String
+            && (sizes().block + 1..=LONGEST_SPILL).contains(&self.body.len())
+        {
+            self.spill(view);
+        }
+    }
+
+    /// Gives `target`, which has been reset, a copy of this string.
+    pub(super) fn copy_string_to(&self, view: &mut dyn View, target: &mut Entry) -> Outcome {
+        if !self.spilled {
+            return target.set_string(view, &self.body);
+        }
+        let all = (Unbounded, Unbounded);
+        let pieces = Rows::collect(|visit| view.scan(&self.key, all, Direction::Forward, visit))?;
+        pieces.iter().for_each(|(field, piece)| view.put(&target.key, field, piece));
+        target.set_spilled_len(self.string_len());
+        Ok(())
+    }
+
+    fn spill(&mut self, view: &mut dyn View) {
+        if !self.spilled {
+            self.put_pieces(view, 0, &self.body, sizes().piece);
+            self.set_spilled_len(self.body.len());
+        }
+    }
+
+    fn set_spilled_len(&mut self, len: usize) {
+        self.spilled = true;
+        self.body.clear();
+        varint::put(&mut self.body, len as u64);
+    }
+
+    /// Visits the pieces that overlap `range`, last first, each with its offset.
+    fn each_piece(
+        &self,
+        view: &mut dyn View,
+        range: Range<usize>,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Outcome {
+        if range.is_empty() {
+            return Ok(());
+        }
+        let end = sortable(range.end as i64);
+        let before_end = (Unbounded, Excluded(&end[..]));
+        Ok(view.scan(&self.key, before_end, Direction::Backward, &mut |field, piece| {
+            let start = offset_of(field);
+            if start + piece.len() > range.start {
+                visit(start, piece);
+            }
+            if start > range.start { Continue(()) } else { Break(()) }
+        })?)
+    }
+
+    fn put_pieces(&self, view: &mut dyn View, offset: usize, bytes: &[u8], size: usize) {
+        for (start, piece) in (offset..).step_by(size).zip(bytes.chunks(size)) {
+            view.put(&self.key, &sortable(start as i64), piece);
+        }
+    }
+}
+
+/// Undoes [`sortable`], for a number that is not negative.
+fn offset_of(field: &[u8]) -> usize {
+    field[1..].iter().fold(0, |offset, byte| offset << 8 | usize::from(*byte))
+}
+
+/// Given two parts of a string, each with its offset, copies the bytes that both cover.
+fn copy_overlap((from_start, from): (usize, &[u8]), (to_start, to): (usize, &mut [u8])) {
+    let start = from_start.max(to_start);
+    let end = (from_start + from.len()).min(to_start + to.len());
+    if start < end {
+        to[start - to_start..end - to_start]
+            .copy_from_slice(&from[start - from_start..end - from_start]);
+    }
+}

@@ -1,0 +1,193 @@
+//! No cliffs: what a command reads and writes does not depend on its key's size or history, beyond
+//! a logarithm. These tests count objects, tombstones and bytes, in a store that keeps every tombstone.
+
+mod common;
+
+use common::{Local, Target};
+
+/// Runs `request` for each number, which takes the place of every `#`.
+fn repeat(local: &mut Local, request: &str, numbers: impl Iterator<Item = usize>) {
+    numbers.for_each(|number| _ = local.line(&request.replace('#', &number.to_string())));
+}
+
+/// The objects that the last command read, stepped over or wrote.
+fn objects_touched(local: &Local) -> usize {
+    let cost = local.cost;
+    cost.reads + cost.rows + cost.puts + cost.deletes + local.wear.tombstones_passed
+}
+
+/// Checks each request's reply, unless that is `?`, and that it stays within both bounds.
+fn check(local: &mut Local, (objects, bytes): (usize, usize), script: &[(&str, &str)]) {
+    for (request, expected) in script {
+        let reply = local.line(request);
+        assert!(*expected == "?" || reply == *expected, "{request:.40} gave {reply:.40}");
+        let (touched, written) = (objects_touched(local), local.wear.bytes_written);
+        assert!(touched <= objects, "{request:.40} touched {touched} objects");
+        assert!(written <= bytes, "{request:.40} wrote {written} bytes");
+    }
+}
+
+#[test]
+fn part_of_a_long_string_costs_that_part() {
+    let mut local = Local::default();
+    local.call(&["set", "k", &"a".repeat(1 << 20)]);
+    // The first write to a large piece cuts it into blocks.
+    check(&mut local, (40, 17_000), &[("setrange k 500000 b", "1048576")]);
+    let script = [
+        ("append k xyz", "1048579"),
+        ("append k xyz", "1048582"),
+        ("setrange k 500001 cd", "1048582"),
+        ("getrange k 499999 500003", "abcda"),
+        ("getrange k -4 -1", "zxyz"),
+        ("strlen k", "1048582"),
+        ("exists k", "1"),
+        ("type k", "string"),
+        ("expire k 100", "1"),
+        ("ttl k", "100"),
+        ("persist k", "1"),
+        ("incr k", "ERR value is not an integer or out of range"),
+        ("setrange k 1048600 x", "1048601"),
+        ("getrange k -2 -1", "\0x"),
+        ("set k short", "OK"),
+    ];
+    for step in script {
+        check(&mut local, (6, 600), &[step]);
+        assert!(local.wear.bytes_read <= 600, "{step:?}");
+    }
+    local.audit();
+}
+
+#[test]
+fn a_deadline_logs_a_string_at_most_once_more() {
+    let mut local = Local::default();
+    local.call(&["set", "k", &"a".repeat(10_000)]);
+    assert_eq!(local.cost.puts, 1);
+    local.line("expire k 10");
+    check(&mut local, (4, 20), &[("expire k 20", "1"), ("getex k ex 30", "?"), ("persist k", "1")]);
+}
+
+#[test]
+fn ranks_and_counts_take_a_logarithm() {
+    const LEN: usize = 100_000;
+    let mut local = Local::default();
+    let shuffled = || (0..LEN).map(|n| n * 7919 % LEN);
+    repeat(&mut local, "zadd z # #", shuffled());
+    repeat(&mut local, "zadd lex 0 #", shuffled().map(|n| LEN + n));
+    let script = [
+        ("zrank z 50000", "50000"),
+        ("zrevrank z 40000", "59999"),
+        ("zrange z 50000 50001", "50000 50001"),
+        ("zrevrange z 50000 50001", "49999 49998"),
+        ("zrange z 100 inf byscore limit 60000 2", "60100 60101"),
+        ("zcount z 1000 (90000", "89000"),
+        ("zlexcount lex [101000 (190000", "89000"),
+        ("zrangebylex lex - + limit 70000 1", "170000"),
+        ("zremrangebyrank z 50000 50001", "2"),
+        ("zincrby z 70000 10", "70010"),
+        ("zadd z 5 new", "1"),
+    ];
+    check(&mut local, (250, 1500), &script);
+    local.audit();
+}
+
+#[test]
+fn the_ends_of_a_queue_do_not_step_over_what_was_popped() {
+    let mut local = Local::default();
+    repeat(&mut local, "zadd z # #", 0..50_000);
+    repeat(&mut local, "rpush l #", 0..50_000);
+    for request in ["zpopmin z", "zpopmax z", "lpop l", "rpop l"] {
+        repeat(&mut local, request, 0..20_000);
+    }
+    local.line("zremrangebyscore z 21000 (29000");
+    let script = [
+        ("zrange z 0 0", "20000"),
+        ("zrevrange z 0 0", "29999"),
+        ("zrangebyscore z -inf inf limit 0 1", "20000"),
+        ("zrangebyscore z 20999 29000", "20999 29000"),
+        ("zrangebyscore z -inf 19999", ""),
+        ("zadd z 1 urgent", "1"),
+        ("zrange z 0 1", "urgent 20000"),
+        ("lrange l 0 1", "20000 20001"),
+        ("lindex l -1", "29999"),
+        ("lpop l", "20000"),
+    ];
+    check(&mut local, (250, 1500), &script);
+    local.audit();
+}
+
+#[test]
+fn a_top_ten_does_not_step_over_its_old_scores() {
+    let mut local = Local::default();
+    repeat(&mut local, "zadd z # #", 0..10_000);
+    // The leader stays, and nine others leave tombstones between it and the rest.
+    local.line("zadd z inf leader");
+    repeat(&mut local, "zincrby z 1.5 999#", (0..50_000).map(|n| n % 9));
+    check(&mut local, (500, 0), &[("zrevrange z 0 19", "?"), ("zrevrank z 9999", "10")]);
+    local.audit();
+}
+
+#[test]
+fn a_map_does_not_step_over_the_members_that_have_passed_through_it() {
+    for (add, remove, reads) in [
+        ("sadd k #", "srem k #", ["smembers k", "sscan k 0", "srandmember k", "sunion k k"]),
+        ("hset k # v", "hdel k #", ["hgetall k", "hscan k 0", "hrandfield k", "copy k other"]),
+        ("zadd k # #", "zrem k #", ["zrange k 0 -1", "zscan k 0", "zrandmember k", "rename k new"]),
+    ] {
+        // All at once, and with a few there at a time.
+        for at_a_time in [20_000, 10] {
+            let mut local = Local::default();
+            repeat(&mut local, add, 0..20);
+            for first in (20..20_020).step_by(at_a_time) {
+                repeat(&mut local, add, first..first + at_a_time);
+                repeat(&mut local, remove, first..first + at_a_time);
+            }
+            check(&mut local, (700, 1000), &reads.map(|request| (request, "?")));
+            check(&mut local, (3, 0), &[("del k", "?")]);
+            local.audit();
+        }
+    }
+}
+
+#[test]
+fn a_key_that_is_emptied_leaves_no_tombstones_to_its_next_life() {
+    let mut local = Local::default();
+    for first in (0..10_000).step_by(10) {
+        repeat(&mut local, "sadd s #", first..first + 10);
+        repeat(&mut local, "spop s", 0..10);
+    }
+    repeat(&mut local, "sadd s #", 0..10);
+    check(&mut local, (12, 0), &[("smembers s", "?")]);
+}
+
+#[test]
+fn keeping_clear_of_tombstones_adds_little_to_what_is_written() {
+    const ROUNDS: usize = 30_000;
+    for (add, remove, most_objects) in
+        [("sadd k #", "spop k", 4.5), ("zadd k # #", "zpopmin k", 8.0)]
+    {
+        let mut local = Local::default();
+        repeat(&mut local, add, 0..1000);
+        let mut objects = 0;
+        for number in 1000..1000 + ROUNDS {
+            for request in [add, remove] {
+                repeat(&mut local, request, number..number + 1);
+                objects += local.cost.puts + local.cost.deletes;
+            }
+        }
+        let mean = objects as f64 / ROUNDS as f64;
+        assert!(mean <= most_objects, "{add} and {remove} wrote {mean} objects");
+    }
+}
+
+#[test]
+fn long_members_are_not_moved_in_bulk() {
+    let mut local = Local::default();
+    let long = "m".repeat(100_000);
+    repeat(&mut local, &format!("zadd z 0 {long}#"), 0..100);
+    for number in 0..2000 {
+        let (add, remove) = (format!("zadd z 0 {number}"), format!("zrem z {number}"));
+        check(&mut local, (usize::MAX, 1000), &[(&add, "1"), (&remove, "1")]);
+    }
+    check(&mut local, (usize::MAX, 0), &[(&format!("zrank z {long}1"), "1"), ("zcard z", "100")]);
+    local.audit();
+}
