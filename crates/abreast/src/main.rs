@@ -48,6 +48,8 @@ enum Command {
 enum Bench {
     /// Puts the photo workload on this store or any Redis-protocol server.
     Load(Box<abreast_bench::load::Args>),
+    /// Times every family of commands on small, large and churned keys, here or on another server.
+    Commands(Box<abreast_bench::commands::Args>),
     /// Replays one generated log into a real store.
     Replay(Box<abreast_bench::replay::Args>),
 }
@@ -74,6 +76,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             allocator::tune(machine::memory() / 5)?;
             match bench {
                 Bench::Load(args) => abreast_bench::load::run(*args),
+                Bench::Commands(args) => abreast_bench::commands::run(&args),
                 Bench::Replay(args) => abreast_bench::replay::run(*args),
             }
         }

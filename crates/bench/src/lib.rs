@@ -1,5 +1,6 @@
 //! Workloads and measurement.
 
+pub mod commands;
 pub mod load;
 pub mod replay;
 pub mod workload;

@@ -4,7 +4,7 @@
 
 /// Appends a command.
 #[inline]
-pub(super) fn encode(out: &mut Vec<u8>, command: &[&[u8]]) {
+pub(crate) fn encode(out: &mut Vec<u8>, command: &[&[u8]]) {
     header(out, b'*', command.len());
     for argument in command {
         header(out, b'$', argument.len());
@@ -31,7 +31,7 @@ fn header(out: &mut Vec<u8>, kind: u8, length: usize) {
 
 /// One element of a reply. An array's elements follow it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Token<'a> {
+pub(crate) enum Token<'a> {
     Status(&'a [u8]),
     Error(&'a [u8]),
     Integer(i64),
@@ -42,19 +42,19 @@ pub(super) enum Token<'a> {
 
 /// Why there is no next token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stop {
+pub(crate) enum Stop {
     Incomplete,
     Malformed,
 }
 
 /// Reads tokens from the front of some bytes. After a [`Stop`] it is of no more use, so scan a copy.
 #[derive(Clone, Copy)]
-pub(super) struct Scanner<'a>(pub(super) &'a [u8]);
+pub(crate) struct Scanner<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Scanner<'a> {
     /// Inlined, so that a caller pays only for the kinds that it looks at.
     #[inline(always)]
-    pub(super) fn token(&mut self) -> Result<Token<'a>, Stop> {
+    pub(crate) fn token(&mut self) -> Result<Token<'a>, Stop> {
         let (&kind, rest) = self.0.split_first().ok_or(Stop::Incomplete)?;
         self.0 = rest;
         Ok(match kind {
@@ -99,7 +99,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes over `count` whole replies, and returns them.
-    pub(super) fn replies(&mut self, count: usize) -> Result<Replies<'a>, Stop> {
+    pub(crate) fn replies(&mut self, count: usize) -> Result<Replies<'a>, Stop> {
         let start = self.0;
         let mut error = None;
         for _ in 0..count {
@@ -128,15 +128,15 @@ impl<'a> Scanner<'a> {
 
 /// Some whole replies.
 #[derive(Clone, Copy)]
-pub(super) struct Replies<'a> {
-    pub(super) bytes: &'a [u8],
+pub(crate) struct Replies<'a> {
+    pub(crate) bytes: &'a [u8],
     /// The first that is an error. Errors inside arrays do not count.
-    pub(super) error: Option<&'a [u8]>,
+    pub(crate) error: Option<&'a [u8]>,
 }
 
 /// Parses a decimal of up to 18 digits, which is all that the workload needs.
 #[inline]
-pub(super) fn integer(text: &[u8]) -> Option<i64> {
+pub(crate) fn integer(text: &[u8]) -> Option<i64> {
     let (sign, digits) = text.strip_prefix(b"-").map_or((1, text), |digits| (-1, digits));
     if !(1..=18).contains(&digits.len()) {
         return None;
