@@ -4,7 +4,9 @@
 //! prefix of the log. Whether one may lack a write that was confirmed is for the `ledger` to say.
 
 use super::wire::{Scanner, Token, integer};
-use crate::workload::{ALBUM_PAGE_PICTURES, Dataset, IMPORT, PAGE, Picture, Read, Write};
+use crate::workload::{
+    ALBUM_PAGE_PICTURES, Dataset, IMPORT, Item, PAGE, Picture, Purge, Read, Write,
+};
 
 /// What is wrong with an answer.
 pub(super) type Wrong = &'static str;
@@ -37,11 +39,12 @@ enum Expect {
     Done,
     Exactly(i64),
     AtLeast(i64),
+    Between(i64, i64),
 }
 
 /// Checks the replies to a write's block.
 pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wrong> {
-    use Expect::{AtLeast, Done, Exactly};
+    use Expect::{AtLeast, Between, Done, Exactly};
     const ONE: Expect = Exactly(1);
     const UPLOAD: &[Expect] = &[Exactly(4), ONE, AtLeast(1), ONE, AtLeast(1)];
     let (expected, times): (&[Expect], _) = match write {
@@ -52,6 +55,8 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
         Write::Edit(..) => (&[Exactly(0), AtLeast(0), AtLeast(1)], 1),
         Write::Delete(_) => (&[ONE, ONE, AtLeast(0), ONE, AtLeast(0)], 1),
         Write::Import(_) => (UPLOAD, IMPORT as usize),
+        Write::DeleteAlbum { sizes, .. } => (&album_deletion(*sizes), 1),
+        Write::Purge(purge) => (&purge_replies(purge), 1),
     };
     let commands = expected.len() * times;
     open_block(replies, commands)?;
@@ -60,18 +65,43 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
             (Done, Token::Status(b"OK")) => true,
             (Exactly(expected), Token::Integer(got)) => got == expected,
             (AtLeast(least), Token::Integer(got)) => got >= least,
+            (Between(least, most), Token::Integer(got)) => (least..=most).contains(&got),
             _ => return Err(SHAPE),
         };
         ensure(right, "a write found the data other than earlier writes left it")
     })
 }
 
+/// The sizes of the three collections, and the keys deleted: those, and perhaps the counters.
+fn album_deletion(sizes: Option<[u32; 3]>) -> [Expect; 4] {
+    let Some(sizes) = sizes else { return [Expect::AtLeast(0); 4] };
+    let collections = sizes.iter().filter(|size| **size > 0).count() as i64;
+    let [likes, comments, pictures] = sizes.map(|size| Expect::Exactly(size.into()));
+    [likes, comments, pictures, Expect::Between(collections + collections.min(1), collections + 1)]
+}
+
+fn purge_replies(purge: &Purge) -> Vec<Expect> {
+    let found = Expect::Between((!purge.is_in_doubt).into(), 1);
+    let mut expected = Vec::new();
+    for item in purge.items() {
+        expected.push(found);
+        if let Item::Picture(_) = item {
+            expected.push(found);
+            expected.extend((!purge.is_in_doubt).then_some(Expect::AtLeast(0)));
+        }
+    }
+    expected
+}
+
 /// Checks the replies to a read.
 pub(super) fn read(data: &Dataset, read: &Read, replies: &mut Scanner<'_>) -> Result<Found, Wrong> {
     match *read {
-        Read::Comments { album, count } => return comments(album, count, replies).map(Found::Page),
+        Read::Comments { album, count: most } => {
+            return comments(album, most, replies).map(Found::Page);
+        }
         Read::Picture(confirmed, _) => return picture(data, confirmed, replies),
         Read::Liked(..) => return flag(replies).map(Found::all_if),
+        Read::Gone(..) => return count(replies).map(|keys| Found::all_if(keys == 0)),
         Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
         Read::Texts(ref ids) => {
             ensure(array(replies)? == ids.len(), SHAPE)?;

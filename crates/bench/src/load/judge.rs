@@ -64,10 +64,16 @@ impl<'a> Judge<'a> {
     /// Counts a request that got no answer, or no right one.
     pub(super) fn miss(&mut self, pool: PoolId, request: &Request, why: &'static str, now: Nanos) {
         match *request {
-            Request::Write { .. } => self.stats.acks.missed += 1,
-            Request::Read { .. } => self.stats.reads.missed += 1,
+            Request::Write { ref write, .. } => {
+                self.stats.acks.missed += 1;
+                self.workload.abandon(write);
+            }
+            Request::Read { ref read, .. } => {
+                self.stats.reads.missed += 1;
+                self.workload.end_read(read);
+            }
             Request::Probe { id, .. } => return self.note_probe(id, pool, false, now),
-            Request::ReadBack { .. } => return,
+            Request::ReadBack { id, .. } => return self.workload.unpin_comment(id),
         }
         *self.stats.misses.entry(why).or_default() += 1;
     }
@@ -106,8 +112,7 @@ impl<'a> Judge<'a> {
                 self.stats.acks.record(now - pending.due);
                 self.stats.objects += write.objects();
                 if let (Write::Comment { id, .. }, true) = (write, probed) {
-                    self.probes.start(id, position, &self.backups, now);
-                    self.to_read_back.push((id, self.ledger.next()));
+                    self.follow_comment(id, position, now);
                 }
                 self.workload.confirm(&write);
                 let replaces = write.replaces();
@@ -125,8 +130,11 @@ impl<'a> Judge<'a> {
                 let request = Request::Read { read: Read::Texts(ids), owed: Owed::NOTHING };
                 self.follow_ups.push((pool, Pending { request, ..*pending }));
             }
-            (Request::Read { .. }, _) => self.stats.reads.record(now - pending.due),
-            (Request::ReadBack { .. }, _) => {}
+            (Request::Read { read, .. }, _) => {
+                self.stats.reads.record(now - pending.due);
+                self.workload.end_read(read);
+            }
+            (&Request::ReadBack { id, .. }, _) => self.workload.unpin_comment(id),
             (&Request::Probe { id, .. }, found) => {
                 let seen = matches!(found, Found::All);
                 self.probes.check(id, Sighting { seen, position, asked: pending.due })?;
@@ -136,15 +144,26 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
+    /// Looks for a comment that has just been acknowledged, on the primary and on the backups.
+    fn follow_comment(&mut self, id: u64, position: Option<u64>, now: Nanos) {
+        self.workload.pin_comment(id);
+        self.to_read_back.push((id, self.ledger.next()));
+        if !self.backups.is_empty() {
+            self.workload.pin_comment(id);
+            self.probes.start(id, position, &self.backups, now);
+        }
+    }
+
     fn note_probe(&mut self, id: u64, pool: PoolId, seen: bool, now: Nanos) {
         let Some(lag) = self.probes.note(id, pool, seen, now) else { return };
         let (Lag::SoFar(time) | Lag::Final(time) | Lag::TimedOut(time)) = lag;
         self.stats.note_lag(self.nodes[pool], time);
         match lag {
-            Lag::SoFar(_) => {}
+            Lag::SoFar(_) => return,
             Lag::Final(_) => self.stats.lag.record(time),
             Lag::TimedOut(_) => self.stats.lag.missed += 1,
         }
+        self.workload.unpin_comment(id);
     }
 }
 

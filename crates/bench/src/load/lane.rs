@@ -250,7 +250,9 @@ impl<'a> Lane<'a> {
             };
             let read = self.judge.workload.next_read(now_ms);
             let owed = match read {
-                Read::Picture(_, write) | Read::Liked(_, write) => self.owed(write, pool, now),
+                Read::Picture(_, write) | Read::Liked(_, write) | Read::Gone(_, write) => {
+                    self.owed(write, pool, now)
+                }
                 _ => Owed::NOTHING,
             };
             with_position |= owed.asks_position();

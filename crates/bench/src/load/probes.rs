@@ -59,10 +59,9 @@ impl Probes {
     }
 
     pub(super) fn start(&mut self, id: u64, position: Option<u64>, backups: &[PoolId], now: Nanos) {
-        if !backups.is_empty() {
-            self.open.insert(id, Probe { acknowledged: now, position, awaited: backups.len() });
-            self.questions.extend(backups.iter().map(|&pool| Reverse((now, id, pool))));
-        }
+        assert!(!backups.is_empty(), "a probe ends when its last backup answers");
+        self.open.insert(id, Probe { acknowledged: now, position, awaited: backups.len() });
+        self.questions.extend(backups.iter().map(|&pool| Reverse((now, id, pool))));
     }
 
     /// Where a comment is in the log, if that is known.

@@ -240,7 +240,8 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Setup { server, backups, seed, connections, threads, ref workload, .. } = self.setup;
         let skew = format!("{:?}", workload.skew).to_lowercase();
-        write!(f, "{skew} for {} s on {server} with {backups} backups: ", self.seconds)?;
+        let churn = workload.churn.map_or(String::new(), |churn| format!(" with churn {churn}"));
+        write!(f, "{skew}{churn} for {} s on {server} with {backups} backups: ", self.seconds)?;
         writeln!(f, "{connections} connections, {threads} threads, seed {seed}")?;
         write!(f, "a second: {} writes, ", self.writes_per_second)?;
         writeln!(f, "{} reads, {} objects", self.reads_per_second, self.objects_per_second)?;

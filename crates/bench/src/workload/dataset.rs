@@ -11,6 +11,11 @@ const STRIDE: u64 = 2_654_435_761;
 const LURKERS: u64 = 16;
 /// An id ends in its album's number modulo this, as ids that name their shard do.
 const SHARDS: u64 = 1000;
+/// With churn, the most likes, comments and pictures that one album is given.
+pub(super) const ITEMS_AN_ALBUM: u32 = 100_000;
+/// With churn, one user owns pictures for each this many writes in an album's life. That is about
+/// four uploads each, so nearly all of them have appeared by the time that the size is steady.
+const WRITES_AN_OWNER: u64 = 40;
 
 /// How albums are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -39,6 +44,8 @@ pub struct Shape {
     pub heat_moves_ms: Option<NonZeroU64>,
     /// The share of requests that are huge: an import of pictures, or an export of comments.
     pub huge_share: f64,
+    /// If the size is fixed: after how many writes the oldest album is replaced by a new one.
+    pub churn: Option<u32>,
     /// Starts every key, so that a run on a used server has fresh data.
     pub prefix: String,
 }
@@ -48,6 +55,8 @@ impl Shape {
     pub const MIN_USERS: u32 = LURKERS as u32;
     /// The most users, or albums, there can be.
     pub const MAX_COUNT: u32 = 2_000_000_000;
+    /// The fastest churn that deletions keep up with.
+    pub const MIN_CHURN: u32 = 16;
     /// The longest prefix there can be.
     pub const MAX_PREFIX: usize = 16;
 }
@@ -61,6 +70,7 @@ impl Default for Shape {
             albums: 4_000_000,
             heat_moves_ms: None,
             huge_share: 0.0,
+            churn: None,
             prefix: String::new(),
         }
     }
@@ -69,6 +79,8 @@ impl Default for Shape {
 /// The users, albums and texts of one run.
 pub struct Dataset {
     shape: Shape,
+    /// How many of the users own pictures. Their counters are never deleted.
+    owners: u64,
     vocabulary: Vocabulary,
 }
 
@@ -81,7 +93,10 @@ impl Dataset {
         assert!((Shape::MIN_USERS..=Shape::MAX_COUNT).contains(&shape.users));
         assert!((1..=Shape::MAX_COUNT).contains(&shape.albums));
         assert!(shape.prefix.len() <= Shape::MAX_PREFIX);
-        Self { shape, vocabulary: Vocabulary::new() }
+        assert!(shape.churn.is_none_or(|churn| churn >= Shape::MIN_CHURN));
+        let life = shape.churn.map_or(u64::MAX, |churn| u64::from(churn) * u64::from(shape.albums));
+        let owners = (life / WRITES_AN_OWNER).clamp(1, shape.users.into());
+        Self { shape, owners, vocabulary: Vocabulary::new() }
     }
 
     /// What it was made from.
@@ -101,7 +116,7 @@ impl Dataset {
 
     /// The user who uploaded a picture.
     pub fn owner(&self, id: u64) -> u64 {
-        mix(id) % u64::from(self.shape.users)
+        mix(id) % self.owners
     }
 
     /// Whether a comment or picture with this id can be in this album.
@@ -111,6 +126,18 @@ impl Dataset {
 
     pub(super) fn id(serial: u64, lane: u32, album: u32) -> u64 {
         serial * Self::ID_STEP + u64::from(lane) * SHARDS + u64::from(album) % SHARDS
+    }
+
+    /// With churn, the id of the `nth` item in an album.
+    pub(super) fn id_in_album(album: u32, nth: u32) -> u64 {
+        let album = u64::from(album);
+        (album * u64::from(ITEMS_AN_ALBUM) + u64::from(nth)) * SHARDS + album % SHARDS
+    }
+
+    /// The inverse of [`id_in_album`](Self::id_in_album).
+    pub(super) fn split_id(id: u64) -> (u32, u32) {
+        let (serial, items) = (id / SHARDS, u64::from(ITEMS_AN_ALBUM));
+        ((serial / items) as u32, (serial % items) as u32)
     }
 
     /// Scatters the ranks, so that hot albums are not neighbours.

@@ -50,6 +50,116 @@ impl Picture {
     }
 }
 
+/// Something of an album's that also lies outside the album's own keys. Only churn has these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Item {
+    /// An entry in the list of this user's likes.
+    Like(u32),
+    /// The text of the album's item with this number.
+    Comment(u32),
+    /// The row of the album's item with this number, and the entry in its owner's list.
+    Picture(u32),
+}
+
+impl Item {
+    pub(super) fn of_picture(picture: Picture) -> Self {
+        Self::Picture(Dataset::split_id(picture.id).1)
+    }
+
+    /// The key that goes when it is purged from `album`, if it has one of its own.
+    pub(super) fn key(self, album: u32) -> Option<Deleted> {
+        match self {
+            Self::Like(_) => None,
+            Self::Comment(nth) => Some(Deleted::Comment(Dataset::id_in_album(album, nth))),
+            Self::Picture(nth) => Some(Deleted::Picture(Dataset::id_in_album(album, nth))),
+        }
+    }
+}
+
+/// Something whose keys must never come back, by its number or id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deleted {
+    /// An album's counters and its three collections.
+    Album(u32),
+    /// A comment's text.
+    Comment(u64),
+    /// A picture's row.
+    Picture(u64),
+}
+
+impl Deleted {
+    /// Gives the command of that `name` on all its keys.
+    fn command(self, name: &[u8], data: &Dataset, out: &mut impl Commands) {
+        match self {
+            Self::Album(album) => {
+                let key = |part| Word::key(data, "album:", album.into(), part);
+                out.push(&[name, &key(""), &key(":likes"), &key(":comments"), &key(":pictures")]);
+            }
+            Self::Comment(id) => out.push(&[name, &Word::key(data, "comment:", id, "")]),
+            Self::Picture(id) => out.push(&[name, &Word::key(data, "picture:", id, "")]),
+        }
+    }
+}
+
+/// The deletion of a few items of an album that has been deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Purge {
+    album: u32,
+    items: [Item; Self::MOST_ITEMS],
+    count: u8,
+    /// The items may not exist, so their owners' counters are left alone.
+    pub is_in_doubt: bool,
+}
+
+impl Purge {
+    pub(super) const MOST_ITEMS: usize = 6;
+
+    /// Panics if there are too many items for one.
+    pub fn new(album: u32, some: &[Item], is_in_doubt: bool) -> Self {
+        let mut items = [Item::Like(0); Self::MOST_ITEMS];
+        items[..some.len()].copy_from_slice(some);
+        Self { album, items, count: some.len() as u8, is_in_doubt }
+    }
+
+    /// What it deletes.
+    pub fn items(&self) -> &[Item] {
+        &self.items[..self.count.into()]
+    }
+
+    pub(super) fn in_doubt(self) -> Self {
+        Self { is_in_doubt: true, ..self }
+    }
+
+    fn commands(&self, data: &Dataset, out: &mut impl Commands) {
+        let user_key = |user, part| Word::key(data, "user:", user, part);
+        for &item in self.items() {
+            if let Some(key) = item.key(self.album) {
+                key.command(b"DEL", data, out);
+            }
+            match item {
+                Item::Like(user) => {
+                    let album = Word::number(self.album.into());
+                    out.push(&[b"ZREM", &user_key(user.into(), ":likes"), &album]);
+                }
+                Item::Comment(_) => {}
+                Item::Picture(nth) => {
+                    let id = Dataset::id_in_album(self.album, nth);
+                    out.push(&[b"ZREM", &user_key(data.owner(id), ":pictures"), &Word::number(id)]);
+                    if !self.is_in_doubt {
+                        out.push(&[b"HINCRBY", &user_key(data.owner(id), ""), b"pictures", b"-1"]);
+                    }
+                }
+            }
+        }
+    }
+
+    fn objects(&self) -> u64 {
+        let for_a_picture = 2 + u64::from(!self.is_in_doubt);
+        let objects = |item: &Item| if let Item::Picture(_) = item { for_a_picture } else { 1 };
+        self.items().iter().map(objects).sum()
+    }
+}
+
 /// A write transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
@@ -57,7 +167,7 @@ pub enum Write {
     Like(Like),
     /// 6%, on 3 keys.
     Unlike(Like),
-    /// 22%, on 3 keys. Comments are never changed or deleted.
+    /// 22%, on 3 keys. Comments are never changed, and go only with their album.
     Comment {
         /// What is commented on.
         album: u32,
@@ -72,9 +182,37 @@ pub enum Write {
     Delete(Picture),
     /// The huge write: [`IMPORT`] uploads in one transaction. Holds the first.
     Import(Picture),
+    /// With churn: measures an album's collections, and deletes its 4 keys.
+    DeleteAlbum {
+        /// What is deleted.
+        album: u32,
+        /// How many likes, comments and pictures it has, if that is certain.
+        sizes: Option<[u32; 3]>,
+    },
+    /// With churn: follows the deletion of an album.
+    Purge(Purge),
 }
 
 impl Write {
+    pub(super) fn album(&self) -> u32 {
+        match *self {
+            Self::Like(like) | Self::Unlike(like) => like.album,
+            Self::Comment { album, .. } | Self::DeleteAlbum { album, .. } => album,
+            Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) | Self::Import(it) => it.album,
+            Self::Purge(purge) => purge.album,
+        }
+    }
+
+    /// With churn, the one item that it makes, changes or removes.
+    pub(super) fn item(&self) -> Option<Item> {
+        match *self {
+            Self::Like(like) | Self::Unlike(like) => Some(Item::Like(like.user as u32)),
+            Self::Comment { id, .. } => Some(Item::Comment(Dataset::split_id(id).1)),
+            Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) => Some(Item::of_picture(it)),
+            Self::Import(_) | Self::DeleteAlbum { .. } | Self::Purge(_) => None,
+        }
+    }
+
     /// The earlier write that a read may find in place of this one.
     pub fn replaces(&self) -> Option<Receipt> {
         if let Self::Edit(_, earlier) = *self { Some(earlier) } else { None }
@@ -121,6 +259,11 @@ impl Write {
             Self::Import(first) => (0..IMPORT)
                 .map(|nth| Picture { id: first.id + nth * Dataset::ID_STEP, ..first })
                 .for_each(|picture| upload(data, picture, &now, out)),
+            Self::DeleteAlbum { album, .. } => {
+                measure_album(data, album, out);
+                Deleted::Album(album).command(b"DEL", data, out);
+            }
+            Self::Purge(purge) => purge.commands(data, out),
         }
     }
 
@@ -128,10 +271,11 @@ impl Write {
     pub fn objects(&self) -> u64 {
         match self {
             Self::Like(_) | Self::Unlike(_) | Self::Comment { .. } => 3,
-            Self::Edit(..) => 4,
+            Self::Edit(..) | Self::DeleteAlbum { .. } => 4,
             Self::Delete(_) => 5,
             Self::Upload(_) => 8,
             Self::Import(_) => 7 * IMPORT + 1,
+            Self::Purge(purge) => purge.objects(),
         }
     }
 }
@@ -157,6 +301,14 @@ fn upload(data: &Dataset, picture: Picture, now: &[u8], out: &mut impl Commands)
     }
 }
 
+/// Asks for the sizes of an album's three collections.
+fn measure_album(data: &Dataset, album: u32, out: &mut impl Commands) {
+    let key = |part| Word::key(data, "album:", album.into(), part);
+    out.push(&[b"SCARD", &key(":likes")]);
+    out.push(&[b"ZCARD", &key(":comments")]);
+    out.push(&[b"ZCARD", &key(":pictures")]);
+}
+
 /// A read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Read {
@@ -180,9 +332,22 @@ pub enum Read {
         /// Whose page.
         album: u32,
     },
+    /// With churn: whether something exists, whose deletion was confirmed.
+    Gone(Deleted, Receipt),
 }
 
 impl Read {
+    /// With churn, the album that it reads, unless that has been deleted.
+    pub(super) fn album(&self) -> Option<u32> {
+        match *self {
+            Self::Picture(picture, _) => Some(picture.album),
+            Self::Liked(like, _) | Self::NotLiked(like) => Some(like.album),
+            Self::Comments { album, .. } | Self::AlbumPage { album } => Some(album),
+            Self::Texts(ref ids) => ids.first().map(|&id| Dataset::split_id(id).0),
+            Self::Gone(..) => None,
+        }
+    }
+
     /// Whether its commands go between `MULTI` and `EXEC`.
     pub fn is_block(&self) -> bool {
         matches!(self, Self::AlbumPage { .. })
@@ -214,12 +379,11 @@ impl Read {
                 let comments = album_key(album, ":comments");
                 let pictures = album_key(album, ":pictures");
                 out.push(&[b"HMGET", &album_key(album, ""), b"likes", b"comments", b"pictures"]);
-                out.push(&[b"SCARD", &album_key(album, ":likes")]);
-                out.push(&[b"ZCARD", &comments]);
-                out.push(&[b"ZCARD", &pictures]);
+                measure_album(data, album, out);
                 out.push(&[b"ZREVRANGE", &comments, b"0", &last(PAGE)]);
                 out.push(&[b"ZREVRANGE", &pictures, b"0", &last(ALBUM_PAGE_PICTURES)]);
             }
+            Self::Gone(deleted, _) => deleted.command(b"EXISTS", data, out),
         }
     }
 }

@@ -120,6 +120,58 @@ fn lanes_never_repeat_a_like_or_an_id_even_when_users_run_out() {
     assert!(likes.iter().all(|(_, user)| !lurkers.contains(user)));
 }
 
+/// Keeps each key's members or fields, as a server would. Panics if a deleted key comes back.
+#[derive(Default)]
+struct Keys {
+    live: HashMap<Vec<u8>, HashSet<Vec<u8>>>,
+    deleted: HashSet<Vec<u8>>,
+}
+
+impl Commands for Keys {
+    fn push(&mut self, command: &[&[u8]]) {
+        match *command {
+            [b"DEL", ref keys @ ..] => {
+                keys.iter().for_each(|key| _ = self.live.remove(*key));
+                self.deleted.extend(keys.iter().map(|key| key.to_vec()));
+            }
+            [b"SREM" | b"ZREM", key, member] => {
+                self.live.get_mut(key).map(|members| members.remove(member));
+            }
+            [b"SADD" | b"SET" | b"HSET" | b"HINCRBY", key, member, ..]
+            | [b"ZADD", key, _, member] => {
+                assert!(!self.deleted.contains(key), "{} came back", key.escape_ascii());
+                self.live.entry(key.to_vec()).or_default().insert(member.to_vec());
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn with_churn_the_size_is_steady_and_no_key_returns_even_if_writes_are_missed() {
+    let (albums, churn) = (2000, Shape::MIN_CHURN);
+    let shape = Shape { skew: Skew::Zipf, albums, churn: Some(churn), ..Shape::default() };
+    let (mut workload, mut keys) = (workload(shape), Keys::default());
+    let (mut rng, mut in_flight) = (SmallRng::seed_from_u64(1), Vec::new());
+    let mut size_after_one_more_life = |_| {
+        for _ in 0..albums * churn {
+            in_flight.push(workload.next_write(0));
+            if in_flight.len() > 100 {
+                let write = in_flight.swap_remove(rng.random_range(0..100));
+                // One in fifty is refused, and another takes effect but is not acknowledged.
+                let fate = rng.random_range(0..50);
+                if fate > 0 {
+                    write.commands(workload.data(), 0, &mut keys);
+                }
+                if fate > 1 { workload.confirm(&write) } else { workload.abandon(&write) }
+            }
+        }
+        keys.live.values().map(HashSet::len).sum::<usize>() as f64
+    };
+    let sizes: Vec<_> = (0..8).map(&mut size_after_one_more_life).collect();
+    assert!(sizes[1..].iter().all(|size| (size / sizes[1] - 1.0).abs() < 0.02), "{sizes:?}");
+}
+
 #[test]
 fn a_seed_fixes_the_stream() {
     let data = Arc::new(Dataset::new(Shape::default()));

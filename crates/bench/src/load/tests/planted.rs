@@ -9,7 +9,7 @@ use crate::load::judge::Judge;
 use crate::load::ledger::Owed;
 use crate::load::links::{Listener, TIMEOUT};
 use crate::load::wire::Scanner;
-use crate::workload::{Dataset, Like, Picture, Read, Shape, Workload, Write};
+use crate::workload::{Dataset, Deleted, Item, Like, Picture, Purge, Read, Shape, Workload, Write};
 
 const ALBUM: u32 = 7;
 const COMMENT: u64 = 1007;
@@ -101,6 +101,30 @@ fn a_like_that_is_lost_or_invented() {
         assert!(court.read(Read::Liked(LIKE, 0), true, ":0|").contains("missing"));
         assert_eq!(court.read(Read::NotLiked(LIKE), false, ":0|"), "");
         assert!(court.read(Read::NotLiked(LIKE), false, ":1|").contains("never made"));
+    });
+}
+
+#[test]
+fn a_deletion_that_finds_too_little_or_too_much_or_is_undone() {
+    court(|court, _| {
+        let mut write = |write, replies: &[&str]| {
+            court.hear(Request::Write { write, probed: false }, &block(replies), None)
+        };
+        let album = |sizes| Write::DeleteAlbum { album: ALBUM, sizes };
+        assert_eq!(write(album(Some([5, 0, 1])), &[":5|", ":0|", ":1|", ":3|"]), "");
+        assert_eq!(write(album(None), &[":0|", ":0|", ":0|", ":0|"]), "");
+        for replies in [[":6|", ":0|", ":1|", ":3|"], [":5|", ":0|", ":1|", ":2|"]] {
+            assert!(write(album(Some([5, 0, 1])), &replies).contains("other than earlier"));
+        }
+        let items = [Item::Like(1), Item::Picture(2)];
+        let purge = |is_in_doubt| Write::Purge(Purge::new(ALBUM, &items, is_in_doubt));
+        assert_eq!(write(purge(false), &[":1|", ":1|", ":1|", ":0|"]), "");
+        assert_eq!(write(purge(true), &[":0|", ":1|", ":0|"]), "");
+        assert!(write(purge(false), &[":1|", ":0|", ":1|", ":0|"]).contains("other than earlier"));
+
+        let gone = || Read::Gone(Deleted::Comment(COMMENT), 0);
+        assert_eq!(court.read(gone(), true, ":0|") + &court.read(gone(), false, ":1|"), "");
+        assert!(court.read(gone(), true, ":1|").contains("missing"));
     });
 }
 

@@ -117,6 +117,21 @@ fn untidy_traffic_gets_every_answer_right() {
     }
 }
 
+/// Albums live for a few thousand writes, so many are closed with requests about them in flight.
+#[test]
+fn churn_gets_every_answer_right_and_leaves_few_keys() {
+    let primary = Redis::start(None);
+    let _replica = Redis::start(Some(&primary));
+    let options = "--churn 16 --albums 100 --wait none --backups 1 --threads 2 --in-flight 600";
+    let args = primary.args(&format!("{options} --seconds 2"));
+    let mut generator = Generator::new(&args).unwrap();
+    generator.run(&Plan::preload(50_000)).unwrap();
+    let report = generator.run(&Plan::measure(&args, Pace::Closed)).unwrap();
+    assert_eq!(report.wrong_answers, 0, "{report}");
+    assert_eq!(report.ack_ms.missed + report.read_ms.missed, 0, "{report}");
+    assert!(primary.call("DBSIZE").unwrap().text().parse::<u32>().unwrap() < 20_000);
+}
+
 #[test]
 fn a_preload_runs_as_many_writes_as_asked() {
     let redis = Redis::start(None);
