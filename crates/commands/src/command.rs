@@ -123,16 +123,6 @@ impl Command {
         }
     }
 
-    /// Whether it probably gives its first key a deadline. It must accept `args`.
-    #[inline]
-    pub fn sets_deadline(&self, args: &[&[u8]]) -> bool {
-        match self.name {
-            "set" => args.len() >= 5,
-            "getex" => args.len() >= 4,
-            name => matches!(name, "setex" | "psetex" | "expire" | "pexpire"),
-        }
-    }
-
     /// Runs the command and writes one reply. `args[0]` is its name. If the reply is an error, it
     /// has written nothing but deletions of expired keys. If interrupted, it writes no reply.
     ///

@@ -89,9 +89,6 @@ fn add(
     request.with_args(|args| {
         command.stored_keys(args, |key| upcoming.add(key, command.access == Access::Write));
         command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
-        if command.sets_deadline(args) {
-            upcoming.add_deadline(&abreast_commands::stored_key(args[1]));
-        }
     });
     None
 }
