@@ -1,5 +1,7 @@
 # Fewer misses, on data ten times the memory
 
+The sketch and the ranges below have since been replaced by [caching on the second miss](second-miss.md).
+
 **Problem.** With the page cache limited, the disks bound us at about nine reads a write over four nodes, and 7 to 8% of the in-memory rate.
 A third would take at most two. **No cache of this size gets there on this workload.** We got nearly a third fewer blocks.
 
@@ -51,8 +53,8 @@ Checkpoints now shrink with the room that the engine leaves, which saved 6% of t
 
 ### 2. Demand and size
 
-The clock gave every fill two laps, since the read that follows a fill marks it as used, and kept a text as readily as a counter. Now a [sketch](../crates/store/src/cache/demand.rs) counts each key's
-reads, in memory or not, as in TinyLFU. New headers are on trial, as in S3-FIFO, and are [kept](../crates/store/src/cache/sieve.rs) if their reads for each byte meet a price. Only the evictor touches the sketch,
+The clock gave every fill two laps, since the read that follows a fill marks it as used, and kept a text as readily as a counter. Now a sketch counts each key's
+reads, in memory or not, as in TinyLFU. New headers are on trial, as in S3-FIFO, and are kept if their reads for each byte meet a price. Only the evictor touches the sketch,
 so readers and writers do what they did. Writing a page no longer counts as using it. The version that a write replaced is dropped at once, and not copied along until the next checkpoint (76 → 9 MiB on the primary).
 
 | blocks a write: primary, backup | the clock, after attempt 1 | after attempt 2 |

@@ -105,7 +105,7 @@ pub enum Found {
 
 impl Found {
     /// The size of its fields and values.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         match self {
             Self::Object(value) => value.as_ref().map_or(0, Vec::len),
             Self::Members(members) => members.bytes.len(),

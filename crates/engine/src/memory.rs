@@ -42,12 +42,18 @@ type Fault = Box<dyn FnMut(Operation) -> Result<()> + Send>;
 pub struct InMemory {
     vfs: Arc<dyn Vfs>,
     fault: Arc<Mutex<Fault>>,
+    has_short_scans: bool,
 }
 
 impl InMemory {
     /// Its engines keep their checkpoints on `vfs`.
     pub fn new(vfs: Arc<dyn Vfs>) -> Self {
-        Self { vfs, fault: Arc::new(Mutex::new(Box::new(|_| Ok(())))) }
+        Self { vfs, fault: Arc::new(Mutex::new(Box::new(|_| Ok(())))), has_short_scans: false }
+    }
+
+    /// Has most scans stop early, some with no member, as they would among tombstones.
+    pub fn with_short_scans(self) -> Self {
+        Self { has_short_scans: true, ..self }
     }
 
     /// From now on, each operation first calls `fault`, and fails if that does.
@@ -121,6 +127,12 @@ impl State {
     }
 }
 
+/// Picks one field in eight, as if at random, but none that would leave a scan `from` there where it began.
+fn stops_before(field: &[u8], from: &[u8]) -> bool {
+    let is_first_possible = field == from || from.strip_suffix(&[0]) == Some(field);
+    !is_first_possible && xxh3_64(&[field, from].concat()).is_multiple_of(8)
+}
+
 struct MapEngine {
     backend: InMemory,
     path: PathBuf,
@@ -159,6 +171,10 @@ impl Engine for MapEngine {
                     rows.reverse();
                 }
                 for (field, value) in rows {
+                    let from = from.as_deref().unwrap_or(&[0]);
+                    if self.backend.has_short_scans && stops_before(field, from) {
+                        return Ok(members.end_before(field, direction));
+                    }
                     let bytes = field.len() + value.len();
                     if !members.has_room(bytes, limit, lookup.most_bytes) {
                         return Ok(members.end_as_full(field, bytes, direction));

@@ -68,7 +68,7 @@ impl DryRuns<'_> {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
         if command.access == Access::Read {
-            let mut snapshot = self.store.snapshot(Pace::Quick);
+            let mut snapshot = self.store.snapshot(Pace::Quick).reading_ahead();
             _ = command.run(&mut snapshot, args, reply);
             return Some(snapshot.into_misses());
         }
@@ -88,7 +88,11 @@ struct Probe<'a> {
 
 impl<'a> Probe<'a> {
     fn new(store: &'a Store) -> Self {
-        Self { snapshot: store.snapshot(Pace::Quick), unused: Vec::new(), has_given_up: false }
+        Self {
+            snapshot: store.snapshot(Pace::Quick).reading_ahead(),
+            unused: Vec::new(),
+            has_given_up: false,
+        }
     }
 
     fn add_key(&mut self, name: &[u8]) {

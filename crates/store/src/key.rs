@@ -1,7 +1,7 @@
 //! A key's hash, which decides its shard, its place on disk and its place in a scan.
 //!
 //! `SCAN` shows clients the top half of a hash, as a [`Cursor`]. The bottom half, the [`Tag`],
-//! stays hidden, and it alone places a key in a shard's tables, filter and sketch. So a client that
+//! stays hidden, and it alone places a key in a shard's tables and filter. So a client that
 //! tries keys one by one can learn which share a shard, but not which would share a bucket there.
 
 use std::ops::Range;

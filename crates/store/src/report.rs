@@ -1,8 +1,10 @@
 //! What a store tells its owner.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use abreast_log::{Mark, Slice};
+use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -75,6 +77,23 @@ pub enum Event {
     },
     /// The disk failed, or holds damaged data. The node must stop serving from this store.
     Failed(Error),
+}
+
+/// A count that many threads add to. Each has a stripe, so that they do not share a cache line.
+#[derive(Default)]
+pub(crate) struct Counter([CachePadded<AtomicU64>; 32]);
+
+impl Counter {
+    #[inline]
+    pub(crate) fn add(&self, count: u64) {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed));
+        self.0[STRIPE.with(|stripe| stripe % self.0.len())].fetch_add(count, Relaxed);
+    }
+
+    pub(crate) fn total(&self) -> u64 {
+        self.0.iter().map(|stripe| stripe.load(Relaxed)).sum()
+    }
 }
 
 /// Figures for operators.

@@ -65,6 +65,19 @@ fn a_pass_over_everything_does_not_push_out_what_is_read_often() {
 }
 
 #[test]
+fn an_object_is_cached_when_it_is_missed_for_the_second_time() {
+    for field in [HEADER, b"member"] {
+        let dir = tempfile::tempdir().unwrap();
+        drop(filled(&dir, field));
+        let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+        let get = |view: &mut dyn View, key: &[u8]| {
+            assert!(view.get(key, field, &mut Vec::new()).unwrap());
+        };
+        assert_eq!([(); 3].map(|()| read(&store, 0..10, get)), [10, 10, 0]);
+    }
+}
+
+#[test]
 fn collections_that_are_all_scanned_often_still_keep_to_the_budget() {
     let dir = tempfile::tempdir().unwrap();
     let store = filled(&dir, b"member");

@@ -9,8 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
+use abreast_engine::InMemory;
 use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
-use abreast_store::{Digest, Event, Options, Pace, Store};
+use abreast_store::{Backend, Digest, Event, Options, Pace, Store, default_backend};
 use abreast_view::{Direction, HEADER, MapView, View};
 use rand::prelude::*;
 
@@ -24,6 +25,10 @@ struct Node {
 
 impl Node {
     fn open(dir: &Path, memory: u64) -> Self {
+        Self::open_with(&*default_backend(), dir, memory)
+    }
+
+    fn open_with(backend: &dyn Backend, dir: &Path, memory: u64) -> Self {
         let (sender, digests) = channel();
         let on_event = move |event| match event {
             Event::Checkpointed { digest, .. } | Event::Verified { digest, .. } => {
@@ -33,7 +38,8 @@ impl Node {
             Event::Readable(_) | Event::Scrubbed { .. } => {}
         };
         Self {
-            store: Store::open(dir, Options::with_public_secret(memory), on_event).unwrap(),
+            store: Store::open_with(backend, dir, Options::with_public_secret(memory), on_event)
+                .unwrap(),
             digests,
         }
     }
@@ -172,11 +178,11 @@ fn lead(store: &Store, model: &mut MapView, point: Point, rng: &mut StdRng) -> V
     batches
 }
 
-fn run(seed: u64) -> u64 {
+fn run(backend: &dyn Backend, seed: u64) -> u64 {
     let rng = &mut StdRng::seed_from_u64(seed);
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let memory = |rng: &mut StdRng| *[0, 0, 1 << 18, 1 << 30].choose(rng).unwrap();
-    let mut nodes = dirs.each_ref().map(|dir| Node::open(dir.path(), memory(rng)));
+    let mut nodes = dirs.each_ref().map(|dir| Node::open_with(backend, dir.path(), memory(rng)));
     let (mut model, mut fills) = (MapView::default(), 0);
     for _ in 0..25 {
         let [primary, backup] = &nodes;
@@ -192,7 +198,7 @@ fn run(seed: u64) -> u64 {
             let index = rng.random_range(0..2);
             fills += nodes[index].store.stats().fills;
             nodes[index].store.close();
-            nodes[index] = Node::open(dirs[index].path(), memory(rng));
+            nodes[index] = Node::open_with(backend, dirs[index].path(), memory(rng));
         }
         if rng.random_ratio(1, 4) {
             // Time for the evictor to go round twice.
@@ -249,9 +255,19 @@ fn small_checkpoints_that_pile_up_are_taken_together_and_keep_their_digests() {
 
 #[test]
 fn matches_a_plain_map() {
+    compare_seeds(&*default_backend());
+}
+
+#[test]
+fn matches_a_plain_map_when_the_engine_answers_scans_in_small_parts() {
+    compare_seeds(&InMemory::new(abreast_vfs::real()).with_short_scans());
+}
+
+fn compare_seeds(backend: &dyn Backend) {
     let seeds = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
     let fills: u64 = std::thread::scope(|scope| {
-        let share = |first| move || (first..seeds).step_by(8).map(run).sum::<u64>();
+        let share =
+            |first| move || (first..seeds).step_by(8).map(|seed| run(backend, seed)).sum::<u64>();
         let threads: Vec<_> = (0..8).map(|first| scope.spawn(share(first))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
     });

@@ -1,13 +1,12 @@
 //! Cache misses that need the disk: gathered from quick views, and read as one asynchronous batch.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use abreast_budget::Account;
 use abreast_engine::{Found, Lookup, Target};
 use abreast_log::Position;
 
 use crate::Shared;
 use crate::cache::reader::{Answer, Pace, QUICK_BYTES, Reader, memory_for};
+use crate::mvcc::chunks::Kind;
 
 /// The most lookups in a batch. That is deep enough for a disk, and their answers are held together.
 const MAX_LOOKUPS: usize = 128;
@@ -88,14 +87,14 @@ impl Answers {
             Ok(found) => found,
             Err(error) => return store.report(error.into()),
         };
-        store.fills.fetch_add(found.len() as u64, Relaxed);
+        store.fills.add(found.len() as u64);
         // Made after the read, so the engine that answered was not newer than this reader.
         let mut reader = Reader::new(store, None, Pace::Quick);
         for ((lookup, checkpointed), found) in
             self.lookups.into_iter().zip(self.checkpointed).zip(found)
         {
             // An answer that was left out, or cannot be cached now, is only missed again.
-            _ = reader.fill(&Answer { lookup, checkpointed, found });
+            _ = reader.fill(&Answer { lookup, checkpointed, found }, Kind::Saved);
         }
     }
 }

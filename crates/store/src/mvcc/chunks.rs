@@ -163,9 +163,9 @@ impl Chunk {
 pub(crate) enum Kind {
     /// After the checkpoint.
     Written,
-    /// The engine has it: it was read from there, or is being moved.
+    /// The engine has it: it was read ahead from there, or is being moved.
     Saved,
-    /// The engine has it, and the evictor has found it worth its room.
+    /// The engine has it, and it has been wanted more than once.
     Kept,
 }
 
@@ -295,17 +295,12 @@ impl Chunks {
         self.all().filter(move |(_, chunk)| chunk.newest <= position && !chunk.bytes.is_empty())
     }
 
-    /// The size of the chunks with no version after `position` that are `kept`, or that are not.
-    pub(crate) fn settled_bytes(&self, position: Position, kept: bool) -> usize {
-        let chunks = self.settled_at(position).filter(|(_, chunk)| chunk.is_kept() == kept);
-        chunks.map(|(_, chunk)| chunk.capacity()).sum()
-    }
-
-    /// The oldest of them.
-    pub(crate) fn oldest(&self, position: Position, kept: bool) -> Option<usize> {
-        let chunks = self.settled_at(position).filter(|(_, chunk)| chunk.is_kept() == kept);
-        let age = |chunk: &Chunk| self.last_serial.wrapping_sub(chunk.serial);
-        chunks.max_by_key(|(_, chunk)| age(chunk)).map(|(number, _)| number)
+    /// The chunks with no version after `position`, each with its number, oldest first.
+    pub(crate) fn oldest_first(&self, position: Position) -> Vec<(usize, &Chunk)> {
+        let mut chunks = Vec::with_capacity(self.rest.len());
+        chunks.extend(self.settled_at(position));
+        chunks.sort_unstable_by_key(|(_, chunk)| !self.last_serial.wrapping_sub(chunk.serial));
+        chunks
     }
 
     /// The chunks with no version after `position`, of which a third or more has been replaced.
@@ -314,10 +309,10 @@ impl Chunks {
         self.settled_at(position).filter_map(move |(at, chunk)| is_wasteful(chunk).then_some(at))
     }
 
-    /// Takes a chunk out, unless it has a version after `position`. Its number stays taken until
+    /// Takes a chunk out, unless it has a version after `position` or is gone. Its number stays taken until
     /// it is [put back](Self::put_back) or [released](Self::release).
     pub(crate) fn take(&mut self, number: usize, position: Position) -> Option<Chunk> {
-        if self.get(number).newest > position {
+        if self.get(number).newest > position || self.get(number).bytes.is_empty() {
             return None;
         }
         self.open = self.open.map(|open| open.filter(|open| *open as usize != number));

@@ -32,8 +32,8 @@ pub(crate) struct Headers {
 pub(crate) trait Judge {
     /// Is told of a key that it may soon be asked about.
     fn prefetch(&self, key: Key<'_>);
-    /// Is given a key's last version, and whether the key has been read since it was last judged.
-    fn is_worth_keeping(&mut self, key: Key<'_>, version: Version<'_>, was_read: bool) -> bool;
+    /// Is asked about a key that has been read while on probation.
+    fn promotes(&mut self, key: Key<'_>) -> bool;
     /// Is shown each version that goes while it is still the one that the engine has.
     fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>);
 }
@@ -116,10 +116,15 @@ impl Headers {
     }
 
     /// Adds the engine's version, as of the checkpoint, unless one that old is here already.
-    pub(crate) fn insert_base(&mut self, key: Key<'_>, base: (Position, Option<&[u8]>)) {
+    pub(crate) fn insert_base(
+        &mut self,
+        key: Key<'_>,
+        base: (Position, Option<&[u8]>),
+        kind: Kind,
+    ) {
         let gap = self.gap(key, base.0);
         if gap.older.is_none() {
-            self.link(key, base, &gap, Kind::Saved);
+            self.link(key, base, &gap, kind);
         }
     }
 
@@ -180,8 +185,8 @@ impl Headers {
     }
 
     /// Empties a chunk, unless it has a version after `checkpointed`, and returns it to be freed.
-    /// What is still wanted moves to another. With a `judge`, a key is wanted only if that
-    /// says so, or if it has once said so and the key is still being read.
+    /// What is still wanted moves to another. With a `judge`, a key is wanted only if it
+    /// has been read since it was last judged, and is kept already or the judge promotes it.
     pub(crate) fn clean(
         &mut self,
         secret: &HashSecret,
@@ -208,7 +213,7 @@ impl Headers {
             } else {
                 let place = self.index.place_of(key.tag(), at.0);
                 let was_read = self.index.take_used(place);
-                if judge.is_worth_keeping(key, version, was_read) || was_read && chunk.is_kept() {
+                if was_read && (chunk.is_kept() || judge.promotes(key)) {
                     return true;
                 }
                 self.index.remove(place);

@@ -6,6 +6,7 @@ use abreast_log::Position;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::key::{Key, Tag};
+use crate::mvcc::chunks::Kind;
 use crate::mvcc::collection::{Collection, Collections};
 use crate::mvcc::filter::Filter;
 use crate::mvcc::headers::Headers;
@@ -120,6 +121,18 @@ impl Shard {
         }
     }
 
+    /// A guess, which leaves no trace, at whether [`get`](Self::get) will miss. A key with no
+    /// collection here is taken to have no members, since small collections are all in their headers.
+    #[inline]
+    pub(crate) fn is_likely_to_miss(&self, key: Key<'_>, field: &[u8]) -> bool {
+        if field == HEADER {
+            return self.headers.index.candidates(key.tag()).next().is_none()
+                && self.on_disk.may_hold(key.tag());
+        }
+        let pages = self.collections.find(key).map(|(_, found)| &found.at(Position::MAX).pages);
+        pages.is_some_and(|pages| !pages.page(field).complete)
+    }
+
     /// Whether `key` may have been written after `position`. It errs only if that is old enough
     /// to be checkpointed, and then only if some of this key is not in memory, or was not.
     pub(crate) fn changed_since(&self, key: Key<'_>, position: Position) -> bool {
@@ -164,8 +177,8 @@ impl Shard {
     }
 
     /// Caches the engine's header of `key`, or that it has none.
-    pub(crate) fn fill_header(&mut self, key: Key<'_>, value: Option<&[u8]>) {
-        self.headers.insert_base(key, (self.checkpointed, value));
+    pub(crate) fn fill_header(&mut self, key: Key<'_>, value: Option<&[u8]>, kind: Kind) {
+        self.headers.insert_base(key, (self.checkpointed, value), kind);
     }
 
     /// Caches one of the engine's members, or that it has none such, for readers at `position`.
@@ -257,8 +270,8 @@ mod tests {
         for started_empty in [true, false] {
             let mut shard = Shard::new(Position(3), Filter::new(1024, started_empty), 1024);
             let [kept, spilled, absent] = [b"a", b"b", b"c"].map(|key| Key::public(key));
-            shard.fill_header(kept, Some(b"value"));
-            shard.fill_header(spilled, Some(b"count"));
+            shard.fill_header(kept, Some(b"value"), Kind::Saved);
+            shard.fill_header(spilled, Some(b"count"), Kind::Saved);
             shard.on_disk.add(spilled.tag().for_members());
             shard.evicted_newest = Position(10);
             let changed =

@@ -55,7 +55,7 @@ pub(crate) struct Page {
     pub(crate) untidy: bool,
     /// Read since the evictor last passed.
     pub(crate) used: AtomicBool,
-    /// Read by a scan since it came into memory.
+    /// Read by a scan, which earns it one more pass of the evictor.
     pub(crate) scanned: AtomicBool,
     pub(crate) dead: DeadMark,
 }
@@ -367,6 +367,8 @@ impl Branch {
             let previous = earlier[index - 1].last_page();
             if previous.complete == empty.complete {
                 previous.newest = previous.newest.max(empty.newest);
+                // A run of tombstones that a scan is still stepping over becomes one page, and stays.
+                *previous.scanned.get_mut() |= empty.scanned.load(Ordering::Relaxed);
                 freed += empty.bytes();
                 self.heads.remove(index);
                 self.children.remove(index);

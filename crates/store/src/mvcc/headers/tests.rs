@@ -29,8 +29,8 @@ struct OnDisk {
 impl Judge for OnDisk {
     fn prefetch(&self, _: Key<'_>) {}
 
-    fn is_worth_keeping(&mut self, _: Key<'_>, _: Version<'_>, was_read: bool) -> bool {
-        was_read
+    fn promotes(&mut self, _: Key<'_>) -> bool {
+        true
     }
 
     fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>) {
@@ -48,6 +48,11 @@ fn keys() -> Vec<Vec<u8>> {
         Some([twin, key])
     });
     pairs.flatten().take(KEYS as usize).collect()
+}
+
+fn oldest(chunks: &Chunks, position: Position, kept: bool) -> Option<usize> {
+    let found = chunks.oldest_first(position).into_iter().find(|(_, it)| it.is_kept() == kept);
+    found.map(|(number, _)| number)
 }
 
 fn any_value(rng: &mut SmallRng) -> Value {
@@ -108,7 +113,7 @@ impl Model {
         for &position in self.ends.iter().rev() {
             if self.headers.get(key, position).is_none() && self.on_disk.keys.contains(bytes) {
                 let saved = self.expected(bytes, checkpointed);
-                self.headers.insert_base(key, (checkpointed, saved.as_deref()));
+                self.headers.insert_base(key, (checkpointed, saved.as_deref()), Kind::Saved);
             }
             let found = self.headers.get(key, position).and_then(|version| version.value);
             assert!(found == self.expected(bytes, position).as_deref(), "{bytes:?} at {position}");
@@ -121,7 +126,7 @@ impl Model {
             for number in chunks.wasteful(checkpointed).collect::<Vec<_>>() {
                 self.headers.clean(&HashSecret::PUBLIC, number, checkpointed, None);
             }
-        } else if let Some(oldest) = chunks.oldest(checkpointed, rng.random()) {
+        } else if let Some(oldest) = oldest(chunks, checkpointed, rng.random()) {
             self.headers.clean(&HashSecret::PUBLIC, oldest, checkpointed, Some(&mut self.on_disk));
         }
     }
@@ -155,7 +160,7 @@ impl Model {
     /// Evicts all that can be.
     fn evict_all(&mut self) {
         for kept in [false, true] {
-            while let Some(oldest) = self.headers.chunks.oldest(self.checkpointed(), kept) {
+            while let Some(oldest) = oldest(&self.headers.chunks, self.checkpointed(), kept) {
                 self.headers.clean(
                     &HashSecret::PUBLIC,
                     oldest,
@@ -204,7 +209,11 @@ fn a_trickle_of_writes_does_not_pin_what_is_read() {
         if number % 100 == 0 {
             model.headers.insert(Key::public(&key), (position, None), (position, position));
         } else {
-            model.headers.insert_base(Key::public(&key), (Position::ZERO, Some(&[0; 100])));
+            model.headers.insert_base(
+                Key::public(&key),
+                (Position::ZERO, Some(&[0; 100])),
+                Kind::Saved,
+            );
         }
     }
     let before = model.headers.bytes();
@@ -217,9 +226,13 @@ fn a_trickle_of_writes_does_not_pin_what_is_read() {
 fn a_chunk_that_is_nearly_empty_is_not_kept_whole() {
     let mut model = Model::new();
     for number in 0..100_u8 {
-        model.headers.insert_base(Key::public(&[number]), (Position::ZERO, Some(b"value")));
+        model.headers.insert_base(
+            Key::public(&[number]),
+            (Position::ZERO, Some(b"value")),
+            Kind::Saved,
+        );
         model.headers.get(Key::public(&[number]), Position::ZERO);
-        let on_trial = model.headers.chunks.oldest(Position::ZERO, false).unwrap();
+        let on_trial = oldest(&model.headers.chunks, Position::ZERO, false).unwrap();
         model.headers.clean(
             &HashSecret::PUBLIC,
             on_trial,

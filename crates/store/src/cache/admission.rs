@@ -1,0 +1,51 @@
+//! Which of the engine's answers enter the MVCC table.
+//!
+//! An object takes three times the room in the table that it takes in the engine's blocks, and most
+//! of what is missed is not read again soon. So the first miss of an object is only noted, in a
+//! *doorkeeper* as in TinyLFU, and the object enters the table if it is missed again before that
+//! note is overwritten. A pass over cold data therefore pushes nothing out.
+//!
+//! The same rule serves writers. What a writer misses it mostly goes on to replace, and that write
+//! enters the table by itself, so there is no second miss.
+
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+use crate::key::Tag;
+use crate::mvcc::prefetch::prefetch;
+use crate::mvcc::tree;
+
+/// With fewer slots, a tiny node would forget nearly every miss before the next.
+const MIN_BYTES: usize = 4 << 10;
+
+/// A direct-mapped table with one byte of each missed object's hash. It takes no lock, since a race
+/// or a collision only admits an object one miss sooner or later.
+pub(crate) struct Doorkeeper(Box<[AtomicU8]>);
+
+impl Doorkeeper {
+    pub(crate) fn new(bytes: usize) -> Self {
+        Self((0..bytes.max(MIN_BYTES)).map(|_| AtomicU8::new(0)).collect())
+    }
+
+    /// An object's slot, and the mark that it leaves there, which is never zero.
+    #[inline]
+    fn locate(&self, tag: Tag, field: &[u8]) -> (&AtomicU8, u8) {
+        let hash = tag.spread() ^ tree::head(field);
+        let hash = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let slot = (u128::from(hash) * self.0.len() as u128) >> u64::BITS;
+        (&self.0[slot as usize], ((hash >> 24) as u8).max(1))
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, tag: Tag, field: &[u8]) {
+        prefetch(self.locate(tag, field).0);
+    }
+
+    /// Notes that an object was wanted, and says whether it has been noted before, of late.
+    #[inline]
+    pub(crate) fn note(&self, tag: Tag, field: &[u8]) -> bool {
+        let (slot, mark) = self.locate(tag, field);
+        let is_repeated = slot.load(Relaxed) == mark;
+        slot.store(mark, Relaxed);
+        is_repeated
+    }
+}
