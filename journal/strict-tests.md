@@ -63,3 +63,27 @@ Another reader went through every later change to a test, up to the new engine, 
 
 A third reader checked these repairs, and had the flipped byte's workload and the count of real files restored. One repair was first written on the wrong side of its boundary, and failed; that reader agreed that the test was wrong.
 The first assertion of the scrub's test across elections had assumed who wins the first; the reader found its repair as strict.
+
+## When the runs moved into one pool
+
+These tests looked at the runs' files, so they were replaced together with [the layout](../docs/engine.md). No limit, timing or seed changed.
+
+| test | before | now |
+| --- | --- | --- |
+| damage met only after the start | flipped byte 100 of each run of over 50,000 bytes | the same in each extent that has so much, and asserts that there is one |
+| a damaged checkpoint is not installed | overwrote the start of the largest run | the same bytes, found in the pool by way of an export |
+| a full disk's room comes back; a long key is stored once | added up the files' lengths | adds up their allocated blocks, with the same limits. So does the fuzzer's bound on a folder |
+| no reserve left | a start on a full disk deletes a stray run's file | that, and it clears a stray extent of the pool |
+| an archive under load | the node's folder of hard links goes away | after `FLUSHALL` the node has no run left, which it would while the archive held one |
+| a table keeps a second name while it is sent | counted the links, and passed if it looked too late | two tests. While a transfer is stalled, or an archive is held, the run is compacted away and as much is written again. That very copy must have the run's bytes |
+| checkpoints that pile up, on the real engine | 16 MiB of log for every 32 runs' files | the same for the runs of an export, and also for each manifest that a checkpoint saves. It runs on the simulated disk, to see those |
+| checker: damaged disk | hit one to three files, most of them runs | each run in the pool is still one target, and is hit within its own bytes. The checker reads the manifest for that, with a parser of its own. Deleting or shortening a run does that to the pool |
+| checker: damaged metadata | spared the runs' files | spares the pool too |
+| checker: during a checkpoint | killed once a run's file appeared, a compaction's included | kills once the pool changes while a checkpoint's thread is busy |
+| checker: during a compaction, the second kill | came when a run's file was deleted | comes when the manifest loses an entry, from which moment that run's extents may be reused |
+
+The rebuild test above was not touched, and **failed** on the new engine. Compaction counted every run as whole extents, so two small runs looked half garbage, and each round of the copy
+had to send most of the store again. With padding no longer counted as garbage it still failed 1 time of 7. With tiers also judged by the runs' real sizes, as before the pool,
+it passed 12 times of 12, in two or three rounds. **It still fails on an overloaded machine, and did before the pool.** Side by side at a load of 85 on 32 cores, it failed
+1 time of 10 with the pool and 2 of 10 without, with rounds of the same sizes. Compaction about doubles what a round must send, and the link is only twice as quick as the writes,
+so the rounds can stop shrinking. The remedies are the two that were not tried above.

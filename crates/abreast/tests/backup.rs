@@ -37,6 +37,7 @@ fn vacant() -> Cluster {
 }
 
 /// Takes a backup while a client adds to `a` and `b` together. Returns the least `a` it must hold.
+/// The cluster is then emptied, which frees no run that the node still holds for the backup.
 fn back_up_under_load(cluster: &Cluster, backup: &Path) -> i64 {
     let (node, mut writer) = (cluster.backups()[0], cluster.connect_primary());
     let before = writer.pipeline(&["INCR a", "INCR b"]).list()[0].int();
@@ -52,8 +53,18 @@ fn back_up_under_load(cluster: &Cluster, backup: &Path) -> i64 {
         finished
     });
     finished.success();
-    let scratch = cluster.node_dir(node).join("scratch");
-    wait_until("the node lets go of its files", || fs::read_dir(&scratch).unwrap().count() == 0);
+    let store = cluster.node_dir(node).join("store");
+    let has_runs = || {
+        let files = fs::read_dir(&store).unwrap().flatten();
+        let runs =
+            files.filter(|it| it.file_name() == "pool" || text(&it.path()).ends_with(".run"));
+        runs.flat_map(|file| file.metadata()).any(|file| file.len() > 0)
+    };
+    assert!(has_runs());
+    assert_eq!(writer.ask("FLUSHALL"), "OK");
+    // It takes a checkpoint, even where it fails because a member is away.
+    cli(&["verify", &cluster.address(node)]);
+    wait_until("the node lets go of its runs", || !has_runs());
     before
 }
 

@@ -1,8 +1,8 @@
 //! Backups: a checkpoint that leaves the cluster, and becomes the start of another.
 //!
 //! The primary marks a point in the log at which every node takes a checkpoint and digests its
-//! whole state, as for `abreast verify`. The node that was asked holds on to that checkpoint's files
-//! by hard links, so nothing pauses and nothing is copied until the operator fetches them. The digest
+//! whole state, as for `abreast verify`. The node that was asked holds on to that checkpoint's
+//! runs, so nothing pauses and nothing is copied until the operator fetches them. The digest
 //! goes with the files. It is one that the primary also found, and it is worked out again from the
 //! files after they are fetched and after they are restored.
 
@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use abreast_log::{Mark, Position, Writer};
 use abreast_replication::{Config, Name};
-use abreast_store::Digest;
-use abreast_vfs::{File, Open, TempDir, Vfs};
+use abreast_store::{Digest, Export, ExportedFile};
+use abreast_vfs::{File, Open, TempDir};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ const FORMAT: u32 = 4;
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
 const CHUNK_SIZE: u64 = 1 << 20;
-/// A busy store may have moved on to its next checkpoint before this one could be linked.
+/// A busy store may have moved on to its next checkpoint before this one could be held.
 const ATTEMPTS: usize = 5;
 const CHECKPOINT_LIMIT: Duration = Duration::from_secs(120);
 
@@ -172,15 +172,14 @@ impl Manifest {
 pub struct Backup {
     /// What it holds.
     pub manifest: Manifest,
-    vfs: Arc<dyn Vfs>,
-    links: Links,
+    files: Vec<ExportedFile>,
 }
 
 impl Backup {
     /// The next bytes of one of the manifest's files. It waits for the disk.
     pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
-        self.manifest.files().find(|file| file.0 == name).ok_or(io::ErrorKind::NotFound)?;
-        read_chunk(&*self.vfs.open(&self.links.dir().join(name), Open::Read)?, offset)
+        let file = self.files.iter().find(|file| file.name == name);
+        file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE).map_err(io::Error::other)
     }
 }
 
@@ -190,49 +189,29 @@ fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut chunk, offset).map(|()| chunk)
 }
 
-/// A scratch folder of hard links. It is None only while it is dropped.
-#[derive(Debug)]
-struct Links(Option<TempDir>);
-
-impl Links {
-    fn dir(&self) -> std::path::PathBuf {
-        self.0.as_ref().expect("it has not been dropped").path().join("checkpoint")
-    }
-}
-
-impl Drop for Links {
-    /// They may be the last links to large files, and this thread may have clients waiting.
-    fn drop(&mut self) {
-        let scratch = self.0.take();
-        drop(std::thread::Builder::new().name("unlink".into()).spawn(move || drop(scratch)));
-    }
-}
-
 /// Holds a checkpoint that has every write acknowledged before the call.
 pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
     for _ in 0..ATTEMPTS {
         let position = requests::mark_verify_point(shared).await?;
-        let linker = Arc::clone(shared);
-        let linked = tokio::task::spawn_blocking(move || link(&linker, position)).await;
-        let (links, mark, files) = linked.map_err(io::Error::other)??;
+        let exporter = Arc::clone(shared);
+        let exported = tokio::task::spawn_blocking(move || export(&exporter, position)).await;
+        let Export { mark, files } = exported.map_err(io::Error::other)??;
         if mark.position == position {
             let verification = requests::gather_digests(shared, position).await;
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) = confirm(verification, shared.name, primary)
                 .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))
                 .ok_or(BackupError::Unconfirmed)?;
-            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, files);
-            return Ok(Backup { manifest, vfs: Arc::clone(shared.folder.vfs()), links });
+            let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
+            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
+            return Ok(Backup { manifest, files });
         }
     }
     Err(BackupError::NoCheckpoint)
 }
 
-type Linked = (Links, Mark, Vec<(String, u64)>);
-
-/// Links the first checkpoint that it sees at `position` or beyond.
-fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
-    let links = Links(Some(shared.folder.scratch()?));
+/// Exports the first checkpoint that it sees at `position` or beyond.
+fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
     // A rebuild may put another in its place meanwhile.
     let store = || Arc::clone(&shared.driver.lock().store);
     let deadline = clock::now() + CHECKPOINT_LIMIT;
@@ -242,11 +221,7 @@ fn link(shared: &Shared, position: Position) -> Result<Linked, BackupError> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-    let mark = store().export(&links.dir()).map_err(Error::from)?.mark;
-    let (vfs, dir) = (shared.folder.vfs(), links.dir());
-    let describe = |name| vfs.size(&dir.join(&name)).map(|size| (name, size));
-    let files = vfs.list(&dir)?.into_iter().map(describe).collect::<io::Result<_>>()?;
-    Ok((links, mark, files))
+    Ok(store().export().map_err(Error::from)?)
 }
 
 /// This node's digest and who shares it: the primary and at least one backup. A member that is down

@@ -240,6 +240,10 @@ impl File for Retrying<Box<dyn File>> {
         self.retry(|file| file.allocate(size))
     }
 
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.retry(|file| file.punch_hole(offset, len))
+    }
+
     /// Never retried, even for want of space: the failure may have dropped the data.
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()

@@ -3,7 +3,7 @@
 //! It saves the whole map as one file at every checkpoint, through a [`Vfs`]. So the code above it
 //! can run on a simulated disk, and other engines can be compared with it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Backend, Completion, Engine, Error, Found, Hasher, Ingest, Key, KeyVisitor, Lookup, Members,
-    ObjectVisitor, Pacer, Result, Snapshot, Stats, Target, Writer, hashes_of,
+    Backend, Completion, Engine, Error, ExportedFile, Found, Hasher, Ingest, Key, KeyVisitor,
+    Lookup, Members, ObjectVisitor, Pacer, Result, Snapshot, Stats, Target, Writer, hashes_of,
 };
 
 const FILE: &str = "objects";
@@ -205,11 +205,9 @@ impl Engine for MapEngine {
         Ok(Box::new(MapIngest { engine: self, next: next.into() }))
     }
 
-    fn export(&self, dir: &Path) -> Result<BTreeSet<String>> {
+    fn export(&self) -> Result<Vec<ExportedFile>> {
         self.backend.attempt(Operation::Export)?;
-        self.backend.vfs.ensure_dir(dir)?;
-        self.backend.vfs.write_atomically(&dir.join(FILE), &self.state().encode())?;
-        Ok(BTreeSet::new())
+        Ok(vec![ExportedFile::mutable(FILE, self.state().encode())])
     }
 
     fn compact(&self, _: bool, _: &mut Pacer<'_>) -> Result<bool> {

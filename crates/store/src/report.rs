@@ -1,8 +1,8 @@
 //! What a store tells its owner.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use abreast_engine::ExportedFile;
 use abreast_log::{Mark, Slice};
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
@@ -38,13 +38,13 @@ impl Error {
     }
 }
 
-/// A copy of a checkpoint, in a folder of its own.
+/// A checkpoint as files, whose bytes the engine keeps until they are dropped.
 #[derive(Debug)]
 pub struct Export {
     /// The end of the prefix that it holds.
     pub mark: Mark,
-    /// A file with one of these names has the same bytes in every later export of the same store.
-    pub immutable_files: BTreeSet<String>,
+    /// A folder with copies of them all can be opened as a store.
+    pub files: Vec<ExportedFile>,
 }
 
 /// What the store tells its owner, from any thread.

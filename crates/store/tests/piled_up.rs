@@ -1,14 +1,16 @@
 //! What a store asks of a disk that has let its checkpoints pile up. It is counted, and not timed.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use abreast_engine::{Backend, InMemory, Operation};
+use abreast_engine::{Backend, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
 use abreast_store::{Event, Options, Store};
-use abreast_view::HEADER;
+use abreast_vfs::sim::SimDisk;
+use abreast_view::{HEADER, HashSecret};
 use parking_lot::Mutex;
 
 const MEMORY: u64 = 48 << 20;
@@ -89,15 +91,27 @@ fn objects_that_take_more_memory_than_log_pile_up_no_further_in_memory() {
     assert!(memory < MEMORY + (64 << 20), "they took {memory} bytes");
 }
 
-/// The same on the real engine, where a set is at most a run for each of 32 partitions.
+/// The same on the real engine, where a set is a manifest and at most a run for each of 32 partitions.
 #[test]
-fn the_real_engine_gets_no_more_files_than_those_sets_have() {
+fn the_real_engine_gets_no_more_manifests_and_runs_than_those_sets_have() {
     for mebibytes in [1, 3, 16] {
-        let (dir, backend) = (tempfile::tempdir().unwrap(), abreast_store::default_backend());
-        let (checkpoints, memory) = pile_up(&*backend, dir.path(), mebibytes * 1024, 1010);
-        let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
-        let runs = files.filter(|path| path.extension().is_some_and(|end| end == "run")).count();
+        let (dir, manifests) = (Path::new("/store"), Arc::new(Mutex::new(HashSet::new())));
+        let drafts = Arc::clone(&manifests);
+        let disk = SimDisk::new(0).observed(move |disk| {
+            // Compactions save manifests too, from other threads.
+            if std::thread::current().name() == Some("checkpoint") {
+                let draft = disk.vfs().read(&dir.join("manifest.new")).ok();
+                drafts.lock().extend(draft.filter(|bytes| !bytes.is_empty()));
+            }
+        });
+        let backend = Lsm::new(disk.vfs());
+        let (checkpoints, memory) = pile_up(&backend, dir, mebibytes * 1024, 1010);
         let log_bytes = checkpoints as usize * mebibytes * MEBIBYTE;
+        // The first checkpoint holds only its position.
+        let sets = manifests.lock().len() - 1;
+        assert!(log_bytes / sets >= 16 * MEBIBYTE, "{sets} manifests for {log_bytes} bytes");
+        let engine = backend.open(dir, abreast_store::hasher(HashSecret::PUBLIC)).unwrap();
+        let runs = engine.export().unwrap().iter().filter(|file| file.is_immutable).count();
         assert!(log_bytes / runs.div_ceil(32) >= 16 * MEBIBYTE, "{runs} for {log_bytes} bytes");
         assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
     }

@@ -6,6 +6,7 @@
 
 mod hash;
 mod map;
+pub mod prefetch;
 
 use std::ops::{Bound, ControlFlow};
 

@@ -12,6 +12,7 @@ mod ports;
 mod wire;
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -163,6 +164,12 @@ impl Cluster {
 
     pub fn node_dir(&self, node: usize) -> PathBuf {
         self.dir().join(format!("n{node}"))
+    }
+
+    /// The disk space that a node's store takes. Its pool has holes, so a length would say little.
+    pub fn store_bytes(&self, node: usize) -> u64 {
+        let entries = fs::read_dir(self.node_dir(node).join("store")).unwrap().flatten();
+        entries.flat_map(|entry| entry.metadata()).map(|file| 512 * file.blocks()).sum()
     }
 
     pub fn coordinator(&self) -> String {

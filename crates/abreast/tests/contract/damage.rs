@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::common::{Cluster, wait_until};
-use crate::{after, noise, write};
+use crate::{EXTENT, after, noise, write};
 
 /// A stopped backup whose store has a checkpoint of some size.
 fn cluster_with_a_stopped_backup() -> (Cluster, usize) {
@@ -32,15 +32,15 @@ fn assert_repairs_itself(mut cluster: Cluster, node: usize) {
 #[test]
 fn damage_that_is_met_only_after_the_start() {
     let (cluster, backup) = cluster_with_a_stopped_backup();
-    let files = fs::read_dir(cluster.node_dir(backup).join("store")).unwrap();
-    let tables = files.map(|entry| entry.unwrap().path());
-    for table in tables.filter(|path| path.extension().is_some_and(|end| end == "run")) {
-        let mut bytes = fs::read(&table).unwrap();
-        if bytes.len() > 50_000 {
-            bytes[100] ^= 1;
-            fs::write(table, bytes).unwrap();
-        }
-    }
+    let path = cluster.node_dir(backup).join("store/pool");
+    let mut pool = fs::read(&path).unwrap();
+    // The pool is new, so an extent has zeros behind its run. A start reads only a run's end.
+    let extents = pool.chunks_mut(EXTENT);
+    let long_runs: Vec<_> =
+        extents.filter(|extent| extent.iter().skip(50_000).any(|byte| *byte != 0)).collect();
+    assert!(!long_runs.is_empty());
+    long_runs.into_iter().for_each(|run| run[100] ^= 1);
+    fs::write(path, pool).unwrap();
     assert_repairs_itself(cluster, backup);
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, thread};
@@ -9,7 +10,7 @@ use std::{env, thread};
 use tempfile::TempDir;
 
 use crate::common::{Cluster, abreast, run, wait_until};
-use crate::{after, noise, write};
+use crate::{EXTENT, after, noise, write};
 
 const DISK: &str = "ABREAST_TEST_SMALL_DISK";
 
@@ -90,9 +91,7 @@ fn nodes_serve_reads_restart_and_free_their_room_by_deleting() {
     assert_all_serve(&cluster);
     write(&mut cluster.connect_primary(), &["FLUSHALL"]);
     wait_until("the data's room comes back", || {
-        let files = (0..3).flat_map(|node| fs::read_dir(cluster.node_dir(node).join("store")));
-        let sizes = files.flatten().flat_map(|file| file?.metadata()).map(|file| file.len());
-        sizes.sum::<u64>() < 10 << 20
+        (0..3).map(|node| cluster.store_bytes(node)).sum::<u64>() < 10 << 20
     });
     fs::remove_file(disk.join("filler")).unwrap();
     wait_until("writes go on", || cluster.connect_primary().ask("SET more 2") == "OK");
@@ -108,12 +107,21 @@ fn nodes_with_no_reserve_left_wait_for_room_and_lose_nothing() {
     // A reserve grows back only while much is free.
     fill(&disk);
     (0..3).for_each(|node| fs::remove_file(cluster.node_dir(node).join("reserve")).unwrap());
-    let partial = cluster.node_dir(stopped).join("store/999999.run");
-    fs::write(&partial, [7; 4096]).unwrap();
+    // What a crash can leave: a copied run that has been compacted, and part of a compaction's output.
+    let store = cluster.node_dir(stopped).join("store");
+    let (compacted, partial) = (store.join("999999.run"), [7; 4096]);
+    fs::write(&compacted, partial).unwrap();
+    let pool = File::options().read(true).write(true).open(store.join("pool")).unwrap();
+    let free_extent = pool.metadata().unwrap().len().next_multiple_of(EXTENT as u64);
+    pool.write_all_at(&partial, free_extent).unwrap();
     fill(&disk);
 
     cluster.start_node(stopped);
-    wait_until("it clears what a compaction left", || !partial.exists());
+    wait_until("it clears what a compaction left", || {
+        let mut found = [0; 4096];
+        pool.read_at(&mut found, free_extent).unwrap();
+        !compacted.exists() && found != partial
+    });
     thread::scope(|scope| {
         // It asks for a checkpoint. Whether it waits for that to the end does not matter.
         scope.spawn(|| run(abreast().args(["verify", &cluster.address(primary)])));

@@ -24,6 +24,9 @@ mod work;
 use common::{Connection, Value, eventually};
 use rand::{RngCore, SeedableRng};
 
+/// The unit in which runs take space in a store's pool.
+const EXTENT: usize = 128 << 10;
+
 /// Bytes that do not compress, and that `seed` gives again.
 fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];

@@ -124,11 +124,6 @@ fn scans_miss_nothing_across_checkpoints_and_eviction() {
     }
 }
 
-fn folder_bytes(dir: &std::path::Path) -> u64 {
-    let entries = std::fs::read_dir(dir).unwrap().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
-}
-
 /// In 0.1 the key was stored again for each member, and this took 1.3 GB on every node.
 #[test]
 fn a_long_key_is_stored_once_however_many_members_it_has() {
@@ -138,7 +133,7 @@ fn a_long_key_is_stored_once_however_many_members_it_has() {
     let words: Vec<_> = [b"SADD".to_vec(), key.clone()].into_iter().chain(members).collect();
     assert_eq!(write(&mut primary, &words), "20000");
     cluster.admin("verify", &[]).success();
-    assert!(folder_bytes(&cluster.node_dir(0).join("store")) < 4 << 20);
+    assert!(cluster.store_bytes(0) < 4 << 20);
 
     (0..2).for_each(|node| cluster.kill(node));
     cluster.start_all();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -101,9 +102,10 @@ impl Watch {
         (0..NODES).try_for_each(|node| Ok(fs::write(self.proc_file(node, "clear_refs")?, "5")?))
     }
 
+    /// Allocated blocks, and not lengths, since the store's pool has holes.
     pub(super) fn folder_bytes(&self, node: usize) -> u64 {
         let files = files(&self.cluster.disk(node));
-        files.iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+        files.iter().filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
     }
 
     /// Runs `work`, with bystanders beside it unless the nodes are `starting`. If a node breaks a

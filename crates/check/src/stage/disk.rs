@@ -1,14 +1,21 @@
 //! What can happen to a stopped node's data folder.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+
+use super::manifest;
+
+const POOL: &str = "store/pool";
+const MANIFEST: &str = "store/manifest";
 
 /// Every file under `folder`, sorted. Whatever vanishes meanwhile is left out.
 pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
@@ -19,15 +26,19 @@ pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
     found
 }
 
-/// Whether this is one of the sorted files that hold a store's data.
-pub(super) fn is_run(path: &Path) -> bool {
-    path.extension().is_some_and(|kind| kind == "run")
+/// Whether this file holds a store's data: its pool, or a run that was copied from another store.
+pub(super) fn has_runs(path: &Path) -> bool {
+    path.ends_with("pool") || path.extension().is_some_and(|kind| kind == "run")
 }
 
-/// The runs of the store in a data folder. Quick enough to poll, and safe while the node runs.
-pub(super) fn runs(folder: &Path) -> BTreeSet<PathBuf> {
-    let entries = fs::read_dir(folder.join("store")).into_iter().flatten().flatten();
-    entries.map(|entry| entry.path()).filter(|path| is_run(path)).collect()
+/// When the store in a data folder last changed its pool. Quick enough to poll.
+pub(super) fn pool_modified(folder: &Path) -> Option<SystemTime> {
+    folder.join(POOL).metadata().and_then(|pool| pool.modified()).ok()
+}
+
+/// The size of the store's manifest, which has an entry for each run. Quick enough to poll.
+pub(super) fn manifest_bytes(folder: &Path) -> Option<u64> {
+    folder.join(MANIFEST).metadata().map(|manifest| manifest.len()).ok()
 }
 
 pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
@@ -43,25 +54,54 @@ pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// What damage is aimed at: a whole file, or one run in the pool. Much of a pool holds no run, and
+/// damage there would test nothing.
+struct Target {
+    path: PathBuf,
+    pieces: Vec<Range<u64>>,
+}
+
+impl Target {
+    fn random_offset(&self, rng: &mut StdRng) -> u64 {
+        let piece = self.pieces.choose_weighted(rng, |piece| piece.end - piece.start);
+        rng.random_range(piece.expect("a target is not empty").clone())
+    }
+}
+
+fn targets(folder: &Path) -> Result<Vec<Target>> {
+    let mut targets = Vec::new();
+    for path in files(folder) {
+        if path == folder.join(POOL) {
+            let runs = manifest::runs_in_pool(&fs::read(folder.join(MANIFEST))?);
+            let runs = runs.context("the store's manifest has an unknown format")?;
+            targets.extend(runs.into_iter().map(|pieces| Target { path: path.clone(), pieces }));
+        } else if let length @ 1.. = path.metadata()?.len() {
+            targets.push(Target { path, pieces: Vec::from_iter(std::iter::once(0..length)) });
+        }
+    }
+    Ok(targets)
+}
+
 /// Deletes, shortens or scribbles on a few files, and says what it did.
 pub(super) fn damage(
     folder: &Path,
     is_target: fn(&Path) -> bool,
     rng: &mut StdRng,
-) -> io::Result<String> {
-    let mut files = files(folder);
-    files.retain(|path| is_target(path) && path.metadata().is_ok_and(|file| file.len() > 0));
+) -> Result<String> {
+    let mut targets = targets(folder)?;
+    targets.retain(|target| is_target(&target.path));
     let count = rng.random_range(1..=3);
     let mut done = Vec::new();
-    for path in files.choose_multiple(rng, count) {
+    // The pool may have been deleted for an earlier target.
+    for target in targets.choose_multiple(rng, count).filter(|target| target.path.exists()) {
+        let path = &target.path;
         let file = File::options().write(true).open(path)?;
-        let length = file.metadata()?.len();
         let how = match rng.random_range(0..4) {
             0 => fs::remove_file(path).map(|()| "deleted")?,
-            1 => file.set_len(rng.random_range(0..length)).map(|()| "shortened")?,
+            1 => file.set_len(target.random_offset(rng)).map(|()| "shortened")?,
             _ => {
                 for _ in 0..8 {
-                    file.write_all_at(&[rng.random()], rng.random_range(0..length))?;
+                    file.write_all_at(&[rng.random()], target.random_offset(rng))?;
                 }
                 "scribbled on"
             }

@@ -2,6 +2,7 @@
 //! above all the loss of one disk at a time. Where the store promises to go on *during* a fault,
 //! the fault lasts until writes have resumed.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::thread::sleep;
@@ -13,6 +14,7 @@ use rand::seq::SliceRandom;
 
 use super::cluster::name;
 use super::disk;
+use super::manifest::LEAST_ENTRY_BYTES;
 use super::scene::Scene;
 use crate::record::wait_for;
 
@@ -67,11 +69,11 @@ pub enum Fault {
     Membership,
     /// Hit a second node while the primary is being replaced
     DuringElection,
-    /// Kill a node just as its store starts a new file
+    /// Kill a node just as its store writes a new run
     DuringCheckpoint,
     /// Kill a node while it replaces its store's manifest, and again as it starts
     DuringCommit,
-    /// Kill a node during a compaction, and again as one deletes its inputs
+    /// Kill a node during a compaction, and again as one frees its inputs
     DuringCompaction,
     /// Hit nodes while an empty one is being filled
     DuringRebuild,
@@ -101,7 +103,7 @@ impl Scene<'_> {
             Fault::OldDisk => self.old_disk(),
             Fault::EmptyDisk => self.take_down().and_then(|node| self.wipe(node)),
             Fault::DamagedDisk => self.damaged_disk(|_| true),
-            Fault::DamagedMetadata => self.damaged_disk(|path| !disk::is_run(path)),
+            Fault::DamagedMetadata => self.damaged_disk(|path| !disk::has_runs(path)),
             Fault::WrongClock => self.wrong_clock(),
             Fault::CoordinatorOutage => self.coordinator_outage(),
             Fault::Switchover => self.switchover(),
@@ -314,8 +316,13 @@ impl Scene<'_> {
     fn during_checkpoint(&mut self) -> Result<()> {
         let node = self.anyone();
         let disk = self.cluster.disk(node);
-        let before = disk::runs(&disk);
-        self.watch_for("a new run", node, || !disk::runs(&disk).is_subset(&before));
+        let process = self.cluster.process_id(node).context("the node is not running")?;
+        let modified = Cell::new(disk::pool_modified(&disk));
+        // The pool also changes when it gives space back, and those threads also compute digests.
+        self.watch_for("a new run", node, || {
+            let is_busy = has_busy_thread(process, "checkpoint");
+            modified.replace(disk::pool_modified(&disk)) != modified.get() && is_busy
+        });
         self.rest(0..30);
         self.kill(&[node])
     }
@@ -350,11 +357,14 @@ impl Scene<'_> {
         sleep(Duration::from_micros(self.rng.random_range(0..4000)));
         self.kill(&[node])?;
         self.start(node)?;
-        // A start deletes the runs that the kill left unfinished, which are not what we wait for.
         self.recorder.await_health()?;
         let disk = self.cluster.disk(node);
-        let before = disk::runs(&disk);
-        self.watch_for("a run deleted", node, || !disk::runs(&disk).is_superset(&before));
+        // A run's space is free to be written over once the manifest no longer names it.
+        let size = Cell::new(disk::manifest_bytes(&disk));
+        self.watch_for("a run freed", node, || {
+            let sizes = size.replace(disk::manifest_bytes(&disk)).zip(size.get());
+            sizes.is_some_and(|(before, now)| now + LEAST_ENTRY_BYTES <= before)
+        });
         self.kill(&[node])
     }
 

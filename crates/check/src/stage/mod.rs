@@ -4,6 +4,7 @@ mod cluster;
 mod crowd;
 mod disk;
 mod faults;
+mod manifest;
 mod network;
 mod scene;
 

@@ -7,7 +7,7 @@ mod nodes;
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_engine::Lsm;
+use abreast_engine::{Lsm, Tuning};
 use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Write, Writer};
 use abreast_replication::{Config, Name};
 use abreast_vfs::Vfs;
@@ -21,7 +21,9 @@ const DIR: &str = "/srv/abreast/data";
 const SEGMENT_BYTES: u64 = 16 << 10;
 
 fn storage(vfs: &Arc<dyn Vfs>) -> Storage {
-    Storage { vfs: Arc::clone(vfs), engine: Arc::new(Lsm(Arc::clone(vfs))) }
+    // The simulated disk copies a file for every crash.
+    let tuning = Tuning { extent_bytes: 4 << 10, ..Tuning::default() };
+    Storage { vfs: Arc::clone(vfs), engine: Arc::new(Lsm::with_tuning(Arc::clone(vfs), tuning)) }
 }
 
 /// What the coordinator would tell a member that starts.
@@ -74,7 +76,7 @@ fn batch(position: u64, point: Point) -> Batch {
 
 /// Has a real store take a checkpoint at `position`, and gives the files of an export.
 fn checkpoint_files(position: u64) -> Vec<(String, Vec<u8>)> {
-    let Storage { vfs, engine } = storage(&abreast_vfs::sim::SimDisk::new(0).vfs());
+    let Storage { engine, .. } = storage(&abreast_vfs::sim::SimDisk::new(0).vfs());
     let options = abreast_store::Options::with_public_secret(32 << 20);
     let store = abreast_store::Store::open_with(&*engine, "/store".as_ref(), options, |_| {});
     let store = store.unwrap();
@@ -87,10 +89,8 @@ fn checkpoint_files(position: u64) -> Vec<(String, Vec<u8>)> {
         store.publish(batch.header());
     }
     eventually(|| (store.checkpointed() == mark(position)).then_some(()));
-    let dir = Path::new("/export");
-    store.export(dir).unwrap();
-    let read = |name: String| (name.clone(), vfs.read(&dir.join(name)).unwrap());
-    vfs.list(dir).unwrap().into_iter().map(read).collect()
+    let files = store.export().unwrap().files;
+    files.iter().map(|file| (file.name.clone(), file.read(0, file.size).unwrap())).collect()
 }
 
 /// Polls until there is an answer. The limit is only there to end a test that has failed.

@@ -2,7 +2,7 @@
 //!
 //! A copy is of use only if the sender still has the log that follows it, and a long transfer may
 //! outlast that. So it goes in *rounds*. Each brings the copy up to the sender's last checkpoint,
-//! and since tables never change, it sends only those that are new. The rounds get shorter, until
+//! and since runs never change, it sends only those that are new. The rounds get shorter, until
 //! one ends with the log still there.
 
 pub(crate) mod receive;

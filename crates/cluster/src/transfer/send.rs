@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
-use abreast_store::{Backlog, Bucket, Export, Store};
-use abreast_vfs::Open;
+use abreast_store::{Backlog, Bucket, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
 use crate::link::{Link, Purpose};
@@ -68,7 +66,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
     loop {
         let mark = send_round(shared, &mut link, store, &mut held).await?;
         if let Receipt::Damaged = link.receiver.receive().await? {
-            look_for_damage(shared, store)?;
+            store.look_for_damage().map_err(|error| report(shared, error))?;
             return Err(io::Error::other("the receiver found it damaged"));
         }
         // The log has to last until the receiver has caught up with it.
@@ -93,64 +91,50 @@ async fn send_round(
     store: &Store,
     held: &mut BTreeSet<String>,
 ) -> io::Result<Mark> {
-    let scratch = shared.folder.scratch()?;
-    let dir = scratch.path().join("checkpoint");
-    let Export { mark, immutable_files } = store.export(&dir).map_err(io::Error::other)?;
-    let vfs = shared.folder.vfs();
-    let mut new = BTreeSet::from_iter(vfs.list(&dir)?);
-    for name in std::mem::replace(held, new.clone()) {
-        match immutable_files.contains(&name) && new.remove(&name) {
-            true => vfs.remove_file(&dir.join(name))?,
-            false => link.sender.send(&Part::Obsolete(name)).await?,
-        }
+    let Export { mark, files } = store.export().map_err(io::Error::other)?;
+    let had = std::mem::replace(held, files.iter().map(|file| file.name.clone()).collect());
+    let (unchanged, new): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| file.is_immutable && had.contains(&file.name));
+    let unchanged: BTreeSet<_> = unchanged.into_iter().map(|file| file.name).collect();
+    for name in had.difference(&unchanged) {
+        link.sender.send(&Part::Obsolete(name.clone())).await?;
     }
-    let sizes = new.iter().map(|name| vfs.size(&dir.join(name)));
-    let total = sizes.sum::<io::Result<u64>>()?;
+    let total = new.iter().map(|file| file.size).sum();
     link.sender.send(&Part::Begin(mark.position, total)).await?;
     link.receiver.receive::<Receipt>().await?;
     let (room_for_log, bucket) = (shared.room_for_log(), Bucket::default());
     let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket };
-    for name in new {
-        let path = dir.join(&name);
-        send_file(shared, link, (&path, name), &mut round).await?;
-        // Now it need take no room once the store has compacted it away.
-        vfs.remove_file(&path)?;
+    for file in new {
+        send_file(shared, link, file, &mut round).await?;
     }
     link.sender.send(&Part::End(mark)).await?;
     Ok(mark)
 }
 
+/// Once `file` is dropped, it takes no room if the store has compacted it away.
 async fn send_file(
     shared: &Shared,
     link: &mut Link,
-    (path, name): (&Path, String),
+    file: ExportedFile,
     round: &mut Round<'_>,
 ) -> io::Result<()> {
-    let file = shared.folder.vfs().open(path, Open::Read)?;
-    let size = file.size()?;
-    link.sender.send(&Part::File { name, size }).await?;
-    let mut chunk = vec![0; CHUNK_SIZE.min(size) as usize];
-    for offset in (0..size).step_by(CHUNK_SIZE as usize) {
-        let chunk = &mut chunk[..CHUNK_SIZE.min(size - offset) as usize];
+    link.sender.send(&Part::File { name: file.name.clone(), size: file.size }).await?;
+    for offset in (0..file.size).step_by(CHUNK_SIZE as usize) {
+        let chunk = file.read(offset, CHUNK_SIZE).map_err(|error| report(shared, error.into()))?;
         // With no lease there are no writes to spare, and they may be waiting for this.
         if shared.driver.lock().machine.primary() == Some(shared.name) {
             tokio::time::sleep(round.delay(shared, chunk.len() as u64)).await;
         }
-        file.read_exact_at(chunk, offset)?;
-        link.sender.send_data(chunk).await?;
+        link.sender.send_data(&chunk).await?;
     }
     Ok(())
 }
 
-/// If the damage that the receiver found is here, every further copy would have it too.
-fn look_for_damage(shared: &Shared, store: &Store) -> io::Result<()> {
-    let scratch = shared.folder.scratch()?;
-    let dir = scratch.path().join("checkpoint");
-    if let Err(error) = store.export(&dir).and_then(|_| {
-        abreast_store::inspect(&*shared.options.storage.engine, &dir, store.hash_secret())
-    }) && error.is_damage()
-    {
+/// If this node's own store is damaged, every further copy would be too. So the node gives it up.
+fn report(shared: &Shared, error: abreast_store::Error) -> io::Error {
+    let reason = io::Error::other(error.to_string());
+    if error.is_damage() {
         shared.fail(error.into());
     }
-    Ok(())
+    reason
 }

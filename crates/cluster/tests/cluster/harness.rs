@@ -10,7 +10,7 @@ use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url
 use abreast_coordinator::Coordinator;
 use abreast_log::Position;
 use abreast_replay::Hook;
-use abreast_store::Pace;
+use abreast_store::{ExportedFile, Pace};
 use abreast_view::{HEADER, View};
 use parking_lot::RwLock;
 use rand::rngs::StdRng;
@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     listens: Vec<String>,
     /// No node replays while this is locked for writing.
     pub(crate) replay_gate: Arc<RwLock<()>>,
+    /// A slow link that is opened while this is locked for writing stalls after its first mebibyte.
+    pub(crate) link_gate: Arc<RwLock<()>>,
     /// What each node takes its disk to have free.
     free_bytes: [Arc<AtomicU64>; 5],
     dir: TempDir,
@@ -116,7 +118,9 @@ impl Cluster {
         let listeners = [(); 5].map(|()| TcpListener::bind(format!("127.{a}.{b}.{c}:0")).unwrap());
         let listens: Vec<_> =
             listeners.iter().map(|l| l.local_addr().unwrap().to_string()).collect();
-        let address = |to: &String| link_rate.map_or(to.clone(), |rate| slow_link::to(to, rate));
+        let link_gate = Arc::default();
+        let address =
+            |to: &String| link_rate.map_or(to.clone(), |rate| slow_link::to(to, rate, &link_gate));
         let addresses = listens.iter().map(address).collect();
         drop(listeners);
         let mut cluster = Self {
@@ -125,6 +129,7 @@ impl Cluster {
             listens,
             tuning,
             replay_gate: Arc::default(),
+            link_gate,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             saved: 0,
             free_bytes: [(); 5].map(|()| Arc::new(PLENTY.into())),
@@ -187,6 +192,16 @@ impl Cluster {
 
     pub(crate) fn node(&self, index: usize) -> &Node {
         self.nodes[index].as_ref().expect("the node is running")
+    }
+
+    /// The files of a node's last checkpoint. Their space is not reused while they live.
+    pub(crate) fn export(&self, index: usize) -> Vec<ExportedFile> {
+        eventually(|| self.node(index).service()).store.export().unwrap().files
+    }
+
+    pub(crate) fn largest_run(&self, index: usize) -> ExportedFile {
+        let runs = self.export(index).into_iter().filter(|file| file.is_immutable);
+        runs.max_by_key(|run| run.size).expect("the store has data")
     }
 
     /// Waits until the node stops by itself, and says why.

@@ -1,8 +1,8 @@
 //! Disks that are nearly full, and rebuilds that could be in vain.
 
 use std::collections::HashSet;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::Read;
 use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
@@ -142,25 +142,76 @@ fn a_backup_whose_checkpoints_are_ahead_of_the_primarys_is_sent_one_copy() {
     }
 }
 
-/// The store deletes a merged table by cutting pieces off its end, unless it has another name.
-#[test]
-fn a_table_keeps_a_second_name_while_it_is_sent() {
-    const SIZE: u64 = 48 << 20;
-    let cluster = Cluster::start_with(unsuspecting(), Some(32 << 20));
-    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
-    assert!(cluster.is_saved(&service, put(&service, b"large", &noise(7, SIZE as usize)).unwrap()));
-    cluster.check();
-    let mut tables = fs::read_dir(cluster.dir(primary).join("store")).unwrap().flatten();
-    let table = tables.find(|table| table.metadata().is_ok_and(|it| it.len() >= SIZE)).unwrap();
-    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
-    let (names, arrived) = eventually(|| {
-        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
-        let copy = scratches.next()?.path().join(table.file_name());
-        let names = copy.exists().then(|| table.metadata().unwrap().nlink())?;
-        Some((names, copy.metadata().map_or(SIZE, |copy| copy.len())))
+/// Less than half of it fits in the sockets.
+const LARGE: usize = 48 << 20;
+
+/// Writes a value, and waits for the primary's checkpoint that has it.
+fn put_in_checkpoint(cluster: &Cluster, key: &[u8], value: &[u8]) {
+    let service = cluster.primary().1;
+    let position = put(&service, key, value).unwrap();
+    assert!(cluster.is_saved(&service, position));
+    eventually(|| {
+        // An idle cluster marks no checkpoints.
+        put(&service, b"tick", b"");
+        (service.store.checkpointed().position >= position).then_some(())
     });
-    // Less than half of it fits in the sockets.
-    assert!(names > 1 || arrived > SIZE / 2, "it had one name after {arrived} bytes");
+}
+
+/// Gives the primary a large run. Returns its name and its bytes, and keeps no hold on it.
+fn write_large_run(cluster: &Cluster) -> (String, Vec<u8>) {
+    put_in_checkpoint(cluster, b"large", &noise(7, LARGE));
+    cluster.check();
+    let run = cluster.largest_run(cluster.primary().0);
+    assert!(run.size >= LARGE as u64);
+    (run.name.clone(), run.read(0, run.size).unwrap())
+}
+
+/// Has the primary compact that run away, and then write as much again, which takes any free space.
+fn replace_large_run(cluster: &Cluster, run: &str) {
+    let primary = cluster.primary().0;
+    put_in_checkpoint(cluster, b"large", b"");
+    eventually(|| cluster.export(primary).iter().all(|file| file.name != run).then_some(()));
+    // After this, the manifest on the disk does not name the run either.
+    put_in_checkpoint(cluster, b"small", b"");
+    put_in_checkpoint(cluster, b"large", &noise(8, LARGE));
+}
+
+#[test]
+fn a_run_that_is_compacted_away_while_it_is_sent_arrives_right() {
+    let cluster = Cluster::start_with(unsuspecting(), Some(32 << 20));
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    let (run, bytes) = write_large_run(&cluster);
+    let stall = cluster.link_gate.write();
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    // This very copy must be right, and not one that is sent after it has failed.
+    let mut copy = eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+        File::open(scratches.next()?.path().join(&run)).ok()
+    });
+    replace_large_run(&cluster, &run);
+    assert!(copy.metadata().unwrap().len() <= 1 << 20, "the transfer was not held up");
+    drop(stall);
+
+    let mut arrived = Vec::new();
+    eventually(|| {
+        copy.read_to_end(&mut arrived).unwrap();
+        (arrived.len() >= bytes.len()).then_some(())
+    });
+    assert!(arrived == bytes);
+    cluster.check();
+}
+
+#[test]
+fn a_run_that_is_compacted_away_while_an_archive_holds_it_is_read_right() {
+    let cluster = Cluster::start_with(unsuspecting(), None);
+    let (run, bytes) = write_large_run(&cluster);
+    let archive = cluster.runtime.block_on(cluster.node(cluster.primary().0).backup()).unwrap();
+    replace_large_run(&cluster, &run);
+    let mut read = Vec::new();
+    while let chunk @ [_, ..] = &archive.read(&run, read.len() as u64).unwrap()[..] {
+        read.extend_from_slice(chunk);
+    }
+    assert!(read == bytes);
     cluster.check();
 }
 

@@ -1,13 +1,14 @@
 //! Slow links, slow replay and slow checkpoints; and damage that only another node would meet.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
 use abreast_store::Pace;
+use abreast_vfs::BLOCK;
 
 use crate::harness::{Cluster, eventually, noise, put, small, unsuspecting};
 
@@ -65,11 +66,11 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     cluster.check();
     let (primary, backup) = (cluster.primary().0, cluster.backup());
     eventually(|| (cluster.node(primary).status().log_bytes < 512 << 10).then_some(()));
-    let files = fs::read_dir(cluster.dir(primary).join("store")).unwrap();
-    let tables = files.map(|entry| entry.unwrap().path());
-    let tables = tables.filter(|path| path.extension().is_some_and(|end| end == "run"));
-    let largest = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    File::options().write(true).open(largest).unwrap().write_all(b"rot").unwrap();
+    let run_start = cluster.largest_run(primary).read(0, BLOCK as u64).unwrap();
+    let pool = cluster.dir(primary).join("store/pool");
+    let block = fs::read(&pool).unwrap().chunks(BLOCK).position(|block| block == run_start);
+    let offset = (block.expect("the run is in the pool") * BLOCK) as u64;
+    File::options().write(true).open(pool).unwrap().write_all_at(b"rot", offset).unwrap();
 
     cluster.kill(backup);
     fs::remove_dir_all(cluster.dir(backup)).unwrap();

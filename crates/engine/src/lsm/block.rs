@@ -10,7 +10,7 @@
 //! | 2 + shared bytes | length, rest of field, value's length + 1, value | an object; a length of 0 is a tombstone |
 //!
 //! Every block starts with a key, so it can be read by itself. A large value is not in its
-//! object's block, where it counts as empty, but [out of line](super::run).
+//! object's block, which has only its size, but [out of line](super::run).
 
 use std::ops::Range;
 

@@ -1,146 +1,191 @@
 //! Size-tiered compaction: merges a partition's newest runs into one.
 //!
 //! It has two purposes. Merging runs of about one size keeps their number logarithmic, since a scan
-//! reads a block of each. Merging runs that are a third garbage gives that space back. Data that is
-//! only added to is therefore rewritten about once for each eightfold growth of the store.
+//! reads a block of each. Merging runs that are a third [garbage](super::garbage) gives that space
+//! back. Data that is only added to is therefore rewritten about once for each eightfold growth of
+//! the store.
 //!
 //! Partitions are all alike, so each has slightly other thresholds. Otherwise they would all want
 //! the processor and the disk's spare room at the same moment.
+//!
+//! Merging a whole partition can take minutes. So a merge is preempted by any much smaller one that
+//! falls due meanwhile, and checkpoints never wait for a long one, however few threads there are.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::filter::Item;
 use super::merge::Merge;
-use super::run::{Run, Runs};
-use super::writer::{Draft, RunWriter};
+use super::partition::Partition;
+use super::run::Run;
+use super::writer::{Purpose, RunWriter};
 use super::{PARTITIONS, Tree};
-use crate::{Pacer, Result};
+use crate::{Error, Pacer, Result};
 
-/// A compaction asks its pacer after about this many bytes of objects.
-const STEP_BYTES: usize = 128 << 10;
-/// A run counts as at least this large, since merging tiny ones costs more syncs than it is worth.
-const SMALLEST_RUN_BYTES: u64 = 64 << 10;
+/// A compaction asks its pacer after reading about this much.
+const STEP_BYTES: u64 = 64 << 10;
+/// After this many steps it looks for smaller compactions.
+const STEPS_A_TURN: u64 = 16;
+/// Those must be this many times smaller than what it has left.
+const PREEMPTION_RATIO: u64 = 8;
 /// With this many runs, the newest half are merged whatever their sizes. Runs that get steadily
 /// smaller fill no tier, and would otherwise pile up until checkpoints stalled for ever.
 const CROWDED_RUNS: usize = super::STALL_AT_RUNS / 2;
 
-/// How many of a partition's newest runs should be merged now, if any. When the disk is `short` of
-/// room, it is worth merging them all for much less garbage.
-pub(super) fn due(partition: usize, runs: &[Arc<Run>], short: bool) -> Option<usize> {
-    let stagger = partition as f64 / PARTITIONS as f64;
-    let (fanout, garbage_share) = (6.0 + 4.0 * stagger, 0.28 + 0.12 * (stagger * 5.0).fract());
-    let total: u64 = runs.iter().map(|run| run.about.size).sum();
-    let (mut bytes, mut weight, mut garbage, mut count) = (0, 0, 0, None);
-    for (at, run) in runs.iter().enumerate().take_while(|(_, run)| !run.is_compacting.load(Relaxed))
-    {
-        let own_weight = run.about.size.max(SMALLEST_RUN_BYTES);
-        (bytes, weight) = (bytes + run.about.size, weight + own_weight);
-        garbage += run.garbage().min(run.about.size);
-        let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && at >= 3;
-        let is_wasteful = garbage as f64 > garbage_share * bytes as f64 && garbage > total / 10;
-        let frees_room = short && at + 1 == runs.len() && garbage > total / 32;
-        let is_crowded = runs.len() >= CROWDED_RUNS && at < CROWDED_RUNS / 2;
-        if at > 0 && (fills_a_tier || is_wasteful || frees_room || is_crowded) {
-            count = Some(at + 1);
+/// A compaction that is due.
+#[derive(Clone, Copy)]
+struct Plan {
+    partition: usize,
+    /// How many of the partition's newest runs it merges.
+    count: usize,
+    /// Their size, and how much of that it is expected to free.
+    bytes: u64,
+    freed_bytes: u64,
+}
+
+impl Plan {
+    /// The largest that is due in a partition. When the disk `is_short` of room, it is worth merging
+    /// all the runs for much less garbage.
+    fn of(number: usize, partition: &Partition, extent_bytes: u64, is_short: bool) -> Option<Self> {
+        let stagger = number as f64 / PARTITIONS as f64;
+        let (fanout, garbage_share) = (6.0 + 4.0 * stagger, 0.28 + 0.12 * (stagger * 5.0).fract());
+        let runs = &partition.runs;
+        let total: u64 = runs.iter().map(|run| run.about.size).sum();
+        let (mut bytes, mut freed_bytes, mut weight, mut plan) = (0, 0, 0, None);
+        let idle = runs.iter().take_while(|run| !run.is_compacting.load(Relaxed));
+        for (count, (run, garbage)) in (1..).zip(idle.zip(partition.garbage())) {
+            // A run is padded by half an extent on average, so none counts as smaller than that.
+            let own_weight = run.about.size.max(extent_bytes / 2);
+            (bytes, weight) = (bytes + run.about.size, weight + own_weight);
+            freed_bytes += garbage;
+            // Garbage that is small beside the partition can wait, unless it is very cheap to remove.
+            let share = if freed_bytes > total / 10 { garbage_share } else { 2.0 * garbage_share };
+            let is_wasteful = freed_bytes as f64 > share * bytes as f64;
+            let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
+            let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
+            let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 2).contains(&count);
+            if is_wasteful || fills_a_tier || frees_room || is_crowded {
+                plan = Some(Self { partition: number, count, bytes, freed_bytes });
+            }
         }
+        plan
     }
-    count
+
+    /// The runs that it removes, for its size. When the disk `is_short` of room, the bytes.
+    fn worth(self, is_short: bool) -> f64 {
+        (if is_short { self.freed_bytes } else { self.count as u64 }) as f64 / self.bytes as f64
+    }
+}
+
+/// Does the compaction that is most worth its cost, and says whether any was due.
+pub(super) fn compact(tree: &Tree, is_short: bool, pacer: &mut Pacer<'_>) -> Result<bool> {
+    let Some(job) = Job::claim(tree, is_short, u64::MAX) else { return Ok(false) };
+    job.run(pacer).map(|_| true)
 }
 
 /// A compaction that has claimed its inputs. Dropping it releases them.
-pub(super) struct Job<'a> {
+struct Job<'a> {
     tree: &'a Tree,
+    is_short: bool,
     partition: usize,
-    inputs: Runs,
-    /// Their garbage when they were claimed. Whatever replaced it is among them, so it all goes.
-    garbage: u64,
-    /// No older run remains, so no tombstone is needed.
-    is_bottom: bool,
+    inputs: Vec<Arc<Run>>,
+    older: Vec<Arc<Run>>,
     /// What it has yet to read, which counts as the tree's debt, and what it has written.
     unread: u64,
     written: u64,
 }
 
 impl<'a> Job<'a> {
-    /// Claims the compaction that is most worth its cost: the one that removes most runs, for its size.
-    /// When the disk is `short` of room, that is the one that frees most.
-    pub(super) fn claim(tree: &'a Tree, short: bool) -> Option<Self> {
-        let (_state, current) = (tree.state.lock(), tree.current());
-        let jobs = current.iter().enumerate().filter_map(|(partition, runs)| {
-            Some((partition, &runs[..due(partition, runs, short)?]))
-        });
-        let garbage = |runs: &[Arc<Run>]| runs.iter().map(|run| run.garbage()).sum::<u64>();
-        let size = |runs: &[Arc<Run>]| runs.iter().map(|run| run.about.size).sum::<u64>();
-        let worth = |runs: &[_]| if short { garbage(runs) } else { runs.len() as u64 } as f64 / size(runs) as f64;
-        let (partition, inputs) = jobs.max_by(|a, b| worth(a.1).total_cmp(&worth(b.1)))?;
+    /// Claims the best compaction that reads at most `most_bytes`, and notes the size of the others.
+    fn claim(tree: &'a Tree, is_short: bool, most_bytes: u64) -> Option<Self> {
+        // So that the lock is not held for that.
+        tree.current().iter().for_each(|partition| _ = partition.garbage());
+        let (state, current) = (tree.state.lock(), tree.current());
+        let plan = |at: usize| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short);
+        let due: Vec<_> = (0..PARTITIONS).filter_map(plan).collect();
+        // One that has found the disk full lets the others go first, since they may make its room.
+        let rank = |plan: &&Plan| (state.disk_full_count[plan.partition], -plan.worth(is_short));
+        let best = (due.iter().filter(|plan| plan.bytes <= most_bytes))
+            .min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));
+        let due_bytes: u64 = due.iter().map(|plan| plan.bytes).sum();
+        tree.due_bytes.store(due_bytes - best.map_or(0, |plan| plan.bytes), Relaxed);
+
+        let Plan { partition, count, .. } = *best?;
+        let (inputs, older) = current[partition].runs.split_at(count);
         inputs.iter().for_each(|run| run.is_compacting.store(true, Relaxed));
-        tree.unread_bytes.fetch_add(size(inputs), Relaxed);
-        Some(Self {
-            tree,
-            partition,
-            inputs: inputs.to_vec(),
-            garbage: garbage(inputs),
-            is_bottom: inputs.len() == current[partition].len(),
-            unread: size(inputs),
-            written: 0,
-        })
+        let unread = inputs.iter().map(|run| run.about.size).sum();
+        tree.unread_bytes.fetch_add(unread, Relaxed);
+        let (inputs, older) = (inputs.to_vec(), older.to_vec());
+        Some(Self { tree, is_short, partition, inputs, older, unread, written: 0 })
     }
 
-    /// Merges the inputs and puts the result in their place, unless `pacer` stops it.
-    pub(super) fn run(mut self, pacer: &mut Pacer<'_>) -> Result<()> {
+    /// Breaks if `pacer` has stopped it.
+    fn run(mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
+        let outcome = self.merge(pacer);
+        let count = &mut self.tree.state.lock().disk_full_count[self.partition];
+        *count = if matches!(outcome, Err(Error::NoSpace)) { *count + 1 } else { 0 };
+        outcome
+    }
+
+    /// Merges the inputs and puts the result in their place.
+    fn merge(&mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
         let (tree, inputs) = (self.tree, self.inputs.clone());
         let first_hash = crate::hashes_of(self.partition, PARTITIONS).start;
         let mut merge = Merge::new(&inputs, &tree.hasher, first_hash)?;
-        let (mut writer, mut step, mut read) = (RunWriter::new(tree, false)?, 0, 0);
+        let mut writer = RunWriter::new(tree, Purpose::Compaction, &self.older);
+        let (mut charged, mut steps) = (0, 0_u64);
         while merge.next_key()? {
-            if merge.is_cleared() && !self.is_bottom {
+            if merge.is_cleared() {
                 writer.clear_members(merge.key())?;
             }
             while let Some((key, field, value)) = merge.next_object()? {
-                if value.is_some() || !self.is_bottom {
-                    writer.put((key, field, Item::object(key.hash, field)), value)?;
+                writer.put(key, field, value)?;
+                // Blocks that it passed over, as those of a cleared collection, were no work.
+                let work = merge.bytes_read() - charged;
+                if work < STEP_BYTES {
+                    continue;
                 }
-                step += key.bytes.len() + field.len() + value.map_or(0, <[u8]>::len);
-                if step >= STEP_BYTES {
-                    let progress = merge.bytes_read() - read;
-                    // Blocks that it passed over, as those of a cleared collection, were no work.
-                    let work = progress.min(step as u64);
-                    (step, read) = (0, read + progress);
-                    self.note_progress(progress, writer.bytes_written());
-                    if pacer(work).is_break() {
-                        return Ok(());
-                    }
+                (charged, steps) = (charged + work, steps + 1);
+                self.note_progress(merge.bytes_left(), writer.bytes_written());
+                let is_turn_over = steps.is_multiple_of(STEPS_A_TURN);
+                if pacer(work).is_break() || is_turn_over && self.make_way(pacer)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
                 }
             }
         }
-        self.install(writer.finish(inputs[0].about.checkpoint)?);
-        Ok(())
+        self.install(writer.finish()?);
+        Ok(ControlFlow::Continue(()))
     }
 
-    fn note_progress(&mut self, read: u64, written_in_all: u64) {
-        self.tree.unread_bytes.fetch_sub(read, Relaxed);
-        self.tree.output_bytes.fetch_add(written_in_all - self.written, Relaxed);
-        (self.unread, self.written) = (self.unread - read, written_in_all);
+    fn note_progress(&mut self, unread: u64, written: u64) {
+        self.tree.unread_bytes.fetch_sub(self.unread - unread, Relaxed);
+        self.tree.output_bytes.fetch_add(written - self.written, Relaxed);
+        (self.unread, self.written) = (unread, written);
+    }
+
+    /// Does what would otherwise wait until this job's thread is free. A disk that is short has room
+    /// for one compaction at a time.
+    fn make_way(&self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
+        let most_bytes = if self.is_short { 0 } else { self.unread / PREEMPTION_RATIO };
+        while let Some(job) = Self::claim(self.tree, self.is_short, most_bytes) {
+            if job.run(pacer)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        self.tree.reclaim(true, self.is_short).map(ControlFlow::Continue)
     }
 
     /// Readers use the output at once. The manifest on disk may go on naming the inputs, which hold
-    /// the same objects, so they are deleted only after it has next been saved.
-    fn install(&self, output: Option<(Run, Draft<'_>)>) {
+    /// the same objects, so their space is free only after it has next been saved.
+    fn install(&self, output: Option<Arc<Run>>) {
         let (mut state, slot) = (self.tree.state.lock(), &self.tree.partitions[self.partition]);
-        let mut runs = Runs::clone(&slot.load());
+        let mut runs = slot.load().runs.clone();
         // They are gone if the partition was wiped meanwhile.
-        let Some(at) = runs.iter().position(|run| Arc::ptr_eq(run, &self.inputs[0])) else {
-            return;
-        };
-        let new_garbage = self.inputs.iter().map(|run| run.garbage()).sum::<u64>() - self.garbage;
-        let output = output.map(|(run, draft)| {
-            draft.keep();
-            run.garbage.store(new_garbage, Relaxed);
-            Arc::new(run)
-        });
-        state.replaced.extend(runs.splice(at..at + self.inputs.len(), output));
-        slot.store(Arc::new(runs));
+        if let Some(at) = runs.iter().position(|run| Arc::ptr_eq(run, &self.inputs[0])) {
+            let replaced = runs.splice(at..at + self.inputs.len(), output);
+            state.replaced_bytes += replaced.map(|run| self.tree.space_of(&run)).sum::<u64>();
+            slot.store(Partition::new(runs));
+        }
     }
 }
 

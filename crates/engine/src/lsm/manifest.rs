@@ -1,47 +1,86 @@
 //! The manifest: one small file that names the runs of a checkpoint, and is replaced atomically.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use abreast_vfs::Vfs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::run::Descriptor;
+use super::PARTITIONS;
+use super::dictionary::Dictionary;
+use super::partition::Partition;
+use super::pool::{Extent, ranges_of};
+use super::run::{Descriptor, Run};
+use super::symbols::Symbol;
 use crate::{Error, Result};
 
 pub(super) const FILE: &str = "manifest";
 /// The file starts with this, and then the checksum of the rest. The number is the format's version.
-const MAGIC: &[u8; 8] = b"abrlsm-1";
+const MAGIC: &[u8; 8] = b"abrlsm-2";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) metadata: Option<Vec<u8>>,
-    /// How many checkpoints there have been.
-    pub(super) checkpoints: u64,
-    /// The one for new runs, and then those that only older runs use.
-    pub(super) dictionaries: Vec<Vec<u8>>,
-    /// Each partition's runs, newest first, with their garbage.
-    pub(super) partitions: [Vec<(Descriptor, u64)>; super::PARTITIONS],
+    pub(super) extent_bytes: u64,
+    /// Those that the runs use, and the newest.
+    pub(super) dictionaries: Vec<Vec<Symbol>>,
+    /// The id of the one for new runs.
+    pub(super) newest_dictionary: Option<u64>,
+    /// Each partition's runs, newest first.
+    pub(super) partitions: [Vec<Entry>; PARTITIONS],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub(super) about: Descriptor,
+    /// Where the run lies in the pool. With none, it has a file of its own.
+    pub(super) extents: Vec<Range<Extent>>,
 }
 
 impl Manifest {
-    pub(super) fn load(vfs: &(dyn Vfs + 'static), dir: &Path) -> Result<Option<Self>> {
+    pub(super) fn new(
+        metadata: Option<Vec<u8>>,
+        extent_bytes: u64,
+        newest: Option<&Arc<Dictionary>>,
+        partitions: &[Arc<Partition>],
+    ) -> Self {
+        let runs = partitions.iter().flat_map(|partition| &partition.runs);
+        let used = runs.filter_map(|run| run.dictionary.as_ref()).chain(newest);
+        let dictionaries: BTreeMap<_, _> = used.map(|it| (it.id, it)).collect();
+        let entry = |run: &Arc<Run>| Entry {
+            about: run.about,
+            extents: ranges_of(run.file.extents()).collect(),
+        };
+        Self {
+            metadata,
+            extent_bytes,
+            dictionaries: dictionaries.into_values().map(|it| it.symbols()).collect(),
+            newest_dictionary: newest.map(|it| it.id),
+            partitions: std::array::from_fn(|at| partitions[at].runs.iter().map(entry).collect()),
+        }
+    }
+
+    pub(super) fn load(vfs: &(dyn Vfs + 'static), dir: &Path) -> Result<Self> {
         if !vfs.exists(&dir.join(FILE))? {
-            return Ok(None);
+            return Err(Error::corrupt("its manifest is missing"));
         }
         let bytes = vfs.read(&dir.join(FILE))?;
         let (_, body) = (bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
             .filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxh3_64(body))
             .ok_or_else(|| Error::corrupt("its manifest fails its checksum"))?;
-        postcard::from_bytes(body).map(Some).map_err(Error::corrupt)
+        postcard::from_bytes(body).map_err(Error::corrupt)
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("it is plain data");
+        [MAGIC, &xxh3_64(&body).to_le_bytes(), &body[..]].concat()
     }
 
     /// The runs that it names must be synced already.
     pub(super) fn save(&self, vfs: &(dyn Vfs + 'static), dir: &Path) -> Result<()> {
-        let body = postcard::to_stdvec(self).expect("it is plain data");
-        let bytes = [MAGIC, &xxh3_64(&body).to_le_bytes(), &body[..]].concat();
-        // Or the manifest might reach the disk before the names of its runs.
-        vfs.sync_dir(dir)?;
-        Ok(vfs.write_atomically(&dir.join(FILE), &bytes)?)
+        Ok(vfs.write_atomically(&dir.join(FILE), &self.encode())?)
     }
 }

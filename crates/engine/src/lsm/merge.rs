@@ -1,11 +1,15 @@
 //! Reads several runs in step, key by key, for compactions and for scans of a snapshot.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use super::block::{self, Entry};
-use super::run::{OnMiss, Run};
+use super::pool::OnMiss;
+use super::run::Run;
+use super::writer::Value;
 use crate::{Hasher, Key, Result};
 
 /// A cursor reads little at first, since most scans are short, and twice as much each time.
@@ -24,11 +28,13 @@ enum At {
 struct Cursor<'a> {
     run: &'a Run,
     hasher: &'a Hasher,
+    /// Shared by all the cursors of a merge.
+    bytes_read: Rc<Cell<u64>>,
     /// What the file holds of some blocks. The first of them is the next to be decoded.
     stored: Vec<u8>,
     stored_from: u64,
     ahead: Range<usize>,
-    read_bytes: u64,
+    readahead_bytes: u64,
     block: Vec<u8>,
     /// Where in `block` the next entry starts.
     next: usize,
@@ -42,16 +48,17 @@ struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     /// At the first key whose hash is at least `hash`.
-    fn new(run: &'a Run, hasher: &'a Hasher, hash: u64) -> Result<Self> {
+    fn new(run: &'a Run, hasher: &'a Hasher, bytes_read: Rc<Cell<u64>>, hash: u64) -> Result<Self> {
         let first = run.index.blocks_of(hash).start;
         let (stored, block, key, field) = Default::default();
         let mut cursor = Self {
             run,
             hasher,
+            bytes_read,
             stored,
             stored_from: 0,
             ahead: first..first,
-            read_bytes: READ_BYTES.start,
+            readahead_bytes: READ_BYTES.start,
             block,
             next: 0,
             at: At::End,
@@ -81,23 +88,25 @@ impl<'a> Cursor<'a> {
         self.block.clear();
         self.block.shrink_to(READ_BYTES.end as usize);
         (self.next, self.ahead.start) = (0, number + 1);
-        if index.has_value_out_of_line(number)
-            || index.bytes_in(number..number + 1) > READ_BYTES.end
-        {
-            return self.run.read(number, OnMiss::Wait, &mut self.block);
+        let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
+        if index.has_value_out_of_line(number) || size > READ_BYTES.end {
+            self.run.read(number, OnMiss::Wait, &mut self.block)?;
+            self.bytes_read.update(|bytes| bytes + self.block.len() as u64);
+            return Ok(true);
         }
         if self.ahead.end <= number {
-            let fits = |end: &usize| index.bytes_in(number..*end) <= self.read_bytes;
+            let fits = |end: &usize| index.bytes_in(number..*end) <= self.readahead_bytes;
             self.ahead.end =
                 (number + 2..=index.len()).take_while(fits).last().unwrap_or(number + 1);
             self.stored_from = index.offset(number);
             self.stored.resize(index.bytes_in(number..self.ahead.end) as usize, 0);
-            self.run.file.read_exact_at(&mut self.stored, self.stored_from)?;
-            self.read_bytes = READ_BYTES.end.min(2 * self.read_bytes);
+            self.run.file.read(&mut self.stored, self.stored_from, OnMiss::Wait)?;
+            self.readahead_bytes = READ_BYTES.end.min(2 * self.readahead_bytes);
         }
-        let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
-        let stored = &mut self.stored[(offset - self.stored_from) as usize..][..size as usize];
-        self.run.decode(stored, offset, usize::MAX, &mut self.block)
+        self.bytes_read.update(|bytes| bytes + size);
+        let stored = &self.stored[(offset - self.stored_from) as usize..][..size as usize];
+        self.run.verify(stored, offset)?.decode(self.run.dictionary.as_deref(), &mut self.block)?;
+        Ok(true)
     }
 
     /// Moves to the next object of its key, or else to the next key.
@@ -153,17 +162,18 @@ pub(super) struct Merge<'a> {
     clearer: Option<usize>,
     /// The cursors that have the object that was returned last.
     used: Vec<usize>,
-    /// Its value, if that was out of line.
+    /// Its value as it is stored, if that was out of line.
     large_value: Vec<u8>,
+    bytes_read: Rc<Cell<u64>>,
 }
 
 impl<'a> Merge<'a> {
     /// Before the first key whose hash is at least `hash`, which lies in the runs' partition.
     pub(super) fn new(runs: &'a [Arc<Run>], hasher: &'a Hasher, hash: u64) -> Result<Self> {
-        let cursors =
-            runs.iter().map(|run| Cursor::new(run, hasher, hash)).collect::<Result<_>>()?;
-        let (key, holders, used, large_value) = Default::default();
-        Ok(Self { cursors, hash, key, holders, clearer: None, used, large_value })
+        let (key, holders, used, large_value, bytes_read) = Default::default();
+        let cursors = runs.iter().map(|run| Cursor::new(run, hasher, Rc::clone(&bytes_read), hash));
+        let cursors = cursors.collect::<Result<_>>()?;
+        Ok(Self { cursors, hash, key, holders, clearer: None, used, large_value, bytes_read })
     }
 
     pub(super) fn key(&self) -> Key<'_> {
@@ -175,9 +185,17 @@ impl<'a> Merge<'a> {
         self.clearer.is_some()
     }
 
-    /// How much of the runs' files it has passed.
+    /// How much of the runs it has read, which leaves out what it has skipped.
     pub(super) fn bytes_read(&self) -> u64 {
-        self.cursors.iter().map(|cursor| cursor.run.index.offset(cursor.ahead.start)).sum()
+        self.bytes_read.get()
+    }
+
+    /// How much of the runs lies ahead.
+    pub(super) fn bytes_left(&self) -> u64 {
+        self.cursors
+            .iter()
+            .map(|it| it.run.index.bytes_in(it.ahead.start..it.run.index.len()))
+            .sum()
     }
 
     /// Moves to the next key, and says whether there is one.
@@ -205,12 +223,13 @@ impl<'a> Merge<'a> {
         let waiting = self.holders.iter().copied().filter(|&at| self.cursors[at].at == At::Object);
         find_least(waiting, |at| &self.cursors[at].field, &mut self.used);
         let Some(newest) = self.used.first().map(|&at| &self.cursors[at]) else { return Ok(None) };
-        let (number, mut value) =
-            (newest.ahead.start - 1, newest.value.clone().map(|at| &newest.block[at]));
-        if newest.run.index.has_value_out_of_line(number) {
-            newest.run.read_value(number, OnMiss::Wait, &mut self.large_value)?;
-            value = Some(&self.large_value);
-        }
+        let number = newest.ahead.start - 1;
+        let value = if newest.run.index.has_value_out_of_line(number) {
+            self.bytes_read.update(|bytes| bytes + newest.run.index.bytes_in(number..number + 1));
+            Some(Value::Framed(newest.run.value_frame(number, &mut self.large_value)?))
+        } else {
+            newest.value.clone().map(|at| Value::Plain(&newest.block[at]))
+        };
         Ok(Some((Key { hash: self.hash, bytes: &self.key }, &newest.field, value)))
     }
 
@@ -227,7 +246,7 @@ impl<'a> Merge<'a> {
     }
 }
 
-pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<&'a [u8]>);
+pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<Value<'a>>);
 
 /// Puts all of `places` that have the least `rank` in `least`, in order. There are too few runs for a
 /// heap to be quicker.

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use crossbeam_channel::{Receiver, Sender};
 
 use super::Tree;
-use super::run::OnMiss;
+use super::pool::OnMiss;
 use crate::{Completion, Found, Lookup, Result};
 
 /// For the whole process. There are several so that one long lookup does not hold up all others.

@@ -1,173 +1,128 @@
-//! The LSM tree on a disk that crashes at every operation, and with each of its bytes flipped.
+//! The LSM tree on a disk that crashes, fails or fills up at every operation.
 
-use std::path::{Path, PathBuf};
-
-use abreast_engine::Error;
 use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
-use abreast_vfs::{Open, Vfs};
 
 use super::*;
 
-const DIR: &str = "/node/store";
 const COPY: &str = "/node/copy";
+/// They lie in two partitions, and some share a hash.
+const KEYS: [u8; 9] = [4, 5, 6, 7, 8, 36, 40, 48, 56];
 
-/// A few objects of two keys, so that there are few enough operations to crash at each.
+/// Most keys get a few objects, and one gets a value that fills more than an extent.
 fn small_checkpoint(rng: &mut StdRng) -> Vec<Change> {
-    let change = |key: OwnedKey, rng: &mut StdRng| {
-        let mut change = any_change(key, rng);
+    let change = |number: &u8| {
+        let mut change = any_change(key_numbered(*number), rng);
         change.objects.truncate(6);
+        let values = change.objects.iter_mut().filter_map(|(_, value)| value.as_mut());
+        values.for_each(|value| *value = prose(0, 100, rng));
+        if *number == 40 {
+            change.objects.push((vec![0xff], Some(noise(BLOCK, rng))));
+        }
         change
     };
-    [4, 40].map(|number| change(key_numbered(number), rng)).into()
-}
-
-/// A checkpoint's metadata, and its objects.
-type State = (Option<Vec<u8>>, Contents);
-
-fn state_of(engine: &dyn Engine) -> Result<State> {
-    Ok((engine.metadata()?, try_contents(&*engine.snapshot(), ALL_HASHES)?))
+    in_order(KEYS.iter().map(change))
 }
 
 #[derive(Clone)]
 struct Model {
     /// What the store may hold.
     states: Vec<State>,
-    /// What the copy holds, once its export has returned.
+    /// What the copy holds, once it is complete.
     exported: Option<State>,
 }
 
-fn workload(seed: u64, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
+/// Spare extents are given back at once, or only when the disk is short of room.
+fn backend(seed: u64, vfs: &Arc<dyn Vfs>) -> Lsm {
+    let shrink_delay = [Duration::MAX, Duration::ZERO][seed as usize % 2];
+    Lsm::with_tuning(vfs.clone(), Tuning { shrink_delay, ..TINY })
+}
+
+/// Gives `engine` a checkpoint, and keeps `reference` and `model` in step.
+fn step(
+    [engine, reference]: [&dyn Engine; 2],
+    model: &mut Model,
+    (round, wipe): (u8, bool),
+    rng: &mut StdRng,
+) -> Result<()> {
+    let changes = small_checkpoint(rng);
+    ingest(reference, &changes, round, wipe, true)?;
+    let next = state_of(reference)?;
+    model.states.push(next.clone());
+    ingest(engine, &changes, round, wipe, true)?;
+    model.states = vec![next];
+    compact_all(engine, round % 3 == 2)
+}
+
+/// The export is held for a round, in which its runs are replaced, before it is copied.
+fn new_store(seed: u64, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
     let (rng, reference) = (&mut StdRng::seed_from_u64(seed), model_engine());
-    let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher())?;
-    for round in 0..8 {
-        let (changes, wipe) = (small_checkpoint(rng), round == 6);
-        ingest(&*reference, &changes, round, wipe, true)?;
-        let next = state_of(&*reference)?;
-        model.states.push(next.clone());
-        ingest(&*engine, &changes, round, wipe, true)?;
-        model.states = vec![next.clone()];
-        compact_all(&*engine, round % 3 == 2)?;
-        if round == 4 {
-            engine.export(COPY.as_ref())?;
-            model.exported = Some(next);
-        }
-    }
+    let engine = backend(seed, vfs).open(DIR.as_ref(), hasher())?;
+    let mut go_on = |rounds: Range<u8>, model: &mut Model| {
+        rounds.into_iter().try_for_each(|n| step([&*engine, &*reference], model, (n, n == 6), rng))
+    };
+    go_on(0..5, model)?;
+    assert!(has_dictionary(&*engine), "the workload is too small");
+    let (files, exported) = (engine.export()?, state_of(&*reference)?);
+    go_on(5..6, model)?;
+    copy(&files, &**vfs, COPY.as_ref())?;
+    model.exported = Some(exported);
+    drop(files);
+    Ok(go_on(6..8, model)?)
+}
+
+/// Its first runs are files of their own, which compactions replace.
+fn copied_store(seed: u64, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
+    let (rng, reference) = (&mut StdRng::seed_from_u64(seed), model_engine());
+    let source = backend(seed, &SimDisk::new(seed).vfs()).open(DIR.as_ref(), hasher())?;
+    step([&*source, &*reference], &mut model.clone(), (0, false), rng)?;
+    copy(&source.export()?, &**vfs, COPY.as_ref())?;
+    model.states.push(state_of(&*reference)?);
+    vfs.rename(COPY.as_ref(), DIR.as_ref())?;
+    let engine = backend(seed, vfs).open(DIR.as_ref(), hasher())?;
+    (1..4).try_for_each(|round| step([&*engine, &*reference], model, (round, false), rng))?;
     Ok(())
 }
 
 fn recover(vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcome {
-    let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher())?;
+    let engine = backend(0, vfs).open(DIR.as_ref(), hasher())?;
     let found = state_of(&*engine)?;
     assert!(model.states.contains(&found), "it holds checkpoint {:?}, or parts of it", found.0);
     model.states = vec![found];
-    let files = vfs.list(DIR.as_ref())?.into_iter().filter(|name| name.ends_with(".run"));
-    let sizes = files.map(|name| vfs.size(&Path::new(DIR).join(name)));
-    assert_eq!(
-        sizes.sum::<std::io::Result<u64>>()?,
-        engine.stats().disk_bytes,
-        "a file is left over"
-    );
+    assert_no_file_is_left_over(&*engine, vfs)?;
     if let Some(exported) = &model.exported {
-        assert!(
-            state_of(&*Lsm(vfs.clone()).open_read_only(COPY.as_ref(), hasher())?)? == *exported
-        );
+        assert!(state_of(&*backend(0, vfs).open_read_only(COPY.as_ref(), hasher())?)? == *exported);
     }
-    Ok(compact_all(&*engine, true)?)
+    compact_all(&*engine, true)?;
+    assert_no_file_is_left_over(&*engine, vfs)?;
+    let pool = vfs.read(POOL.as_ref())?;
+    let used = pool.chunks(BLOCK).filter(|extent| **extent != [0; BLOCK][..extent.len()]).count();
+    let owned: u64 = runs_of(&*engine).iter().map(|run| run.size.div_ceil(BLOCK as u64)).sum();
+    assert!(used as u64 <= owned, "an extent is left over");
+    Ok(())
 }
 
-#[test]
-fn a_crash_at_any_operation_leaves_a_whole_checkpoint() {
+fn assert_no_file_is_left_over(engine: &dyn Engine, vfs: &Arc<dyn Vfs>) -> Outcome {
+    let files = engine.export()?;
+    for name in vfs.list(DIR.as_ref())? {
+        let is_exported = files.iter().any(|file| file.name == name);
+        assert!(is_exported || ["pool", "manifest.new"].contains(&&*name), "{name} is left over");
+    }
+    Ok(())
+}
+
+fn crash(workload: fn(u64, &Arc<dyn Vfs>, &mut Model) -> Outcome) {
     let empty = Model { states: vec![State::default()], exported: None };
     for_each_seed(4, |seed| {
         crash_at_every_operation(seed, &empty, |vfs, model| workload(seed, vfs, model), recover)
     });
 }
 
-fn runs_in(vfs: &dyn Vfs) -> Vec<PathBuf> {
-    let names = vfs.list(DIR.as_ref()).unwrap().into_iter().filter(|name| name.ends_with(".run"));
-    names.map(|name| Path::new(DIR).join(name)).collect()
-}
-
-fn flip(vfs: &dyn Vfs, path: &Path, offset: u64, bits: u8) {
-    let (file, mut byte) = (vfs.open(path, Open::Write).unwrap(), [0]);
-    file.read_exact_at(&mut byte, offset).unwrap();
-    file.write_all_at(&[byte[0] ^ bits], offset).unwrap();
+#[test]
+fn a_crash_at_any_operation_leaves_a_whole_checkpoint() {
+    crash(new_store);
 }
 
 #[test]
-fn a_flipped_byte_anywhere_is_an_error_and_never_an_answer() {
-    flip_every_byte(false);
-    flip_every_byte(true);
-}
-
-/// With clears, each key's first run has blocks that nothing reads. Damage to those may go
-/// unnoticed, and the state must then be right.
-fn flip_every_byte(with_clears: bool) {
-    let (rng, vfs) = (&mut StdRng::seed_from_u64(1), SimDisk::new(1).vfs());
-    let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
-    let mut first_runs = Vec::new();
-    for round in 0..3 {
-        let mut changes = small_checkpoint(rng);
-        changes[0].objects = (0..200).map(|n| (vec![n], Some(vec![round; 9]))).collect();
-        changes[1].objects.push((vec![0xff, round], Some(vec![round; 20_000])));
-        changes.iter_mut().for_each(|change| change.clears = with_clears && round == 1);
-        ingest(&*engine, &changes, round, false, true).unwrap();
-        if round == 0 {
-            first_runs = runs_in(&*vfs);
-        }
-    }
-    let scan = Target::Members { from: None, direction: Direction::Backward, limit: 500 };
-    let targets = [scan, Target::Object(Bytes::new()), Target::Object([99][..].into())];
-    let lookups: Vec<_> = [4, 40]
-        .map(key_numbered)
-        .iter()
-        .flat_map(|key| targets.clone().map(|target| Lookup::new(borrowed(key), target)))
-        .collect();
-    let (right, state) = (answers(&engine, &lookups), state_of(&*engine).unwrap());
-    let is_damage = |error: Error| matches!(error, Error::Corrupt(_));
-
-    for path in vfs.list(DIR.as_ref()).unwrap().iter().map(|name| Path::new(DIR).join(name)) {
-        for offset in 0..vfs.size(&path).unwrap() {
-            let bits = rng.random_range(1..=u8::MAX);
-            flip(&*vfs, &path, offset, bits);
-            let read_all =
-                Lsm(vfs.clone()).open_read_only(DIR.as_ref(), hasher()).and_then(|engine| {
-                    for (lookup, right) in lookups.iter().zip(&right) {
-                        assert!(
-                            engine.read(lookup).map_or_else(is_damage, |found| found == *right)
-                        );
-                    }
-                    state_of(&*engine)
-                });
-            let is_right = read_all.map_or_else(is_damage, |found| {
-                with_clears && first_runs.contains(&path) && found == state
-            });
-            assert!(is_right, "byte {offset} of {path:?} went unnoticed");
-            flip(&*vfs, &path, offset, bits);
-        }
-    }
-}
-
-#[test]
-fn a_lost_file_is_damage() {
-    let vfs = SimDisk::new(1).vfs();
-    workload(1, &vfs, &mut Model { states: Vec::new(), exported: None }).unwrap();
-    for path in vfs.list(DIR.as_ref()).unwrap().iter().map(|name| Path::new(DIR).join(name)) {
-        vfs.rename(&path, "/node/aside".as_ref()).unwrap();
-        assert!(matches!(Lsm(vfs.clone()).open(DIR.as_ref(), hasher()), Err(Error::Corrupt(_))));
-        vfs.rename("/node/aside".as_ref(), &path).unwrap();
-    }
-}
-
-#[test]
-fn damage_that_a_compaction_meets_is_reported_as_damage() {
-    let vfs = SimDisk::new(1).vfs();
-    let engine = Lsm(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
-    for round in 0..10 {
-        let objects = vec![(vec![round], Some(vec![round]))];
-        let change = Change { key: key_numbered(4), clears: false, objects };
-        ingest(&*engine, &[change], round, false, true).unwrap();
-    }
-    flip(&*vfs, &runs_in(&*vfs)[0], 8, 1);
-    assert!(matches!(compact_all(&*engine, false), Err(Error::Corrupt(_))));
+fn a_crash_in_a_store_that_began_as_an_export_leaves_a_whole_checkpoint() {
+    crash(copied_store);
 }

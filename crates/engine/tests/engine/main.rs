@@ -1,20 +1,27 @@
 //! Every engine against the in-memory one, on random checkpoints, compactions, lookups, scans and restarts.
 
+mod damage;
 mod faults;
+mod files;
 mod space;
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use abreast_engine::{
-    ALL_HASHES, Backend, Bytes, Engine, Found, Hasher, InMemory, Key, Lookup, Lsm, Result,
-    Snapshot, Target, hashes_of,
+    ALL_HASHES, Backend, Bytes, Engine, Error, Found, Hasher, InMemory, Key, Lookup, Lsm, Result,
+    Snapshot, Target, Tuning, hashes_of,
 };
 use abreast_vfs::sim::SimDisk;
+use abreast_vfs::{BLOCK, Vfs};
 use abreast_view::Direction;
 use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
+
+use self::files::*;
 
 type OwnedKey = (u64, Vec<u8>);
 
@@ -27,6 +34,12 @@ struct Change {
 
 fn borrowed((hash, bytes): &OwnedKey) -> Key<'_> {
     Key { hash: *hash, bytes }
+}
+
+fn in_order(changes: impl IntoIterator<Item = Change>) -> Vec<Change> {
+    let mut changes = Vec::from_iter(changes);
+    changes.sort_by(|a, b| borrowed(&a.key).cmp(&borrowed(&b.key)));
+    changes
 }
 
 const KEY_COUNT: u8 = 60;
@@ -153,6 +166,13 @@ fn contents(snapshot: &dyn Snapshot, hashes: Range<u64>) -> Contents {
     try_contents(snapshot, hashes).unwrap()
 }
 
+/// A checkpoint's metadata, and its objects.
+type State = (Option<Vec<u8>>, Contents);
+
+fn state_of(engine: &dyn Engine) -> Result<State> {
+    Ok((engine.metadata()?, try_contents(&*engine.snapshot(), ALL_HASHES)?))
+}
+
 fn first_answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
     let (sender, receiver) = std::sync::mpsc::channel();
     let done = move |_, found| sender.send(found).unwrap();
@@ -174,7 +194,7 @@ fn answers(engine: &Arc<dyn Engine>, lookups: &[Lookup]) -> Vec<Found> {
 
 fn compare(backend: &dyn Backend, seed: u64) {
     let (rng, folder) = (&mut StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
-    let (dir, copy) = (folder.path().join("engine"), folder.path().join("copy"));
+    let (dir, other) = (folder.path().join("engine"), folder.path().join("copy"));
     let model = model_engine();
     let mut engine = backend.open(&dir, hasher()).unwrap();
     for round in 0..40 {
@@ -205,8 +225,8 @@ fn compare(backend: &dyn Backend, seed: u64) {
         let slice = |engine: &dyn Engine| contents(&*engine.snapshot(), a.min(b)..a.max(b));
         assert!(slice(&*engine) == slice(&*model), "a scan with seed {seed}");
     }
-    engine.export(&copy).unwrap();
-    let copy = backend.open_read_only(&copy, hasher()).unwrap();
+    copy(&engine.export().unwrap(), &*abreast_vfs::real(), &other).unwrap();
+    let copy = backend.open_read_only(&other, hasher()).unwrap();
     assert!(contents(&*copy.snapshot(), ALL_HASHES) == contents(&*model.snapshot(), ALL_HASHES));
 }
 
@@ -221,5 +241,5 @@ fn compare_with_many_seeds(backend: &dyn Backend) {
 
 #[test]
 fn the_lsm_tree_matches_the_model() {
-    compare_with_many_seeds(&Lsm(abreast_vfs::real()));
+    compare_with_many_seeds(&Lsm::new(abreast_vfs::real()));
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::*;
 
 fn open() -> Arc<dyn Engine> {
-    Lsm(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(xxh3_64)).unwrap()
+    Lsm::new(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(xxh3_64)).unwrap()
 }
 
 /// Gives each key a header of 100 random bytes, or deletes it.
@@ -68,7 +68,7 @@ fn collection(members: Range<u32>, clears: bool) -> Change {
 
 /// Its one key lies in the partition whose tiers are the widest.
 fn open_for_one_key() -> Arc<dyn Engine> {
-    Lsm(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(|_| u64::MAX - 1)).unwrap()
+    Lsm::new(SimDisk::new(1).vfs()).open("/store".as_ref(), Arc::new(|_| u64::MAX - 1)).unwrap()
 }
 
 #[test]

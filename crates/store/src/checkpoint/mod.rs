@@ -275,7 +275,7 @@ fn verify(store: &Shared, snapshot: &dyn Snapshot, mark: Mark) {
     }
 }
 
-/// Reads all of the [exported](crate::Store::export) checkpoint in `dir`, and changes nothing.
+/// Reads all of the copy of an [export](crate::Store::export) in `dir`, and changes nothing.
 /// Returns its end, and the digest that [`Event::Verified`] would give there.
 pub fn inspect(
     backend: &dyn Backend,
@@ -293,7 +293,7 @@ pub fn end_of(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<
 }
 
 /// Digests every object, for as long as `go_on` allows.
-fn digest_all(
+pub(crate) fn digest_all(
     snapshot: &dyn Snapshot,
     secret: &HashSecret,
     go_on: &(impl Fn() -> Result<(), Error> + Sync),

@@ -14,10 +14,11 @@ pub(crate) mod lock;
 pub(crate) mod memory;
 pub(crate) mod pages;
 pub(crate) mod pair;
-pub(crate) mod prefetch;
 pub(crate) mod prefix;
 pub(crate) mod rows;
 pub(crate) mod shard;
 pub(crate) mod trail;
 pub(crate) mod tree;
 pub(crate) mod upcoming;
+
+pub(crate) use abreast_view::prefetch;

@@ -1,5 +1,7 @@
 //! The bytes of a simulated file, as readers see them and as a power loss would leave them.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -16,6 +18,8 @@ pub(super) struct Contents {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Edit>,
+    /// The numbers of the blocks that take no room: those that were punched, or that a write skipped.
+    holes: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -29,7 +33,42 @@ impl Contents {
         &self.visible
     }
 
+    /// The room that it takes on the disk.
+    pub(super) fn allocated_bytes(&self) -> usize {
+        self.visible.len() - BLOCK * self.holes.range(..self.visible.len() / BLOCK).count()
+    }
+
+    /// How much of a write to `range` succeeds, if the disk has `free` bytes.
+    pub(super) fn writable(&self, range: Range<usize>, mut free: usize) -> usize {
+        for block in range.start / BLOCK..range.end.div_ceil(BLOCK) {
+            let (start, end) = (block * BLOCK, range.end.min((block + 1) * BLOCK));
+            let allocated_to =
+                if self.holes.contains(&block) { start } else { self.visible.len().max(start) };
+            if end > allocated_to + free {
+                return (allocated_to + free).saturating_sub(range.start);
+            }
+            free -= end.saturating_sub(allocated_to);
+        }
+        range.len()
+    }
+
+    pub(super) fn punch_hole(&mut self, range: Range<usize>) {
+        let (offset, end) = (range.start, range.end.min(self.visible.len()));
+        if offset < end {
+            self.edit(Edit::Write { offset, bytes: vec![0; end - offset].into() });
+            self.holes.extend(offset / BLOCK..end / BLOCK);
+        }
+    }
+
     pub(super) fn edit(&mut self, edit: Edit) {
+        let filled = match &edit {
+            Edit::Write { offset, bytes } => {
+                self.holes.extend(self.visible.len().div_ceil(BLOCK)..offset / BLOCK);
+                offset / BLOCK..(offset + bytes.len()).div_ceil(BLOCK)
+            }
+            Edit::Resize(size) => size / BLOCK..usize::MAX,
+        };
+        self.holes.retain(|block| !filled.contains(block));
         edit.apply(Arc::make_mut(&mut self.visible));
         self.unsynced.push(edit);
     }

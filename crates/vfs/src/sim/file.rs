@@ -33,11 +33,6 @@ impl SimFile {
         assert!(self.how != Open::Direct || is_aligned, "direct I/O must be aligned");
     }
 
-    /// How large the file can become.
-    fn room(&self, state: &State) -> u64 {
-        state.size(self.inode) + state.free_bytes()
-    }
-
     fn edit(&self, state: &mut State, edit: Edit) {
         assert_ne!(self.how, Open::Read, "{} is open for reading only", self.path.display());
         state.contents(self.inode).0.edit(edit);
@@ -46,7 +41,7 @@ impl SimFile {
     fn resize(&self, new_size: impl FnOnce(u64) -> u64) -> io::Result<()> {
         let mut state = self.disk.begin(Access::Change, "resize", &self.path)?;
         let size = new_size(state.size(self.inode));
-        if size > self.room(&state) {
+        if size > state.size(self.inode) + state.free_bytes() {
             return Err(ErrorKind::StorageFull.into());
         }
         self.edit(&mut state, Edit::Resize(size as usize));
@@ -79,7 +74,8 @@ impl File for SimFile {
             Err(_) if state.has_crashed => 0,
             Err(_) => bytes.len() / 2,
         };
-        let written = attempted.min(self.room(&state).saturating_sub(offset) as usize);
+        let (range, free) = (offset as usize..offset as usize + attempted, state.free_bytes());
+        let written = state.contents(self.inode).0.writable(range, free as usize);
         if written > 0 {
             let edit = Edit::Write { offset: offset as usize, bytes: bytes[..written].into() };
             self.edit(&mut state, edit);
@@ -98,6 +94,12 @@ impl File for SimFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.resize(|present| present.max(size))
+    }
+
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        let mut state = self.disk.begin(Access::Change, "punch", &self.path)?;
+        state.contents(self.inode).0.punch_hole(offset as usize..(offset + len) as usize);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

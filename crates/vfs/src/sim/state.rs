@@ -92,7 +92,8 @@ impl State {
     }
 
     pub(super) fn free_bytes(&self) -> u64 {
-        let used = self.names.reachable().into_iter().map(|inode| self.size(inode)).sum();
+        let files = self.names.reachable().into_iter().filter_map(|inode| self.files.get(&inode));
+        let used = files.map(|contents| contents.allocated_bytes() as u64).sum();
         self.capacity.saturating_sub(used)
     }
 

@@ -7,15 +7,17 @@ const MOST_BYTES: usize = 1024;
 /// What memory is wanted for. A line that was fetched for reading has to be fetched again to be
 /// written, if another core has read or written it lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Intent {
+pub enum Intent {
+    /// It will only be read.
     Read,
+    /// It will be changed.
     Write,
 }
 
 impl Intent {
     /// Starts loading `value` into the cache.
     #[inline]
-    pub(crate) fn prefetch<T: ?Sized>(self, value: &T) {
+    pub fn prefetch<T: ?Sized>(self, value: &T) {
         match self {
             Self::Read => prefetch(value),
             Self::Write => {
@@ -27,13 +29,13 @@ impl Intent {
 
 /// Starts loading `value` into the cache, to be read.
 #[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), size_of_val(value)).for_each(hint::read);
 }
 
 /// Starts loading some bytes, and taking them from other cores' caches.
 #[inline]
-pub(crate) fn prefetch_for_writing<T>(start: *const T, bytes: usize) {
+pub fn prefetch_for_writing<T>(start: *const T, bytes: usize) {
     lines(start.cast(), bytes).for_each(hint::write);
 }
 

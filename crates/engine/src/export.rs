@@ -1,0 +1,50 @@
+//! A checkpoint as files that can be copied elsewhere, for a transfer or an archive.
+
+use std::fmt;
+
+use crate::Result;
+
+type Reader = dyn Fn(&mut [u8], u64) -> Result<()> + Send + Sync;
+
+/// One file of an [export](crate::Engine::export). It need not exist on the disk as a file. The
+/// engine keeps its bytes until it is dropped, even if the engine is closed first.
+pub struct ExportedFile {
+    /// What a copy must be called. It is a plain name, with no folder.
+    pub name: String,
+    /// In bytes.
+    pub size: u64,
+    /// Whether a file of this name has the same bytes in every later export from this engine.
+    pub is_immutable: bool,
+    read: Box<Reader>,
+}
+
+impl ExportedFile {
+    pub(crate) fn immutable(
+        name: String,
+        size: u64,
+        read: impl Fn(&mut [u8], u64) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { name, size, is_immutable: true, read: Box::new(read) }
+    }
+
+    pub(crate) fn mutable(name: &str, bytes: Vec<u8>) -> Self {
+        let size = bytes.len() as u64;
+        let read = move |buffer: &mut [u8], offset: u64| {
+            buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
+            Ok(())
+        };
+        Self { name: name.to_owned(), size, is_immutable: false, read: Box::new(read) }
+    }
+
+    /// Up to `most_bytes` from `offset` on, and none at the end. It waits for the disk.
+    pub fn read(&self, offset: u64, most_bytes: u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size.saturating_sub(offset).min(most_bytes) as usize];
+        (self.read)(&mut bytes, offset.min(self.size)).map(|()| bytes)
+    }
+}
+
+impl fmt::Debug for ExportedFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ExportedFile").field("name", &self.name).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,140 @@
+//! How much a compaction would free, worked out in memory from a sample of each run.
+//!
+//! A writer picks about two hundred bytes of its run at random, and notes the entry that each belongs
+//! to. So an entry is sampled in proportion to the disk that it takes, and a huge value is never
+//! overlooked among small ones. The other runs' filters then tell what a merge does to each:
+//!
+//! ```text
+//!          sampled entry      its fate
+//! run 0    a, deleted         only run 1 has an older a, so merging runs 0 to 1 drops it
+//! run 1    a = 5              run 0 hides it, so merging runs 0 to 1 drops it
+//! run 1    b = 7              nothing hides it, so it stays
+//! ```
+//!
+//! The estimate is a function of the present runs alone. So checkpoints keep no count of what they
+//! overwrite, and no error builds up over merges and restarts. It is right to a few percent of each
+//! run, and exact once all of a run is deleted.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::filter::Item;
+use super::run::{Run, candidates};
+
+/// A sample is halved when it reaches this size.
+const MOST_SAMPLES: usize = 256;
+/// Until then it has one entry for this many stored bytes.
+const FIRST_STRIDE: u64 = 512;
+
+/// What the filters have to be asked about one entry of a run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Probe {
+    Object { item: Item, is_member: bool, is_tombstone: bool },
+    Clear { key_hash: u64 },
+}
+
+impl Probe {
+    /// Whether one of the `newer` runs probably overwrites or deletes the entry.
+    fn is_hidden_by(self, newer: &[Arc<Run>]) -> bool {
+        let holds = |item| candidates(newer, item).next().is_some();
+        let clears = |key_hash| {
+            candidates(newer, Item::clear(key_hash)).any(|at| newer[at].about.has_clears)
+        };
+        match self {
+            Self::Object { item, is_member, .. } => {
+                holds(item) || is_member && clears(item.key_hash)
+            }
+            Self::Clear { key_hash } => clears(key_hash),
+        }
+    }
+
+    /// If the entry is a deletion: what older runs would have to hold for it to be needed.
+    fn victim(self) -> Option<Item> {
+        match self {
+            Self::Object { item, is_tombstone, .. } => is_tombstone.then_some(item),
+            Self::Clear { key_hash } => Some(Item::members(key_hash)),
+        }
+    }
+
+    /// For an entry of `runs[at]`: how far back a merge must reach to drop it, if any merge can.
+    fn dropped_at(self, runs: &[Arc<Run>], at: usize) -> Option<usize> {
+        if self.is_hidden_by(&runs[..at]) {
+            return Some(at);
+        }
+        let oldest_victim = candidates(&runs[at + 1..], self.victim()?).last();
+        Some(oldest_victim.map_or(at, |older| at + 1 + older))
+    }
+}
+
+/// For each of a partition's `runs`: the bytes that go if it is merged with all the newer ones, and
+/// that would not go without it.
+pub(super) fn estimate(runs: &[Arc<Run>]) -> Vec<u64> {
+    let mut garbage = vec![0; runs.len()];
+    for (at, run) in runs.iter().enumerate() {
+        let weight = run.about.size.div_ceil(run.sample.len() as u64);
+        for depth in run.sample.iter().filter_map(|probe| probe.dropped_at(runs, at)) {
+            garbage[depth] += weight;
+        }
+    }
+    garbage
+}
+
+/// Stratified sampling of a stream whose length is not known: it takes the entry at one random byte
+/// of each *stride*, and doubles the stride whenever it has too many.
+pub(super) struct Sampler {
+    seed: u64,
+    stride: u64,
+    sample: Vec<Probe>,
+    /// The stored bytes of the blocks so far.
+    bytes: u64,
+    /// The entries of the block that is being filled, each with where it ends in the block.
+    entries: Vec<(usize, Probe)>,
+}
+
+impl Sampler {
+    pub(super) fn new(seed: u64) -> Self {
+        Self { seed, stride: FIRST_STRIDE, sample: Vec::new(), bytes: 0, entries: Vec::new() }
+    }
+
+    #[inline]
+    pub(super) fn add_entry(&mut self, end: usize, probe: Probe) {
+        self.entries.push((end, probe));
+    }
+
+    /// The entries since the last call have become a block that takes `stored_bytes`.
+    pub(super) fn end_block(&mut self, stored_bytes: u64) {
+        let plain_bytes = self.entries.last().expect("a block has an entry").0 as u64;
+        while let Some(offset) =
+            Some(self.next_offset() - self.bytes).filter(|offset| *offset < stored_bytes)
+        {
+            let place = (offset * plain_bytes / stored_bytes) as usize;
+            self.sample.push(self.entries[self.entries.partition_point(|it| it.0 <= place)].1);
+            if self.sample.len() == MOST_SAMPLES {
+                let one_of_pair = |pair| self.sample[2 * pair + self.random(pair) as usize % 2];
+                self.sample = (0..MOST_SAMPLES / 2).map(one_of_pair).collect();
+                self.stride *= 2;
+            }
+        }
+        self.bytes += stored_bytes;
+        self.entries.clear();
+    }
+
+    /// The first is the run's first byte, so that no sample is empty.
+    fn next_offset(&self) -> u64 {
+        match self.sample.len() {
+            0 => 0,
+            count => count as u64 * self.stride + self.random(count) % self.stride,
+        }
+    }
+
+    fn random(&self, number: usize) -> u64 {
+        xxh3_64_with_seed(&number.to_le_bytes(), self.seed ^ self.stride)
+    }
+
+    pub(super) fn finish(mut self) -> Vec<Probe> {
+        self.sample.shrink_to_fit();
+        self.sample
+    }
+}

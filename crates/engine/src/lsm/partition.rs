@@ -1,0 +1,24 @@
+//! One version of a partition: the runs that it had at some moment. It never changes.
+
+use std::sync::{Arc, OnceLock};
+
+use super::garbage;
+use super::run::Run;
+
+#[derive(Default)]
+pub(super) struct Partition {
+    /// Newest first.
+    pub(super) runs: Vec<Arc<Run>>,
+    garbage: OnceLock<Vec<u64>>,
+}
+
+impl Partition {
+    pub(super) fn new(runs: impl IntoIterator<Item = Arc<Run>>) -> Arc<Self> {
+        Arc::new(Self { runs: runs.into_iter().collect(), garbage: OnceLock::new() })
+    }
+
+    /// See [`garbage::estimate`]. The first call may take milliseconds.
+    pub(super) fn garbage(&self) -> &[u64] {
+        self.garbage.get_or_init(|| garbage::estimate(&self.runs))
+    }
+}

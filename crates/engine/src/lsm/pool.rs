@@ -1,0 +1,342 @@
+//! The extent pool: one file that holds all the runs, and whose space is used again.
+//!
+//! An LSM tree usually writes a file for each run and deletes it after a compaction. But freeing
+//! blocks can stop a whole disk for seconds, the log's syncs included, and writing over them does
+//! not. So the pool is divided into *extents* of one size, and a [run's file](RunFile) is a list of them:
+//!
+//! ```text
+//! extent     0      1      2      3      4      5      6
+//!          run a  run b  spare  run a  hole   run a  run b        run a = [0, 3, 5]
+//! ```
+//!
+//! An extent that no run has is in one of three states:
+//!
+//! - *Spare*: it still has its disk space. Writers take these first, so a store of a steady or
+//!   growing size gives nothing back to the file system.
+//! - A *hole*: its space has been given back, which happens once much has stayed spare.
+//! - *Stale*: it may hold data from before a wipe, so it must become a hole before it is used again.
+//!   After a start every free extent counts as stale, since nothing records its history.
+//!
+//! An extent is free once its `RunFile` is dropped. Whatever may still need a run holds that: a
+//! reader, an export, and the tree itself on behalf of the manifest on disk. The old blocks in a
+//! reused extent are intact, so each block's checksum covers its run and its place.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use abreast_vfs::{BLOCK, File, Open, Vfs};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Error, Result};
+
+pub(super) const FILE: &str = "pool";
+/// The pool keeps one spare extent for every so many that are in use.
+const USED_FOR_EACH_SPARE: usize = 4;
+/// The most that one call gives back, unless the disk is short of room.
+const SHRINK_STEP_BYTES: u64 = 8 << 20;
+
+/// The number of an extent in the pool.
+pub(super) type Extent = u32;
+
+/// Joins consecutive extents, and keeps their order.
+pub(super) fn ranges_of(extents: &[Extent]) -> impl Iterator<Item = Range<Extent>> {
+    extents.chunk_by(|a, b| a + 1 == *b).map(|chunk| chunk[0]..chunk[0] + chunk.len() as Extent)
+}
+
+pub(super) struct Pool {
+    vfs: Arc<dyn Vfs>,
+    dir: PathBuf,
+    /// An export has none.
+    file: Option<Box<dyn File>>,
+    extent_bytes: u64,
+    free: Mutex<FreeSpace>,
+    /// What has been dropped and is not yet in `free`. A run's last reader may be a client's thread,
+    /// which must not wait for that lock: it is held while the file is cut.
+    dropped: Mutex<Vec<Place>>,
+    /// Held during a sync.
+    has_sync_failed: Mutex<bool>,
+}
+
+/// Every extent below `end` is in one of these sets, or has an owner.
+#[derive(Default)]
+struct FreeSpace {
+    end: Extent,
+    spare: BTreeSet<Extent>,
+    holes: BTreeSet<Extent>,
+    stale: BTreeSet<Extent>,
+    /// How many wipes there have been since the start.
+    wipes: u64,
+    /// Since when it has had more spare extents than it needs.
+    surplus_since: Option<Instant>,
+    /// Runs' own files that are to be deleted.
+    obsolete: Vec<(PathBuf, Box<dyn File>)>,
+}
+
+/// Where a run's bytes lie.
+enum Place {
+    /// With the number of wipes before the run was begun.
+    Extents { list: Vec<Extent>, wipes: u64 },
+    /// A run that was copied from another store stays a file of its own until it is compacted.
+    OwnFile(PathBuf, Box<dyn File>),
+}
+
+impl Pool {
+    /// `how` says whether a missing file is created. All of it is stale until runs [claim](Self::claim) it.
+    pub(super) fn open(
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        extent_bytes: u64,
+        how: Open,
+    ) -> Result<Arc<Self>> {
+        assert!(extent_bytes.is_multiple_of(BLOCK as u64), "no two runs share a disk block");
+        let file = open_if_there(&**vfs, &dir.join(FILE), how)?;
+        let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
+        let end = size.div_ceil(extent_bytes) as Extent;
+        Ok(Arc::new(Self {
+            vfs: Arc::clone(vfs),
+            dir: dir.to_owned(),
+            file,
+            extent_bytes,
+            free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
+            dropped: Mutex::default(),
+            has_sync_failed: false.into(),
+        }))
+    }
+
+    /// The file of a run that the manifest places in `ranges`.
+    pub(super) fn claim(self: &Arc<Self>, ranges: &[Range<Extent>]) -> Result<RunFile> {
+        let list: Vec<_> = ranges.iter().cloned().flatten().collect();
+        let mut free = self.free.lock();
+        if !list.iter().all(|extent| free.stale.remove(extent)) {
+            return Err(Error::corrupt("its pool is missing or too short"));
+        }
+        Ok(self.wrap(Place::Extents { list, wipes: free.wipes }))
+    }
+
+    /// The file of a run that lies beside the pool, under `name`.
+    pub(super) fn claim_own_file(self: &Arc<Self>, name: &str, size: u64) -> Result<RunFile> {
+        let path = self.dir.join(name);
+        match open_if_there(&*self.vfs, &path, Open::Read)? {
+            Some(file) if file.size()? == size => Ok(self.wrap(Place::OwnFile(path, file))),
+            _ => Err(Error::corrupt(format!("{name} is missing or has the wrong size"))),
+        }
+    }
+
+    /// An empty file for a new run.
+    pub(super) fn create(self: &Arc<Self>) -> RunFile {
+        self.wrap(Place::Extents { list: Vec::new(), wipes: self.free.lock().wipes })
+    }
+
+    fn wrap(self: &Arc<Self>, place: Place) -> RunFile {
+        RunFile { pool: Arc::clone(self), place }
+    }
+
+    pub(super) fn extent_bytes(&self) -> u64 {
+        self.extent_bytes
+    }
+
+    fn file(&self) -> &dyn File {
+        self.file.as_deref().expect("only a pool that has a file has extents, or is written")
+    }
+
+    fn free(&self) -> MutexGuard<'_, FreeSpace> {
+        let mut free = self.free.lock();
+        let dropped = std::mem::take(&mut *self.dropped.lock());
+        for place in dropped {
+            match place {
+                Place::Extents { list, wipes } if wipes == free.wipes => free.spare.extend(list),
+                Place::Extents { list, .. } => free.stale.extend(list),
+                Place::OwnFile(path, file) => free.obsolete.push((path, file)),
+            }
+        }
+        free
+    }
+
+    /// Makes all the runs that have been written durable. A sync that fails may have dropped any
+    /// writer's data, and the next might not say so. So after one failure, every sync fails.
+    pub(super) fn sync(&self) -> Result<()> {
+        let mut has_failed = self.has_sync_failed.lock();
+        if std::mem::replace(&mut *has_failed, true) {
+            return Err(Error::Io(io::Error::other("an earlier sync failed")));
+        }
+        // Not `Error::NoSpace`, whatever the cause, since trying again cannot help.
+        self.file().sync().map_err(Error::Io)?;
+        *has_failed = false;
+        Ok(())
+    }
+
+    /// Makes every extent stale: the spare ones now, and the others when they become free.
+    pub(super) fn note_wipe(&self) {
+        let FreeSpace { spare, stale, wipes, .. } = &mut *self.free();
+        stale.append(spare);
+        *wipes += 1;
+    }
+
+    /// Gives back to the file system a little of what is stale or has been surplus for `delay`. If
+    /// the disk `is_short` of room, it gives back all that is free.
+    pub(super) fn shrink(&self, delay: Duration, is_short: bool) -> Result<()> {
+        let obsolete = std::mem::take(&mut self.free().obsolete);
+        obsolete.into_iter().try_for_each(|(path, _file)| self.vfs.remove_file(&path))?;
+
+        // The log and other programs cannot use spare extents, so those dwindle as the disk fills.
+        let affordable = self.vfs.free_bytes(&self.dir)? / 2 / self.extent_bytes;
+        let step = SHRINK_STEP_BYTES.div_ceil(self.extent_bytes) as usize;
+        let (most_spare, step) =
+            if is_short { (0, usize::MAX) } else { (affordable as usize, step) };
+        let unwanted = self.free().take_unwanted(most_spare, delay, step);
+        if unwanted.is_empty() {
+            return Ok(());
+        }
+        let punched = ranges_of(&unwanted).try_for_each(|range| {
+            let len = range.len() as u64 * self.extent_bytes;
+            self.file().punch_hole(u64::from(range.start) * self.extent_bytes, len)
+        });
+        let mut free = self.free();
+        if punched.is_err() {
+            free.stale.extend(unwanted);
+            return Ok(punched?);
+        }
+        free.holes.extend(unwanted);
+        self.cut_trailing_holes(&mut free)
+    }
+
+    fn cut_trailing_holes(&self, free: &mut FreeSpace) -> Result<()> {
+        while free.end > 0 && free.holes.remove(&(free.end - 1)) {
+            free.end -= 1;
+        }
+        let size = u64::from(free.end) * self.extent_bytes;
+        if size < self.file().size()? {
+            self.file().set_len(size)?;
+        }
+        Ok(())
+    }
+}
+
+impl FreeSpace {
+    /// The lowest are taken first, which keeps runs in few pieces and lets the file's end come free.
+    fn allocate(&mut self, may_reuse: bool) -> Extent {
+        let spare = if may_reuse { self.spare.pop_first() } else { None };
+        spare.or_else(|| self.holes.pop_first()).unwrap_or_else(|| {
+            self.end += 1;
+            self.end - 1
+        })
+    }
+
+    /// Removes up to `count` extents that should become holes, and returns them in order.
+    fn take_unwanted(&mut self, most_spare: usize, delay: Duration, count: usize) -> Vec<Extent> {
+        let used = self.end as usize - self.spare.len() - self.holes.len() - self.stale.len();
+        let needed = used / USED_FOR_EACH_SPARE;
+        let since = self.surplus_since.take().unwrap_or_else(Instant::now);
+        self.surplus_since = (self.spare.len() > needed).then_some(since);
+        let kept = if since.elapsed() >= delay { most_spare.min(needed) } else { most_spare };
+        let next = || {
+            let surplus = || if self.spare.len() > kept { self.spare.pop_last() } else { None };
+            self.stale.pop_last().or_else(surplus)
+        };
+        let mut unwanted: Vec<_> = std::iter::from_fn(next).take(count).collect();
+        unwanted.sort_unstable();
+        unwanted
+    }
+}
+
+fn open_if_there(vfs: &dyn Vfs, path: &Path, how: Open) -> Result<Option<Box<dyn File>>> {
+    match vfs.open(path, how) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => Ok(Some(opened?).inspect(|file| file.expect_random_reads())),
+    }
+}
+
+/// What a read does if its bytes are not in the page cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OnMiss {
+    Wait,
+    GiveUp,
+    /// Has the disk start on them, and gives up.
+    Prefetch,
+}
+
+/// The bytes of one run. Dropping it frees them.
+pub(super) struct RunFile {
+    pool: Arc<Pool>,
+    place: Place,
+}
+
+impl RunFile {
+    /// Where it lies in the pool. A run that has a file of its own has no extents.
+    pub(super) fn extents(&self) -> &[Extent] {
+        match &self.place {
+            Place::Extents { list, .. } => list,
+            Place::OwnFile(..) => &[],
+        }
+    }
+
+    /// The file and the place in it of the byte at `offset`, and how many of the `len` bytes from
+    /// there lie together.
+    #[inline]
+    fn locate(&self, offset: u64, len: usize) -> (&dyn File, u64, usize) {
+        let list = match &self.place {
+            Place::Extents { list, .. } => list,
+            Place::OwnFile(_, file) => return (&**file, offset, len),
+        };
+        let size = self.pool.extent_bytes;
+        let (first, within) = ((offset / size) as usize, offset % size);
+        let touched = &list[first..first + (within + len as u64).div_ceil(size) as usize];
+        let range = ranges_of(touched).next().expect("a read or a write is not empty");
+        let together = (range.len() as u64 * size - within).min(len as u64);
+        (self.pool.file(), u64::from(range.start) * size + within, together as usize)
+    }
+
+    /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
+    pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
+        let (mut done, mut is_whole) = (0, true);
+        while done < buffer.len() {
+            let (file, place, len) = self.locate(offset + done as u64, buffer.len() - done);
+            let piece = &mut buffer[done..done + len];
+            let was_read = match on_miss {
+                OnMiss::Wait => file.read_exact_at(piece, place).map(|()| true),
+                OnMiss::GiveUp | OnMiss::Prefetch => file.try_read_exact_at(piece, place),
+            };
+            let was_read = was_read.map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => Error::corrupt("a file ends too soon"),
+                _ => error.into(),
+            })?;
+            if !was_read && on_miss == OnMiss::Prefetch {
+                file.prefetch(place, len as u64);
+            }
+            (done, is_whole) = (done + len, is_whole && was_read);
+        }
+        Ok(is_whole)
+    }
+
+    /// Writes `bytes` to further extents, so only the last call may leave one partly filled. The rest
+    /// of a spare extent keeps its old data, so the runs of a wipe pass false for `may_reuse`.
+    pub(super) fn append(&mut self, bytes: &[u8], may_reuse: bool) -> Result<()> {
+        assert!(bytes.len().is_multiple_of(BLOCK), "or the kernel would first read the old block");
+        let Place::Extents { list, .. } = &mut self.place else {
+            unreachable!("new runs are written to the pool")
+        };
+        let (size, mut free) = (self.pool.extent_bytes, self.pool.free());
+        let start = list.len() as u64 * size;
+        list.extend((0..(bytes.len() as u64).div_ceil(size)).map(|_| free.allocate(may_reuse)));
+        drop(free);
+        let mut done = 0;
+        while done < bytes.len() {
+            let (file, place, len) = self.locate(start + done as u64, bytes.len() - done);
+            file.write_all_at(&bytes[done..done + len], place)?;
+            file.start_writeback(place, len as u64);
+            done += len;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for RunFile {
+    fn drop(&mut self) {
+        let nothing = Place::Extents { list: Vec::new(), wipes: 0 };
+        self.pool.dropped.lock().push(std::mem::replace(&mut self.place, nothing));
+    }
+}

@@ -1,0 +1,67 @@
+//! Scans of the tree as it was at one moment, for digests and for `SCAN`.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use super::PARTITIONS;
+use super::merge::Merge;
+use super::partition::Partition;
+use super::writer::Value;
+use crate::{Hasher, KeyVisitor, ObjectVisitor, Result, Snapshot, hashes_of};
+
+pub(super) struct TreeSnapshot<'a> {
+    pub(super) partitions: Vec<Arc<Partition>>,
+    pub(super) hasher: &'a Hasher,
+}
+
+impl TreeSnapshot<'_> {
+    /// Gives `visit` a merge that stands at each key in `hashes`, until it breaks.
+    fn each_key(
+        &self,
+        hashes: Range<u64>,
+        mut visit: impl FnMut(&mut Merge<'_>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        for (number, partition) in self.partitions.iter().enumerate() {
+            let own = hashes_of(number, PARTITIONS);
+            let wanted = own.start.max(hashes.start)..own.end.min(hashes.end);
+            if wanted.is_empty() {
+                continue;
+            }
+            let mut merge = Merge::new(&partition.runs, self.hasher, wanted.start)?;
+            while merge.next_key()? && merge.key().hash < wanted.end {
+                if visit(&mut merge)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot for TreeSnapshot<'_> {
+    fn scan(&self, hashes: Range<u64>, visit: &mut ObjectVisitor<'_>) -> Result<()> {
+        let mut decoded = Vec::new();
+        self.each_key(hashes, |merge| {
+            while let Some((key, field, value)) = merge.next_object()? {
+                let value = match value {
+                    None => continue,
+                    Some(Value::Plain(value)) => value,
+                    Some(Value::Framed(frame)) => {
+                        frame.decode(None, &mut decoded)?;
+                        &decoded
+                    }
+                };
+                if visit(key, field, value).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    fn keys(&self, hashes: Range<u64>, visit: &mut KeyVisitor<'_>) -> Result<()> {
+        self.each_key(hashes, |merge| {
+            Ok(if merge.has_header() { visit(merge.key()) } else { ControlFlow::Continue(()) })
+        })
+    }
+}

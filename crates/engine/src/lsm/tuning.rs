@@ -1,0 +1,37 @@
+//! The tree's thresholds. Nodes use the defaults. Tests shrink them, so that a few objects make
+//! runs of many blocks and extents, several dictionaries, and scans that stop early.
+
+use std::time::Duration;
+
+/// The thresholds of an [LSM tree](super::Lsm). A store may be opened with other ones than it was
+/// written with.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The unit in which a new store's runs take space, a multiple of 4 KiB. A run wastes half of
+    /// one, and in a fragmented pool each is a write of its own.
+    pub extent_bytes: u64,
+    /// A block ends once it has this much. A lookup decodes all of it, and a smaller block would
+    /// spend more on its checksum and its fence.
+    pub block_bytes: usize,
+    /// A value of this size or more is stored out of line.
+    pub large_value_bytes: usize,
+    /// How much a dictionary is trained on. Three times the default made blocks 1% smaller.
+    pub training_bytes: usize,
+    /// A scan of members ends after this many blocks, besides the first of each run.
+    pub scan_blocks: usize,
+    /// How long the pool has more spare extents than it needs before it gives any back.
+    pub shrink_delay: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            extent_bytes: 128 << 10,
+            block_bytes: 1 << 10,
+            large_value_bytes: 16 << 10,
+            training_bytes: 512 << 10,
+            scan_blocks: 64,
+            shrink_delay: Duration::from_secs(10),
+        }
+    }
+}

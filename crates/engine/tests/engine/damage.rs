@@ -1,0 +1,212 @@
+//! The LSM tree with each of its bytes flipped, and with files that are lost, cut short or mixed up.
+
+use abreast_vfs::Open;
+
+use super::*;
+
+const COPY: &str = "/node/copy";
+
+fn is_damage(error: Error) -> bool {
+    matches!(error, Error::Corrupt(_))
+}
+
+fn flip(vfs: &dyn Vfs, path: &Path, offset: u64, bits: u8) {
+    let (file, mut byte) = (vfs.open(path, Open::Write).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ bits], offset).unwrap();
+}
+
+/// A closed store and a copy of its export. They have merged runs, a dictionary, values out of line
+/// and tombstones, and the pool has spare extents.
+struct Specimen {
+    vfs: Arc<dyn Vfs>,
+    state: State,
+    answers: Vec<(Lookup, Found)>,
+    disk_bytes: u64,
+    /// The runs that a later one clears. They have blocks that nothing reads.
+    cleared_runs: Vec<String>,
+}
+
+impl Specimen {
+    fn new(with_clears: bool) -> Self {
+        let (rng, vfs) = (&mut StdRng::seed_from_u64(1), SimDisk::new(1).vfs());
+        let engine = Lsm::with_tuning(vfs.clone(), TINY).open(DIR.as_ref(), hasher()).unwrap();
+        let mut cleared_runs = Vec::new();
+        for round in 0..6 {
+            let member = |n: u8| (vec![n], (n % 50 != round).then(|| prose(0, 24, rng)));
+            let small = (0..200).map(member).collect();
+            let mut large = vec![(Vec::new(), Some(vec![round]))];
+            large.push((vec![0xff, round], Some(vec![round; 20_000])));
+            let clears = with_clears && round == 4;
+            if clears {
+                cleared_runs.extend(runs_of(&*engine).into_iter().map(|run| run.name));
+            }
+            let change = |(number, objects)| Change { key: key_numbered(number), clears, objects };
+            let changes = in_order([(5, small), (40, large)].map(change));
+            ingest(&*engine, &changes, round, false, true).unwrap();
+            if round < 4 {
+                compact_all(&*engine, true).unwrap();
+            }
+        }
+        assert!(has_dictionary(&*engine));
+        assert_eq!(runs_of(&*engine).len(), 6);
+        copy(&engine.export().unwrap(), &*vfs, COPY.as_ref()).unwrap();
+
+        let scan = Target::Members { from: None, direction: Direction::Backward, limit: 500 };
+        let targets = [scan, Target::Object(Bytes::new()), Target::Object([99][..].into())];
+        let lookups_of = |key| targets.clone().map(|target| Lookup::new(borrowed(&key), target));
+        let lookups: Vec<_> = [5, 40].map(key_numbered).into_iter().flat_map(lookups_of).collect();
+        let answers = lookups.iter().cloned().zip(answers(&engine, &lookups)).collect();
+        let (state, disk_bytes) = (state_of(&*engine).unwrap(), engine.stats().disk_bytes);
+        Self { vfs, state, answers, disk_bytes, cleared_runs }
+    }
+
+    /// Reads all of the store in `dir`, and says whether that met damage. No answer may be wrong.
+    fn is_damaged(&self, dir: &str) -> bool {
+        let backend = Lsm::with_tuning(self.vfs.clone(), TINY);
+        let state = backend.open_read_only(dir.as_ref(), hasher()).and_then(|engine| {
+            for (lookup, right) in &self.answers {
+                assert!(engine.read(lookup).map_or_else(is_damage, |found| found == *right));
+            }
+            state_of(&*engine)
+        });
+        let is_damaged = state.is_err();
+        assert!(state.map_or_else(is_damage, |found| found == self.state));
+        is_damaged
+    }
+
+    /// Flips each byte of a file in turn, and counts those that are noticed.
+    fn noticed_bytes(&self, dir: &str, path: &Path) -> u64 {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let is_noticed = |offset: &u64| {
+            let bits = rng.random_range(1..=u8::MAX);
+            flip(&*self.vfs, path, *offset, bits);
+            let is_damaged = self.is_damaged(dir);
+            flip(&*self.vfs, path, *offset, bits);
+            is_damaged
+        };
+        (0..self.vfs.size(path).unwrap()).filter(is_noticed).count() as u64
+    }
+
+    /// Only bytes that no run owns may go unnoticed, and those of runs that have been cleared.
+    fn flip_every_byte(&self) {
+        assert!(!self.is_damaged(DIR) && !self.is_damaged(COPY));
+        let mut unread_bytes = 0;
+        for path in paths_in(&*self.vfs, COPY) {
+            let unnoticed = self.vfs.size(&path).unwrap() - self.noticed_bytes(COPY, &path);
+            let is_cleared = self.cleared_runs.iter().any(|name| path.ends_with(name));
+            assert!(unnoticed == 0 || is_cleared, "{unnoticed} bytes of {path:?} went unnoticed");
+            unread_bytes += unnoticed;
+        }
+        let manifest = Path::new(DIR).join("manifest");
+        assert_eq!(paths_in(&*self.vfs, DIR), [&manifest, Path::new(POOL)]);
+        assert_eq!(self.noticed_bytes(DIR, &manifest), self.vfs.size(&manifest).unwrap());
+        assert_eq!(self.noticed_bytes(DIR, POOL.as_ref()), self.disk_bytes - unread_bytes);
+    }
+
+    /// The files of the store and of its copy, each with its folder.
+    fn files(&self) -> Vec<(&'static str, PathBuf)> {
+        let files_in = |dir| paths_in(&*self.vfs, dir).into_iter().map(move |path| (dir, path));
+        let files: Vec<_> = [DIR, COPY].into_iter().flat_map(files_in).collect();
+        assert_eq!(files.len(), 2 + 7);
+        files
+    }
+}
+
+#[test]
+fn a_flipped_byte_anywhere_is_an_error_and_never_an_answer() {
+    Specimen::new(false).flip_every_byte();
+}
+
+#[test]
+fn a_flipped_byte_beneath_a_clear_is_an_error_or_changes_nothing() {
+    Specimen::new(true).flip_every_byte();
+}
+
+#[test]
+fn a_lost_file_is_damage() {
+    for (dir, path) in Specimen::new(false).files() {
+        let Specimen { vfs, .. } = Specimen::new(false);
+        vfs.remove_file(&path).unwrap();
+        let backend = Lsm::new(vfs);
+        assert!(backend.open_read_only(dir.as_ref(), hasher()).is_err_and(is_damage), "{path:?}");
+        // The first try must not turn it into an empty store.
+        for _ in 0..2 {
+            assert!(backend.open(dir.as_ref(), hasher()).is_err_and(is_damage), "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_short_is_damage() {
+    let specimen = Specimen::new(false);
+    for (dir, path) in specimen.files() {
+        let (whole, file) = (specimen.vfs.read(&path), specimen.vfs.open(&path, Open::Write));
+        let (whole, file) = (whole.unwrap(), file.unwrap());
+        // The pool's last extent is padded with zeros, and a run may end with a few of its own.
+        let end = whole.iter().rposition(|byte| *byte != 0).unwrap();
+        for size in (0..=end).rev().step_by(61).chain([0]) {
+            file.set_len(size as u64).unwrap();
+            assert!(specimen.is_damaged(dir), "{path:?} with {size} bytes");
+        }
+        file.write_all_at(&whole, 0).unwrap();
+    }
+}
+
+/// A store with one collection, whose members each take one block of the same size.
+fn write_uniform_blocks(engine: &dyn Engine, byte: u8) {
+    let objects = (1..=100).map(|field| (vec![field], Some(vec![byte; 500]))).collect();
+    let change = Change { key: key_numbered(4), clears: false, objects };
+    ingest(engine, &[change], byte, false, true).unwrap();
+}
+
+fn open_without_dictionary(vfs: &Arc<dyn Vfs>) -> Arc<dyn Engine> {
+    let tuning = Tuning { training_bytes: usize::MAX, ..TINY };
+    Lsm::with_tuning(vfs.clone(), tuning).open(DIR.as_ref(), hasher()).unwrap()
+}
+
+fn read_member(engine: &dyn Engine, field: u8) -> Result<Found> {
+    engine.read(&Lookup::new(borrowed(&key_numbered(4)), Target::Object([field][..].into())))
+}
+
+/// A disk can put a write in the wrong place.
+#[test]
+fn an_intact_block_in_the_place_of_another_is_damage() {
+    let vfs = SimDisk::new(1).vfs();
+    let engine = open_without_dictionary(&vfs);
+    write_uniform_blocks(&*engine, 7);
+    let (bytes, pool) = (vfs.read(POOL.as_ref()).unwrap(), vfs.open(POOL.as_ref(), Open::Write));
+    let mut value_ends = (500..bytes.len()).filter(|end| bytes[end - 500..*end] == [7; 500]);
+    let block_bytes = value_ends.next().unwrap();
+    assert_eq!(value_ends.next_back(), Some(100 * block_bytes));
+    pool.unwrap().write_all_at(&bytes[block_bytes..2 * block_bytes], 0).unwrap();
+    assert!(read_member(&*engine, 1).is_err_and(is_damage));
+    assert!(read_member(&*engine, 2).is_ok());
+}
+
+/// A disk can lose a write, and a reused extent then has an older run's blocks at the same offsets.
+#[test]
+fn an_intact_block_of_an_extents_last_run_is_damage() {
+    let vfs = SimDisk::new(1).vfs();
+    let engine = open_without_dictionary(&vfs);
+    write_uniform_blocks(&*engine, 7);
+    let old = vfs.read(POOL.as_ref()).unwrap();
+    write_uniform_blocks(&*engine, 8);
+    let pool = vfs.open(POOL.as_ref(), Open::Write).unwrap();
+    pool.write_all_at(&old[..BLOCK], old.len() as u64).unwrap();
+    assert!(read_member(&*engine, 1).is_err_and(is_damage));
+    assert_eq!(read_member(&*engine, 99).unwrap(), Found::Object(Some(vec![8; 500])));
+}
+
+#[test]
+fn damage_that_a_compaction_meets_is_reported_as_damage() {
+    let vfs = SimDisk::new(1).vfs();
+    let engine = Lsm::new(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
+    for round in 0..10 {
+        let objects = vec![(vec![round], Some(vec![round]))];
+        let change = Change { key: key_numbered(4), clears: false, objects };
+        ingest(&*engine, &[change], round, false, true).unwrap();
+    }
+    flip(&*vfs, POOL.as_ref(), 8, 1);
+    assert!(compact_all(&*engine, false).is_err_and(is_damage));
+}
