@@ -29,7 +29,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
-use arc_swap::ArcSwapOption;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Error, Result};
@@ -133,7 +132,7 @@ impl Pool {
     }
 
     fn wrap(self: &Arc<Self>, place: Place) -> RunFile {
-        RunFile { pool: Arc::clone(self), place, cached: ArcSwapOption::empty() }
+        RunFile { pool: Arc::clone(self), place }
     }
 
     pub(super) fn extent_bytes(&self) -> u64 {
@@ -264,8 +263,6 @@ pub(super) enum OnMiss {
 pub(super) struct RunFile {
     pool: Arc<Pool>,
     place: Place,
-    /// All of its bytes, while the [cache](super::cache) has them.
-    pub(super) cached: ArcSwapOption<Vec<u8>>,
 }
 
 impl RunFile {
@@ -295,10 +292,6 @@ impl RunFile {
 
     /// Fills `buffer` from `offset` on. Returns false instead if it gave up.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64, on_miss: OnMiss) -> Result<bool> {
-        if let Some(cached) = &*self.cached.load() {
-            buffer.copy_from_slice(&cached[offset as usize..][..buffer.len()]);
-            return Ok(true);
-        }
         let (mut done, mut is_whole) = (0, true);
         while done < buffer.len() {
             let (file, place, len) = self.locate(offset + done as u64, buffer.len() - done);
