@@ -196,7 +196,7 @@ impl Engine for MapEngine {
         std::thread::spawn(move || done(lookups, found));
     }
 
-    fn snapshot(&self) -> Box<dyn Snapshot + '_> {
+    fn snapshot_of(&self, _: Range<u64>) -> Box<dyn Snapshot + '_> {
         Box::new(MapSnapshot { backend: &self.backend, state: self.state() })
     }
 

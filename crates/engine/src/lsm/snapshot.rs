@@ -3,18 +3,30 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use super::PARTITIONS;
 use super::merge::Merge;
 use super::partition::Partition;
 use super::writer::Value;
+use super::{PARTITIONS, Tree};
 use crate::{Hasher, KeyVisitor, ObjectVisitor, Result, Snapshot, hashes_of};
 
 pub(super) struct TreeSnapshot<'a> {
-    pub(super) partitions: Vec<Arc<Partition>>,
-    pub(super) hasher: &'a Hasher,
+    /// Those that it covers.
+    partitions: [Option<Arc<Partition>>; PARTITIONS],
+    hasher: &'a Hasher,
 }
 
-impl TreeSnapshot<'_> {
+/// The part of `hashes` that lies in a partition.
+fn within(partition: usize, hashes: &Range<u64>) -> Option<Range<u64>> {
+    let own = hashes_of(partition, PARTITIONS);
+    Some(own.start.max(hashes.start)..own.end.min(hashes.end)).filter(|part| !part.is_empty())
+}
+
+impl<'a> TreeSnapshot<'a> {
+    pub(super) fn new(tree: &'a Tree, hashes: Range<u64>) -> Self {
+        let hold = |number| within(number, &hashes).map(|_| tree.partitions[number].load_full());
+        Self { partitions: std::array::from_fn(hold), hasher: &tree.hasher }
+    }
+
     /// Gives `visit` a merge that stands at each key in `hashes`, until it breaks.
     fn each_key(
         &self,
@@ -22,11 +34,8 @@ impl TreeSnapshot<'_> {
         mut visit: impl FnMut(&mut Merge<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         for (number, partition) in self.partitions.iter().enumerate() {
-            let own = hashes_of(number, PARTITIONS);
-            let wanted = own.start.max(hashes.start)..own.end.min(hashes.end);
-            if wanted.is_empty() {
-                continue;
-            }
+            let Some(wanted) = within(number, &hashes) else { continue };
+            let partition = partition.as_ref().expect("only what it covers is read");
             let mut merge = Merge::new(&partition.runs, self.hasher, wanted.start)?;
             while merge.next_key()? && merge.key().hash < wanted.end {
                 if visit(&mut merge)?.is_break() {
