@@ -197,7 +197,7 @@ fn print_report(Report { cluster, store }: &Report) {
     if cluster.members.iter().any(|member| member.store != StoreHealth::Sound) {
         cluster.members.iter().for_each(|member| println!("{}", origin(member)));
     }
-    cluster.throttled.iter().for_each(|why| println!("Refusing some writes: {why}"));
+    cluster.throttled.iter().for_each(|why| println!("Holding writes back: {why}"));
     cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
 }
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
 use abreast_replication::{
-    CommandError, Envelope, Input, LogId, Name, Output, Status, StoreHealth, StreamId, Time, Timing,
+    CommandError, Envelope, Input, LogId, Name, Output, Report, Status, StoreHealth, StreamId,
+    Time, Timing,
 };
 use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
+use crate::admission::Backup;
 use crate::coordination::Call;
 use crate::failovers::Failovers;
 use crate::leadership::Leadership;
@@ -301,18 +303,25 @@ impl Driver {
         if self.leadership.as_ref().is_some_and(|l| clock::now() > l.sealed_at + MAX_UNSEALED) {
             self.seal();
         }
+        self.leadership.iter_mut().for_each(|leadership| leadership.update_admission(clock::now()));
     }
 
     fn review(&mut self) {
         let status = self.machine.status();
         self.failovers.observe(&status);
-        let backups = status.members.iter().filter(|m| m.reachable && m.name != status.name);
-        let replaying = backups
-            .filter_map(|member| member.report)
-            .filter(|report| report.store == StoreHealth::Sound && !report.rebuilding);
-        let replayed: Option<Position> = replaying.map(|report| report.readable).max();
+        let others = status.members.iter().filter(|m| m.reachable && m.name != status.name);
+        let backups: Vec<_> = others
+            .filter_map(|member| Some((member.name, member.report?)))
+            .filter(|(_, report)| report.store == StoreHealth::Sound && !report.rebuilding)
+            .map(|(name, Report { readable, lag, .. })| Backup {
+                name,
+                readable,
+                lag,
+                store_pressure: self.peers.remarks(name).store_pressure,
+            })
+            .collect();
         if let Some(leadership) = self.leadership.as_mut().filter(|l| l.service.is_some()) {
-            leadership.review(clock::now(), self.store.readable().position, replayed);
+            leadership.review(clock::now(), self.store.readable().position, &backups);
         }
     }
 }

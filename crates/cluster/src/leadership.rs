@@ -7,6 +7,7 @@ use std::time::Duration;
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
 use abreast_replication::Time;
 
+use crate::admission::{Admission, Backup, Cause, MAX_UNCOMMITTED_BYTES};
 use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while some key is about to expire.
@@ -16,10 +17,6 @@ const MAX_PACE: Duration = Duration::from_millis(4);
 /// The rate, in records a second, that earns the whole [`MAX_PACE`]. Lower rates wait in proportion,
 /// so a light load waits less than a sync takes anyway.
 const FULL_PACE_RATE: f64 = 500_000.0;
-/// More than the largest batch, so that one large record is no overload.
-const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
-/// Writes are refused while every backup's replay is further behind, so that a takeover stays quick.
-const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
 /// The longest between checkpoints while a disk is nearly full. Deletions free no room before one.
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -45,9 +42,11 @@ pub(crate) struct Leadership {
     unchecked_since: Time,
     unchecked_bytes: u64,
     pace: Duration,
-    /// The committed position at each review, back to the last that is [`MAX_REPLAY_LAG`] old.
-    reviews: VecDeque<(Time, Position)>,
-    replay_is_behind: bool,
+    /// When the last review was, and the committed position then.
+    reviewed: Option<(Time, Position)>,
+    admission: Admission,
+    /// What it decided at the last tick.
+    is_admitting: bool,
 }
 
 impl Leadership {
@@ -80,8 +79,9 @@ impl Leadership {
             unchecked_since: clock::now(),
             unchecked_bytes: 0,
             pace: Duration::ZERO,
-            reviews: VecDeque::new(),
-            replay_is_behind: false,
+            reviewed: None,
+            admission: Admission::default(),
+            is_admitting: true,
         }
     }
 
@@ -199,19 +199,21 @@ impl Leadership {
         true
     }
 
-    /// Sets the pace, and slows down for replay. `replayed` is the best backup's position.
-    pub(crate) fn review(&mut self, now: Time, committed: Position, replayed: Option<Position>) {
-        if let Some((then, before)) = self.reviews.back().filter(|(then, _)| *then < now) {
-            let rate = (committed.0 - before.0) as f64 / (now - *then).as_secs_f64();
+    /// Sets the pace of sealing, and tells admission control how the backups are doing.
+    pub(crate) fn review(&mut self, now: Time, committed: Position, backups: &[Backup]) {
+        let last = self.reviewed.replace((now, committed));
+        if let Some((then, before)) = last.filter(|(then, _)| *then < now) {
+            let rate = (committed.0 - before.0) as f64 / (now - then).as_secs_f64();
             self.pace = MAX_PACE.mul_f64((rate / FULL_PACE_RATE).min(1.0));
         }
-        self.reviews.push_back((now, committed));
-        let is_old = |(then, _): &(Time, Position)| now - *then >= MAX_REPLAY_LAG;
-        while self.reviews.get(1).is_some_and(is_old) {
-            self.reviews.pop_front();
-        }
-        let oldest = &self.reviews[0];
-        self.replay_is_behind = is_old(oldest) && replayed.is_some_and(|best| best < oldest.1);
+        self.admission.review(now, committed, backups);
+    }
+
+    /// Opens or closes the gate for writes, until the next tick.
+    pub(crate) fn update_admission(&mut self, now: Time) {
+        let Some(service) = &self.service else { return };
+        self.is_admitting =
+            self.admission.tick(now, self.uncommitted_bytes, service.store.pressure());
         self.update_overload();
     }
 
@@ -220,26 +222,21 @@ impl Leadership {
         self.service.iter().for_each(|service| service.set_allowance(bytes));
     }
 
-    /// Why writes are being refused, if they are.
+    /// Why writes are being held back or refused, if they are.
     pub(crate) fn overload(&self) -> Option<&'static str> {
-        if self.service.as_ref().is_some_and(|service| service.is_full()) {
-            Some(
+        let service = self.service.as_ref()?;
+        if service.is_full() {
+            return Some(
                 "the primary's disk is nearly full, or every backup's is: delete data, or make room",
-            )
-        } else if self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
-            Some("the log's disks or the network are not keeping up: check them, or write less")
-        } else if self.replay_is_behind {
-            Some("every backup's replay is over a second behind: give them more replay threads")
-        } else if self.service.as_ref().is_some_and(|service| service.store.is_congested()) {
-            Some("checkpoints are not keeping up: give the primary more memory or a faster disk")
-        } else {
-            None
+            );
         }
+        let stall = || service.store.is_congested().then_some(Cause::OwnStore);
+        self.admission.cause().or_else(stall).map(Cause::advice)
     }
 
-    /// The service asks the store about congestion itself.
+    /// The bounds on memory cannot wait for a tick. The service asks the store about its own.
     fn update_overload(&self) {
-        let overloaded = self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES || self.replay_is_behind;
+        let overloaded = !self.is_admitting || self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES;
         self.service.iter().for_each(|service| service.set_overloaded(overloaded));
     }
 }

@@ -20,7 +20,7 @@
 //! | one for each call made | `peers`, `shipping`, `transfer::send` | sends messages, the log, checkpoints |
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
-//! | ticker | `driver`, `coordination` | time, and the coordinator; it never waits for a disk |
+//! | ticker | `driver`, `admission`, `coordination` | time, backpressure and the coordinator; it never waits for a disk |
 //! | chores | `chores` | measures the room on the disk, trims the log, and compares digests |
 //! | herald | `chores`, `slow_disk` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
@@ -30,6 +30,7 @@
 //! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
+mod admission;
 mod backup;
 mod callers;
 mod chores;

@@ -41,6 +41,7 @@ pub(crate) struct Remarks {
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
+    pub(crate) store_pressure: f64,
     pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
     pub(crate) snag: Option<Snag>,

@@ -1,5 +1,7 @@
 //! The cluster as one node sees it, for people and for Sentinel's clients.
 
+use std::sync::Arc;
+
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
 use abreast_replication::{Member, Role, StoreHealth};
@@ -27,7 +29,7 @@ pub struct Status {
     pub failovers: Vec<Failover>,
     /// What is wrong and what to do about it, the gravest first.
     pub troubles: Vec<String>,
-    /// Why this node, as primary, is refusing writes for now.
+    /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
     /// The size of this node's log on disk.
     pub log_bytes: u64,
@@ -82,13 +84,15 @@ impl Remarks {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
         let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
+        let store = Arc::clone(&shared.driver.lock().store);
         Self {
             room,
             snag,
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
-            congested: shared.driver.lock().store.is_congested(),
+            congested: store.is_congested(),
+            store_pressure: store.pressure(),
         }
     }
 }

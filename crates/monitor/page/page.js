@@ -51,7 +51,7 @@ function show(report) {
   updatePrimary(report);
   const series = themed("--series").split(/\s+/);
   report.members.forEach((member, index) => (member.colour = series[index % series.length]));
-  const troubles = report.troubles.concat(report.throttled ? [`refusing some writes: ${report.throttled}`] : []);
+  const troubles = report.troubles.concat(report.throttled ? [`holding writes back: ${report.throttled}`] : []);
   document.title = `${troubles.length ? "Trouble · " : ""}${report.name} · Abreast`;
   const { store } = report;
   const usage = store ? ` · ${size(store.memory_bytes)} in memory · ${size(store.disk_bytes + report.log_bytes)} on disk` : "";

@@ -38,7 +38,7 @@ impl Scrape {
             |is: fn(&&MemberStatus) -> bool| status.members.iter().filter(is).count() as u64;
         out.flag("primary", "Whether this node takes writes", self.is_primary)?;
         out.flag("ready", "Whether this node serves reads", self.serves_reads)?;
-        out.flag("throttled", "Whether it refuses writes for now", status.throttled.is_some())?;
+        out.flag("throttled", "Whether it holds writes back", status.throttled.is_some())?;
         out.gauge("epoch", "Goes up with each election", status.epoch.0)?;
         out.gauge("members", "Members of the cluster", count(|_| true))?;
         out.gauge("members_reachable", "Members heard from lately", count(|m| m.reachable))?;

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use abreast_engine::{Backend, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
-use abreast_store::{Event, Options, Store};
+use abreast_store::{Event, Options, Pace, Store};
 use abreast_vfs::sim::SimDisk;
-use abreast_view::{HEADER, HashSecret};
+use abreast_view::{HEADER, HashSecret, Interrupted, View};
 use parking_lot::Mutex;
 
 const MEMORY: u64 = 48 << 20;
@@ -77,6 +77,37 @@ fn a_set_of_files_is_written_for_no_less_than_sixteen_mebibytes_of_log() {
         let sets = commits.load(Ordering::Relaxed) - 1;
         assert!(log_bytes / sets >= 16 * MEBIBYTE, "{sets} for {log_bytes} bytes");
         assert!(memory < MEMORY + (64 << 20), "{checkpoints} checkpoints took {memory} bytes");
+    }
+}
+
+/// Publishes `bytes` of log with nothing to install, so that its checkpoint takes no time.
+fn publish_padding(store: &Store, bytes: u64, point: Point) {
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"", field: HEADER, value: Some(&vec![0; bytes as usize]) });
+    store.publish(Batch::new([record.record()], end, point).header());
+}
+
+/// A checkpoint with time to spare would wait 5 s for each of these readers, and so for two minutes in all.
+#[test]
+fn a_checkpoint_gives_up_on_a_slow_reader_before_writers_are_held_back() {
+    let (dir, backend) = (tempfile::tempdir().unwrap(), InMemory::new(abreast_vfs::real()));
+    let options = Options::with_public_secret(256 << 20);
+    let store = Store::open_with(&backend, dir.path(), options, |_| {}).unwrap();
+    let started = Instant::now();
+    for _ in 0..24 {
+        let mut reader = store.snapshot(Pace::Patient);
+        publish_padding(&store, 0, Point::Checkpoint);
+        publish_padding(&store, store.checkpoint_bytes() * 3 / 2, Point::Checkpoint);
+        assert_eq!(store.pressure(), 0.0);
+        while reader.get(b"key", HEADER, &mut Vec::new()) != Err(Interrupted::SnapshotTooOld) {
+            assert!(started.elapsed() < Duration::from_secs(100), "checkpoints wait for readers");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        drop(reader);
+        while store.stats().checkpoints_due > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }
 

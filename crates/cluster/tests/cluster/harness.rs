@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     pub(crate) replay_gate: Arc<RwLock<()>>,
     /// A slow link that is opened while this is locked for writing stalls after its first mebibyte.
     pub(crate) link_gate: Arc<RwLock<()>>,
+    /// The microseconds that each node's replay sleeps before a write.
+    replay_delays: [Arc<AtomicU64>; 5],
     /// What each node takes its disk to have free.
     free_bytes: [Arc<AtomicU64>; 5],
     dir: TempDir,
@@ -130,6 +132,7 @@ impl Cluster {
             tuning,
             replay_gate: Arc::default(),
             link_gate,
+            replay_delays: Default::default(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             saved: 0,
             free_bytes: [(); 5].map(|()| Arc::new(PLENTY.into())),
@@ -159,7 +162,11 @@ impl Cluster {
 
     pub(crate) fn options(&self, index: usize) -> Options {
         let gate = Arc::clone(&self.replay_gate);
-        let before_write: Option<Hook> = Some(Arc::new(move |_| drop(gate.read())));
+        let delay = Arc::clone(&self.replay_delays[index]);
+        let before_write: Option<Hook> = Some(Arc::new(move |_| {
+            drop(gate.read());
+            std::thread::sleep(Duration::from_micros(delay.load(Ordering::Relaxed)));
+        }));
         Options {
             name: name(index),
             dir: self.dir(index),
@@ -175,6 +182,10 @@ impl Cluster {
             free_bytes: Some(Arc::clone(&self.free_bytes[index])),
             tuning: self.tuning,
         }
+    }
+
+    pub(crate) fn set_replay_delay(&self, index: usize, delay: Duration) {
+        self.replay_delays[index].store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub(crate) fn set_free_bytes(&self, index: usize, bytes: u64) {

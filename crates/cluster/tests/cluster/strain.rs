@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_cluster::{Timing, Tuning, Unavailable};
+use abreast_cluster::{Service, Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
 use abreast_store::Pace;
 use abreast_vfs::BLOCK;
@@ -34,6 +34,47 @@ fn writes_are_refused_while_no_backup_replays() {
     eventually(|| service.may_read().ok());
     drop(closed);
     cluster.write(100);
+    cluster.check();
+}
+
+/// Offers about a thousand writes a second, until `is_done` says so.
+fn offer_writes(service: &Service, mut is_done: impl FnMut() -> bool) {
+    let mut keys = 0_u32..;
+    eventually(|| {
+        for _ in (0..2).filter(|_| service.may_write().is_ok()) {
+            put(service, &keys.next().unwrap().to_be_bytes(), b"").unwrap();
+        }
+        is_done().then_some(())
+    });
+}
+
+#[test]
+fn the_primary_outruns_one_slow_backup_of_three_but_not_two() {
+    // Each of two threads then replays a quarter of what is offered.
+    const DELAY: Duration = Duration::from_millis(4);
+    let cluster = Cluster::start_with(unsuspecting(), None);
+    let (primary, service) = cluster.primary();
+    let slow: Vec<_> = cluster.running().filter(|index| *index != primary).take(2).collect();
+    let store = |index: usize| Arc::clone(&cluster.node(slow[index]).service().unwrap().store);
+    let queue = |index| {
+        service.store.readable().position.0.saturating_sub(store(index).readable().position.0)
+    };
+
+    slow.iter().for_each(|index| cluster.set_replay_delay(*index, DELAY));
+    let (began, mut longest) = (service.store.readable().position, 0);
+    let mut is_held_for_replay = false;
+    offer_writes(&service, || {
+        longest = longest.max(queue(0).min(queue(1)));
+        let why = cluster.node(primary).status().throttled;
+        is_held_for_replay |= why.is_some_and(|why| why.contains("replay"));
+        service.store.readable().position >= began + 3000
+    });
+    // At their best, the two replay 1,000 records in the 2 s after which they refuse reads.
+    assert!(is_held_for_replay && longest < 1000, "{longest} records behind");
+
+    cluster.set_replay_delay(slow[1], Duration::ZERO);
+    offer_writes(&service, || queue(0) > 1500);
+    cluster.set_replay_delay(slow[0], Duration::ZERO);
     cluster.check();
 }
 

@@ -16,6 +16,7 @@ pub(crate) mod compaction;
 pub(crate) mod digest;
 pub(crate) mod metadata;
 mod output;
+pub(crate) mod queue;
 mod scrub;
 pub(crate) mod thrift;
 
@@ -35,12 +36,14 @@ use crate::checkpoint::changes::{Changes, Span};
 use crate::checkpoint::digest::Digest;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::output::Output;
-use crate::checkpoint::thrift::{Thrift, WORTHWHILE_BYTES};
+use crate::checkpoint::queue::{NO_SLACK, URGENT, WORTHWHILE_BYTES};
+use crate::checkpoint::thrift::Thrift;
 use crate::key::{SHARDS, hasher, shards_of};
 use crate::mvcc::prefix::Prefix;
 use crate::{Backlog, Bucket, Error, Event, Shared};
 
-/// How long a read of an older prefix may hold up a checkpoint, before it has to start again.
+/// How long a checkpoint with time to spare waits for a read of an older prefix, which then has to
+/// start again.
 const READER_GRACE: Duration = Duration::from_secs(5);
 /// The pause before a step that found the disk full is tried again.
 const NO_SPACE_PAUSE: Duration = Duration::from_millis(250);
@@ -126,7 +129,7 @@ fn retry_if_full<T>(store: &Shared, attempt: impl Fn() -> Result<T, Error>) -> R
 /// to be digested, so nothing follows that one. The newest is left, since memory is rid of a set's
 /// deletions only by the next.
 fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Request> {
-    let enough = store.saved_bytes.load(Ordering::Relaxed) + WORTHWHILE_BYTES;
+    let enough = store.queue.saved() + WORTHWHILE_BYTES;
     let has_room =
         |last: &Request| last.point == Point::Checkpoint && last.published_bytes < enough;
     let next =
@@ -148,7 +151,8 @@ fn take(
         store.pause(Duration::from_millis(20))?;
     }
     let started = Instant::now();
-    while store.prefixes.any_before(mark.position) && started.elapsed() < READER_GRACE {
+    let has_time = || started.elapsed() < READER_GRACE && store.backlog() < NO_SLACK;
+    while store.prefixes.any_before(mark.position) && has_time() {
         store.pause(Duration::from_millis(1))?;
     }
     store.oldest_readable.store(mark.position.0, Ordering::SeqCst);
@@ -164,8 +168,7 @@ fn take(
         let last_wipe = shard.wiped_at(mark.position);
         shard.wipes.retain(|wipe| *wipe >= last_wipe);
     }
-    store.saved_bytes.store(last.published_bytes, Ordering::Relaxed);
-    store.checkpoints_due.fetch_sub(count, Ordering::Relaxed);
+    store.queue.note_saved(count, last.published_bytes);
     Ok(took)
 }
 
@@ -179,7 +182,6 @@ struct Set<'a> {
     end: Mark,
     /// The size of the log that they cover.
     log_bytes: u64,
-    shards_done: AtomicUsize,
     bucket: Mutex<Bucket>,
 }
 
@@ -187,23 +189,24 @@ impl<'a> Set<'a> {
     fn new(store: &'a Shared, group: &[Request]) -> Self {
         let (saved, last) = (store.checkpointed.lock().position, &group[group.len() - 1]);
         let (ends, end) = (group.iter().map(|it| it.prefix.end).collect(), last.prefix.end);
-        let log_bytes = last.published_bytes - store.saved_bytes.load(Ordering::Relaxed);
-        Self { store, saved, ends, end, log_bytes, shards_done: 0.into(), bucket: Mutex::default() }
+        let log_bytes = last.published_bytes - store.queue.saved();
+        Self { store, saved, ends, end, log_bytes, bucket: Mutex::default() }
     }
 
     /// Whether to go flat out, since writers will soon have to wait or a full digest already does.
     fn is_urgent(&self) -> bool {
-        self.store.is_piled_up() || self.store.is_verify_due()
+        self.store.backlog() >= URGENT || self.store.is_verify_due()
     }
 
-    /// Waits for the governor before another shard. All the log that is not saved is the backlog, and
-    /// it should be done a little sooner than one more checkpoint's worth arrives.
+    /// Waits for the governor before another shard. All the log that is not copied is the backlog, and
+    /// it should be done a little sooner than one more checkpoint's worth arrives. A small checkpoint is
+    /// no reason to hurry, and a late one goes only a third faster than the log, until it is urgent.
     fn wait_for_turn(&self) -> Result<(), Error> {
-        let step = self.log_bytes / SHARDS as u64;
-        let done = step * self.shards_done.fetch_add(1, Ordering::Relaxed) as u64;
-        let slack_bytes = self.log_bytes / self.ends.len() as u64 * 85 / 100;
+        let (step, bytes) = (self.log_bytes / SHARDS as u64, self.store.queue.uncopied_bytes());
+        self.store.queue.note_copied(step);
+        let slack_bytes = (self.store.checkpoint_bytes() * 85 / 100).max(bytes * 3 / 4);
         let backlog = Backlog {
-            bytes: self.store.unsaved_bytes().saturating_sub(done),
+            bytes,
             slack_bytes: if self.is_urgent() { 0 } else { slack_bytes },
             patience: PATIENCE,
             least_rate: LEAST_RATE,
@@ -213,7 +216,7 @@ impl<'a> Set<'a> {
 
     /// Writes what changed in all, and digests what changed in each.
     fn write(&self, ingest: &dyn Ingest, partitions: usize) -> Result<Vec<Digest>, Error> {
-        self.shards_done.store(0, Ordering::Relaxed);
+        self.store.queue.begin_copying();
         let next = AtomicUsize::new(0);
         let work = || -> Result<Vec<_>, Error> {
             let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));

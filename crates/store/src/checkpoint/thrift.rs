@@ -6,10 +6,9 @@
 
 use std::time::{Duration, Instant};
 
+use super::queue::WORTHWHILE_BYTES;
 use crate::{Error, Shared};
 
-/// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
-pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
 /// How long thrift lasts after checkpoints were last piled up.
 const LASTS: Duration = Duration::from_secs(10);
 /// The next set may wait this many times as long as the engine took over the last.

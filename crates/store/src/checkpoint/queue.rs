@@ -1,0 +1,162 @@
+//! The checkpoints that are due, and how far behind the store is with them.
+//!
+//! What is not checkpointed cannot be evicted, so the queue has a bound, at which replay and writers
+//! stop: a *write stall*. The store tries never to get there. Its *backlog* is the log that it has yet
+//! to copy, as a share of the most that it should let pile up. That falls with each shard that is
+//! copied, and not in a step when a checkpoint ends, so whatever it steers moves smoothly too.
+//!
+//! | backlog | what happens |
+//! | --- | --- |
+//! | 1/3 | nothing: one checkpoint is written while the next arrives |
+//! | [`NO_SLACK`] | a checkpoint no longer waits for slow readers |
+//! | [`URGENT`] | checkpoints go flat out |
+//! | [`PRESSED`] | the primary begins to admit fewer writes |
+//! | 1 | it admits none, and a write stall is one checkpoint away |
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+/// With this many bytes of log in it, a set of files is worth its syncs even on a slow disk.
+pub(crate) const WORTHWHILE_BYTES: u64 = 32 << 20;
+/// Small checkpoints may pile up until one such set has arrived while another is written.
+pub(crate) const SMALL_ROOM: u64 = 2 * WORTHWHILE_BYTES;
+/// With this many checkpoints due, the queue is full.
+const FULL_AT: usize = 4;
+/// Even the smallest pile up no further than this many, and one more for each mebibyte in them.
+const TINY_FULL_AT: usize = 16;
+
+pub(crate) const NO_SLACK: f64 = 0.45;
+pub(crate) const URGENT: f64 = 0.6;
+pub(crate) const PRESSED: f64 = 2.0 / 3.0;
+
+/// Places in the log count its bytes since the store was opened. They only grow, but for `copied`
+/// when a checkpoint starts again, and `saved <= copied <= requested <= published`.
+#[derive(Default)]
+pub(crate) struct Queue {
+    /// Checkpoints that are under way or waiting.
+    due: AtomicUsize,
+    /// What is readable.
+    published: AtomicU64,
+    /// The end of the last checkpoint that the log has asked for.
+    requested: AtomicU64,
+    /// What the engine has, and the share of the set under way that has been copied.
+    copied: AtomicU64,
+    /// What the engine has.
+    saved: AtomicU64,
+}
+
+impl Queue {
+    /// Adds a batch of `bytes`, and returns the place of its end.
+    pub(crate) fn publish(&self, bytes: u64) -> u64 {
+        self.published.fetch_add(bytes, Relaxed) + bytes
+    }
+
+    /// Adds a checkpoint that ends at `place`.
+    pub(crate) fn request(&self, place: u64) {
+        self.due.fetch_add(1, Relaxed);
+        self.requested.store(place, Relaxed);
+    }
+
+    /// Notes that the set under way begins, or begins again.
+    pub(crate) fn begin_copying(&self) {
+        self.copied.store(self.saved(), Relaxed);
+    }
+
+    pub(crate) fn note_copied(&self, bytes: u64) {
+        self.copied.fetch_add(bytes, Relaxed);
+    }
+
+    /// Removes `count` checkpoints, the last of which ends at `place`.
+    pub(crate) fn note_saved(&self, count: usize, place: u64) {
+        self.copied.store(place, Relaxed);
+        self.saved.store(place, Relaxed);
+        self.due.fetch_sub(count, Relaxed);
+    }
+
+    pub(crate) fn due(&self) -> usize {
+        self.due.load(Relaxed)
+    }
+
+    pub(crate) fn published(&self) -> u64 {
+        self.published.load(Relaxed)
+    }
+
+    pub(crate) fn saved(&self) -> u64 {
+        self.saved.load(Relaxed)
+    }
+
+    pub(crate) fn uncopied_bytes(&self) -> u64 {
+        self.published().saturating_sub(self.copied.load(Relaxed))
+    }
+
+    /// The backlog of a store that would put `usual_bytes` between checkpoints. The primary may put
+    /// more, and that is no backlog: stopping its writes would not make it go away.
+    pub(crate) fn backlog(&self, usual_bytes: u64) -> f64 {
+        let requested = self.requested.load(Relaxed);
+        let mean_bytes = requested.saturating_sub(self.saved()) / self.due().max(1) as u64;
+        let limit = (FULL_AT as u64 - 1) * usual_bytes.max(mean_bytes);
+        let not_yet_due = self.published().saturating_sub(requested).min(usual_bytes);
+        let uncopied = requested.saturating_sub(self.copied.load(Relaxed)) + not_yet_due;
+        uncopied as f64 / limit.max(WORTHWHILE_BYTES) as f64
+    }
+
+    /// Whether to stall. Small objects take more memory than log, so the caller has a say too.
+    #[inline]
+    pub(crate) fn is_full(
+        &self,
+        usual_bytes: impl FnOnce() -> u64,
+        is_out_of_memory: impl FnOnce() -> bool,
+    ) -> bool {
+        let due = self.due();
+        due >= FULL_AT && {
+            let unsaved = self.published().saturating_sub(self.saved());
+            due >= TINY_FULL_AT + (unsaved >> 20) as usize
+                || unsaved >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes())
+                || is_out_of_memory()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL: u64 = 300 << 20;
+
+    #[test]
+    fn the_backlog_is_level_while_checkpoints_keep_pace() {
+        let queue = Queue::default();
+        let mut end = queue.publish(USUAL);
+        for _ in 0..3 {
+            queue.request(end);
+            queue.begin_copying();
+            for _ in 0..10 {
+                assert_eq!(queue.backlog(USUAL), 1.0 / 3.0);
+                queue.note_copied(USUAL / 10);
+                queue.publish(USUAL / 10);
+            }
+            queue.note_saved(1, end);
+            end = queue.published();
+        }
+    }
+
+    #[test]
+    fn the_backlog_reaches_its_limit_before_the_queue_is_full() {
+        for (checkpoint_bytes, usual_bytes) in
+            [(USUAL, USUAL), (1 << 20, 1 << 20), (USUAL, 1 << 20)]
+        {
+            let queue = Queue::default();
+            while queue.backlog(usual_bytes) < 1.0 {
+                queue.request(queue.publish(checkpoint_bytes));
+            }
+            assert!(!queue.is_full(|| usual_bytes, || false));
+        }
+    }
+
+    #[test]
+    fn log_that_no_checkpoint_covers_yet_holds_nobody_back() {
+        let queue = Queue::default();
+        queue.publish(10 * USUAL);
+        assert!(queue.backlog(USUAL) < NO_SLACK);
+    }
+}
