@@ -13,8 +13,9 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::blocks::Arena;
 use crate::{Batch, BatchHeader};
 
-/// The lowest level of Zstandard that codes single bytes, which is most of the gain on text.
-const LEVEL: i32 = 1;
+/// On the photo workload, level 2 saves 3% over level 1 for an eighth more time. Level 3 would save
+/// another 1% for a quarter more.
+const LEVEL: i32 = 2;
 /// A smaller batch takes one block of the disk whatever is done to it.
 const MIN_SIZE: usize = 4 << 10;
 /// A fifth of a millisecond's work. Whole batches would come out a twentieth smaller.

@@ -234,7 +234,7 @@ impl Log {
     /// So what a deletion adds to it comes back after the next checkpoint.
     pub fn set_short_of_space(&self, is_short: bool) -> io::Result<()> {
         self.is_short_of_space.store(is_short, Ordering::Relaxed);
-        let take = || is_short.then(|| self.spares.lock().take())?;
+        let take = || is_short.then(|| self.spares.lock().take(Instant::now()))?;
         std::iter::from_fn(take).try_for_each(|spare| self.vfs.remove_file(&spare))
     }
 
@@ -269,7 +269,7 @@ impl Log {
         let spare = spare_path(&self.dir, segment.salt);
         self.vfs.rename(&path, &spare)?;
         self.vfs.sync_dir(&self.dir)?;
-        self.spares.lock().add(spare, Instant::now());
+        self.spares.lock().add(spare);
         Ok(())
     }
 }

@@ -203,7 +203,8 @@ impl Writer {
     fn create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
         let (vfs, dir) = (&*self.log.vfs, &self.log.dir);
         let salt = vfs.nonce();
-        let spare = self.log.spares.lock().take().unwrap_or_else(|| spare_path(dir, salt));
+        let spare =
+            self.log.spares.lock().take(Instant::now()).unwrap_or_else(|| spare_path(dir, salt));
         let file = BlockFile::open(vfs, &spare)?;
         let block = aligned(&mut self.buffer, BLOCK);
         SegmentHeader { version: VERSION, salt, start }.encode(block);
