@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::digests::{Coverage, Lineage};
+use crate::digests::{Coverage, Lineage, Verdict};
 use crate::{Error, clock, format};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
@@ -25,6 +25,7 @@ const STORE: &str = "store";
 const NEW_STORE: &str = "store.new";
 /// Inside the store, so that one rename replaces them all.
 const HEALTH: &str = "health.json";
+const VERDICT: &str = "verdict.json";
 const LINEAGE: &str = "lineage.json";
 const COVERAGE: &str = "scrub.json";
 /// Inside the store too. Damage was found in it while it was open.
@@ -186,6 +187,18 @@ impl Folder {
 
     pub(crate) fn set_health(&self, health: StoreHealth) -> io::Result<()> {
         write_json(&self.vfs, &self.store().join(HEALTH), &health)
+    }
+
+    /// The operator's verdict that has condemned the store, if one has.
+    pub(crate) fn verdict(&self) -> Result<Option<Verdict>, Error> {
+        let verdict = self.read_note::<Option<Verdict>>(VERDICT)?.flatten();
+        Ok(if self.health()? == StoreHealth::Wrong { verdict } else { None })
+    }
+
+    /// It comes before [`set_health`](Self::set_health), so that no crash leaves a condemned store
+    /// without its verdict.
+    pub(crate) fn set_verdict(&self, verdict: Option<&Verdict>) -> io::Result<()> {
+        write_json(&self.vfs, &self.store().join(VERDICT), &verdict)
     }
 
     /// Where the store came from. A store with no record of that begins a lineage of its own.

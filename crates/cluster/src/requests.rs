@@ -10,7 +10,7 @@ use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::digests::Bulletin;
+use crate::digests::{Bulletin, Verdict};
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
 use crate::{DigestCheck, RequestError, chores, clock, slow_disk};
@@ -28,8 +28,8 @@ pub(crate) enum Request {
     Command(Command),
     /// To the primary: mark a point at which all digest their whole state.
     Verify,
-    /// An operator's verdict on this node's store.
-    Judge(StoreHealth),
+    /// What an operator says of this node's store. Without a verdict, any primary may rebuild it.
+    Judge(StoreHealth, Option<Verdict>),
     /// Try out this node's disk. It is unfinished if the syncs take longer than this.
     ProbeDisk(Duration),
     /// To the primary: raise the log's clock offset by the cluster clock's lead.
@@ -137,15 +137,19 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             Ok(Some(driver.end.position))
         }),
         Request::ResetClock => reset_clock(shared).await,
-        Request::Judge(health) => {
+        Request::Judge(health, verdict) => {
             let shared = Arc::clone(shared);
             let judge = move || {
                 let _swapping = shared.swapping.lock();
                 shared.outlets.digests.lock().overrule();
-                chores::set_health(&shared, health).unwrap_or_else(|e| shared.fail(e.into()));
+                (shared.folder.set_verdict(verdict.as_ref()))
+                    .and_then(|()| chores::set_health(&shared, health))
+                    .map_err(|error| shared.fail(error.into()))
             };
-            let judged = tokio::task::spawn_blocking(judge).await;
-            judged.map(|()| None).map_err(|_| CommandError::Unfinished)
+            match tokio::task::spawn_blocking(judge).await {
+                Ok(Ok(())) => Ok(None),
+                _ => Err(CommandError::Unfinished),
+            }
         }
         Request::ProbeDisk(limit) => match slow_disk::probe(shared) {
             Ok(latency) if latency <= limit => Ok(None),
@@ -177,7 +181,7 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
     let leads = status.config.as_ref().is_some_and(|config| config.leader == Some(name));
     match (leads, another(StoreHealth::Sound), another(StoreHealth::Suspect)) {
         (false, Some(_), _) => {
-            ask(shared, name, Request::Judge(StoreHealth::Wrong)).await.map(drop)
+            ask(shared, name, Request::Judge(StoreHealth::Wrong, None)).await.map(drop)
         }
         (true, Some(_), _) => Err(CommandError::IsPrimary(name).into()),
         (true, None, Some((suspect, _))) => trust(shared, suspect).await.map(drop),
@@ -187,6 +191,7 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
 
 /// Settles a disagreement in favour of the store of `trusted`. The members on its side are cleared,
 /// and the others that can be reached are marked as wrong. Returns the names of those.
+/// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let status = shared.driver.lock().machine.status();
     status.members.iter().find(|m| m.name == trusted).ok_or(CommandError::NotMember(trusted))?;
@@ -210,13 +215,19 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         health == standing && !matches!(check, DigestCheck::Differs(_))
     };
     let (right, mut wrong): (Vec<_>, Vec<_>) = healths(&status.members).partition(is_on_its_side);
+    let verdict = {
+        let digests = shared.outlets.digests.lock();
+        let lineage = |name| Some(&digests.of(name, shared.name)?.lineage);
+        let lineages = right.iter().map(|&(name, _)| lineage(name).ok_or_else(|| unheard(name)));
+        Verdict::trusting(lineages.collect::<Result<Vec<_>, _>>()?)
+    };
     // The primary goes last, so that no other wrong store takes over from it.
     wrong.sort_by_key(|(name, _)| Some(*name) == status.primary);
     for (name, _) in &wrong {
-        ask(shared, *name, Request::Judge(StoreHealth::Wrong)).await?;
+        ask(shared, *name, Request::Judge(StoreHealth::Wrong, Some(verdict.clone()))).await?;
     }
     for (name, _) in right.into_iter().filter(|(_, health)| *health != StoreHealth::Sound) {
-        ask(shared, name, Request::Judge(StoreHealth::Sound)).await?;
+        ask(shared, name, Request::Judge(StoreHealth::Sound, None)).await?;
     }
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
 }

@@ -4,6 +4,8 @@ use abreast_log::Position;
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
+use super::verdict::VerdictId;
+
 /// Older ancestors are forgotten.
 const MAX_GENERATIONS: usize = 32;
 
@@ -12,25 +14,45 @@ const MAX_GENERATIONS: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage(Vec<Generation>);
 
+/// Random. A store keeps it across restarts, and a copy has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StoreId(u64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Generation {
-    /// Random.
-    id: u64,
+    id: StoreId,
     member: Name,
     /// The checkpoint that it began from.
     since: Position,
+    /// The verdict that condemned the store which it replaced, and admitted its source.
+    verdict: Option<VerdictId>,
 }
 
 impl Lineage {
     /// Of a store that is no other member's copy.
     pub(crate) fn root(member: Name) -> Self {
-        Self::default().copied_to(member, Position::ZERO)
+        Self::default().copied_to(member, Position::ZERO, None)
     }
 
     /// Of the copy that `member` takes of this store's checkpoint at `since`.
-    pub(crate) fn copied_to(&self, member: Name, since: Position) -> Self {
+    pub(crate) fn copied_to(
+        &self,
+        member: Name,
+        since: Position,
+        verdict: Option<VerdictId>,
+    ) -> Self {
         let ancestors = &self.0[self.0.len().saturating_sub(MAX_GENERATIONS - 1)..];
-        Self([ancestors, &[Generation { id: rand::random(), member, since }]].concat())
+        let copy = Generation { id: StoreId(rand::random()), member, since, verdict };
+        Self([ancestors, &[copy]].concat())
+    }
+
+    pub(super) fn store(&self) -> Option<StoreId> {
+        Some(self.0.last()?.id)
+    }
+
+    /// Whether this store, or an ancestor, replaced a store that `verdict` had condemned.
+    pub(super) fn was_repaired_under(&self, verdict: VerdictId) -> bool {
+        self.0.iter().any(|generation| generation.verdict == Some(verdict))
     }
 
     /// The member that this store was copied from, and at which position.
@@ -70,8 +92,9 @@ mod tests {
     fn a_copy_is_a_witness_only_for_what_happened_after_it_was_made() {
         let name = "a".parse().unwrap();
         let [source, other, third] = [(); 3].map(|()| Lineage::root(name));
-        let [early, later, last] = [10, 20, 30].map(|at| source.copied_to(name, Position(at)));
-        let copy_of_copy = last.copied_to(name, Position(40));
+        let [early, later, last] =
+            [10, 20, 30].map(|at| source.copied_to(name, Position(at), None));
+        let copy_of_copy = last.copied_to(name, Position(40), None);
 
         assert_eq!(witnesses(&[&other, &third], &[&source]), 2);
         assert_eq!(witnesses(&[&source, &last, &copy_of_copy], &[&other]), 1);

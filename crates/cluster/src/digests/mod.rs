@@ -12,11 +12,13 @@
 //! one slice after another, for ever. The log that made that state is long gone, so a difference
 //! never shows who is wrong, and nobody is rebuilt without an operator. A vote only decides who
 //! goes on serving meanwhile: the side with the most [independent witnesses](lineage), and failing
-//! a clear winner, the primary's. The others are suspect, the primary too if it has lost.
+//! a clear winner, the primary's. The others are suspect, the primary too if it has lost. The
+//! operator's [verdict] then says which stores the others may be rebuilt from.
 
 mod bulletin;
 mod coverage;
 mod lineage;
+mod verdict;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -30,6 +32,7 @@ use self::bulletin::Entry;
 pub(crate) use self::coverage::Coverage;
 pub use self::coverage::{Pass, ScrubProgress};
 pub(crate) use self::lineage::Lineage;
+pub(crate) use self::verdict::Verdict;
 
 /// How a member's last digests compare with the primary's. [`ScrubProgress`] says how much of its
 /// store they have covered.

@@ -27,7 +27,7 @@ impl Nodes {
     }
 
     fn copy(&mut self, from: usize, to: usize) {
-        let lineage = self.digests[from].own.lineage.copied_to(name(to), Position(1));
+        let lineage = self.digests[from].own.lineage.copied_to(name(to), Position(1), None);
         self.digests[to].begin(lineage, Coverage::default());
     }
 

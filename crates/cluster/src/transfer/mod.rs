@@ -14,8 +14,6 @@ use abreast_log::{Mark, Position};
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::digests::Lineage;
-
 const CHUNK_SIZE: u64 = 1 << 20;
 /// After a failure, whose cause is seldom gone at once.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -32,12 +30,12 @@ enum Part {
     File { name: String, size: u64 },
     /// The files now make up this checkpoint.
     End(Mark),
-    /// There will be no further round. It has the lineage of the sender's store.
-    Install(Lineage),
+    /// There will be no further round.
+    Install,
 }
 
-/// The receiver's answer to the stream's id, and to the last three parts. If it no longer wants the
-/// checkpoint, or has no room, it hangs up instead.
+/// The receiver's answer to the stream's id and the lineage of the sender's store, which come first,
+/// and to the last three parts. If it does not want the checkpoint, or has no room, it hangs up instead.
 #[derive(Debug, Serialize, Deserialize)]
 enum Receipt {
     Done,
@@ -51,6 +49,8 @@ pub(crate) enum Snag {
     NoRoom(u64),
     /// So many rounds have not been enough.
     Outrun(u32),
+    /// The copy that it was offered is not of a store that the operator has trusted.
+    UntrustedSource,
 }
 
 impl Snag {
@@ -64,6 +64,10 @@ impl Snag {
             Self::Outrun(rounds) => format!(
                 "the copy for {name} has been out of date {rounds} times running: make room for \
                  more log on the primary's disk, or write less until it is done"
+            ),
+            Self::UntrustedSource => format!(
+                "{name} refuses a copy of the primary's data, which is not known to be the data \
+                 that was trusted: run `abreast verify`, and `abreast trust` again"
             ),
         }
     }

@@ -10,6 +10,7 @@ use abreast_replication::{Input, Install, StreamId};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
+use crate::digests::{Lineage, Verdict};
 use crate::link::Link;
 use crate::room::Room;
 use crate::shared::Shared;
@@ -22,16 +23,21 @@ const ROOM_WAIT: Duration = Duration::from_secs(60);
 
 /// Takes a checkpoint, and installs it if the state machine still wants it.
 pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
-    let stream: StreamId = link.receiver.receive().await?;
+    let (stream, source): (StreamId, Lineage) = link.receiver.receive().await?;
     let download = async {
+        check_source(shared, &source)?;
         let scratch = shared.folder.scratch()?;
         keep_alive(shared, stream, wait_for_room(shared)).await;
         link.sender.send(&Receipt::Done).await?;
         let mark = take_rounds(shared, stream, &mut link, scratch.path()).await?;
+        let verdict = check_source(shared, &source)?.map(|verdict| verdict.id);
+        let lineage = source.copied_to(shared.name, mark.position, verdict);
+        // This syncs the folder, and with it the names of all the files.
+        shared.folder.set_lineage(scratch.path(), &lineage)?;
         io::Result::Ok((scratch, mark))
     };
     match download.await {
-        Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark) {
+        Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark, &source) {
             Ok(true) => link.sender.send(&Receipt::Done).await?,
             Ok(false) => {}
             Err(error) => shared.fail(error),
@@ -43,6 +49,16 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         }
     }
     Ok(())
+}
+
+/// Fails if the verdict on this node's store rules out a copy of `source`. Returns that verdict.
+fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>> {
+    let verdict = shared.folder.verdict().map_err(io::Error::other)?;
+    if verdict.as_ref().is_some_and(|verdict| !verdict.admits(source)) {
+        *shared.snag.lock() = Some(Snag::UntrustedSource);
+        return Err(io::Error::other("its source is not among the trusted stores"));
+    }
+    Ok(verdict)
 }
 
 async fn wait_for_room(shared: &Shared) {
@@ -87,12 +103,7 @@ async fn take_rounds(
                 whole = Some(mark);
                 link.sender.send(&Receipt::Done).await?;
             }
-            (Part::Install(source), whole) => {
-                let mark = whole.ok_or(io::Error::other("it ended too soon"))?;
-                // This syncs the folder, and with it the names of all the files.
-                shared.folder.set_lineage(dir, &source.copied_to(shared.name, mark.position))?;
-                return Ok(mark);
-            }
+            (Part::Install, whole) => return whole.ok_or(io::Error::other("it ended too soon")),
         }
         shared.handle(Input::StreamProgress(stream));
     }
@@ -169,8 +180,19 @@ async fn keep_alive<T>(shared: &Arc<Shared>, stream: StreamId, work: impl Future
 
 /// The store goes first and the log second. After a crash between them, the log does not reach the
 /// checkpoint, and the next start empties it. False if the checkpoint is not wanted.
-fn install(shared: &Arc<Shared>, stream: StreamId, dir: &Path, mark: Mark) -> Result<bool, Error> {
+fn install(
+    shared: &Arc<Shared>,
+    stream: StreamId,
+    dir: &Path,
+    mark: Mark,
+    source: &Lineage,
+) -> Result<bool, Error> {
     let swapping = shared.swapping.lock();
+    // Verdicts are recorded under this lock, so this check is the one that decides.
+    if check_source(shared, source).is_err() {
+        shared.handle(Input::StreamFailed(stream));
+        return Ok(false);
+    }
     let (plan, old) = shared.drive(|driver| {
         let plan = driver.machine.accept_checkpoint(clock::now(), stream, mark.into());
         (plan, Arc::clone(&driver.store))

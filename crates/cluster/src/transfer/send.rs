@@ -10,6 +10,7 @@ use abreast_replication::{Input, StreamId};
 use abreast_store::{Backlog, Bucket, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
+use crate::digests::Lineage;
 use crate::link::{Link, Purpose};
 use crate::peers::Contact;
 use crate::shared::Shared;
@@ -48,9 +49,10 @@ pub(crate) fn start(
     store: &Arc<Store>,
 ) -> Worker {
     let store = Arc::clone(store);
+    let lineage = shared.outlets.digests.lock().own.lineage.clone();
     shared.spawn("transfer", async move |shared| {
         tracing::info!(peer = %to.name, "sending a checkpoint");
-        if let Err(error) = send(shared, &to, stream, &store).await {
+        if let Err(error) = send(shared, &to, stream, &store, lineage).await {
             tracing::warn!(peer = %to.name, "the checkpoint was not delivered: {error}");
             tokio::time::sleep(RETRY_PAUSE).await;
             shared.handle(Input::StreamFailed(stream));
@@ -58,9 +60,15 @@ pub(crate) fn start(
     })
 }
 
-async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) -> io::Result<()> {
+async fn send(
+    shared: &Shared,
+    to: &Contact,
+    stream: StreamId,
+    store: &Store,
+    lineage: Lineage,
+) -> io::Result<()> {
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
-    link.sender.send(&stream).await?;
+    link.sender.send(&(stream, lineage)).await?;
     link.receiver.receive::<Receipt>().await?;
     let mut held = BTreeSet::new();
     loop {
@@ -78,8 +86,7 @@ async fn send(shared: &Shared, to: &Contact, stream: StreamId, store: &Store) ->
         }
         tracing::info!(peer = %to.name, "the log is outrunning the copy; sending what is new");
     }
-    let lineage = shared.outlets.digests.lock().own.lineage.clone();
-    link.sender.send(&Part::Install(lineage)).await?;
+    link.sender.send(&Part::Install).await?;
     // Until the receiver has taken it, a broken link must still be reported from this end.
     link.receiver.receive::<Receipt>().await.map(drop)
 }

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url};
@@ -39,6 +39,8 @@ pub(crate) struct Cluster {
     pub(crate) link_gate: Arc<RwLock<()>>,
     /// The microseconds that each node's replay sleeps before a write.
     replay_delays: [Arc<AtomicU64>; 5],
+    /// Whether the slow link to each node closes new connections.
+    refuses_calls: [Arc<AtomicBool>; 5],
     /// What each node takes its disk to have free.
     free_bytes: [Arc<AtomicU64>; 5],
     dir: TempDir,
@@ -121,9 +123,11 @@ impl Cluster {
         let listens: Vec<_> =
             listeners.iter().map(|l| l.local_addr().unwrap().to_string()).collect();
         let link_gate = Arc::default();
-        let address =
-            |to: &String| link_rate.map_or(to.clone(), |rate| slow_link::to(to, rate, &link_gate));
-        let addresses = listens.iter().map(address).collect();
+        let refuses_calls: [Arc<AtomicBool>; 5] = Default::default();
+        let address = |(to, refuses): (&String, _)| {
+            link_rate.map_or(to.clone(), |rate| slow_link::to(to, rate, &link_gate, refuses))
+        };
+        let addresses = listens.iter().zip(&refuses_calls).map(address).collect();
         drop(listeners);
         let mut cluster = Self {
             nodes: vec![None; 5],
@@ -133,6 +137,7 @@ impl Cluster {
             replay_gate: Arc::default(),
             link_gate,
             replay_delays: Default::default(),
+            refuses_calls,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             saved: 0,
             free_bytes: [(); 5].map(|()| Arc::new(PLENTY.into())),
@@ -190,6 +195,11 @@ impl Cluster {
 
     pub(crate) fn set_free_bytes(&self, index: usize, bytes: u64) {
         self.free_bytes[index].store(bytes, Ordering::Relaxed);
+    }
+
+    /// It needs slow links. Connections that are open stay so.
+    pub(crate) fn set_refuses_calls(&self, index: usize, refuses: bool) {
+        self.refuses_calls[index].store(refuses, Ordering::SeqCst);
     }
 
     pub(crate) fn launch(&mut self, index: usize) {

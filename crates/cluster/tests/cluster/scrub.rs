@@ -16,11 +16,11 @@ const WRONG_KEY: [u8; 8] = 7_u64.to_be_bytes();
 const NEVER: Duration = Duration::from_secs(3600);
 
 /// An idle cluster, whose scrub takes a slice of about `scrub_bytes` each `scrub_interval`.
-fn start(scrub_interval: Duration, scrub_bytes: u64) -> Cluster {
+fn start(scrub_interval: Duration, scrub_bytes: u64, link_rate: Option<u32>) -> Cluster {
     let mut tuning = Tuning { scrub_interval, scrub_bytes, ..unsuspecting() };
     // It also spaces a node's rebuilds.
     tuning.timing.poll = Timing::default().poll;
-    let mut cluster = Cluster::start_with(tuning, None);
+    let mut cluster = Cluster::start_with(tuning, link_rate);
     cluster.write(KEYS);
     cluster.check();
     cluster
@@ -28,12 +28,12 @@ fn start(scrub_interval: Duration, scrub_bytes: u64) -> Cluster {
 
 /// The store has about 1.1 MB, so a pass takes some ten slices.
 fn start_scrubbing() -> Cluster {
-    start(Duration::from_millis(100), 128 << 10)
+    start(Duration::from_millis(100), 128 << 10, None)
 }
 
 /// Slices are so few and small that only `verify` will find the wrong value.
 fn start_without_scrubbing() -> Cluster {
-    start(NEVER, 0)
+    start(NEVER, 0, None)
 }
 
 /// Restarts a backup on a store that has its mark, and its data but for one bit.
@@ -168,6 +168,67 @@ fn the_one_right_store_outlives_three_wrong_ones_and_a_restart_and_can_be_truste
     assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
     cluster.check();
     assert_eq!(was_replaced(&cluster), [false, true, true, true]);
+}
+
+/// Node 0 alone is right, and suspect. Node 1 is the primary.
+fn start_outnumbered() -> Cluster {
+    let mut cluster = start(NEVER, 0, Some(32 << 20));
+    plant(&mut cluster, 1);
+    switch_to(&cluster, 1);
+    (2..4).for_each(|index| copy_primary_to(&cluster, index));
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0]);
+    cluster
+}
+
+/// Trusts node 0. The backups hear of it, and the message to the primary is lost.
+fn trust_without_telling_the_primary(cluster: &Cluster) {
+    cluster.set_refuses_calls(1, true);
+    cluster.runtime.block_on(cluster.node(0).trust(name(0))).unwrap_err();
+    cluster.set_refuses_calls(1, false);
+}
+
+/// Waits until a node says that it has refused a copy. No node may have taken one.
+#[track_caller]
+fn await_refusal(cluster: &Cluster, index: usize) {
+    let words = format!("{} refuses a copy", name(index));
+    eventually(|| {
+        assert_eq!(was_replaced(cluster), [false; 4]);
+        cluster.node(index).status().troubles.into_iter().find(|it| it.contains(&words))
+    });
+}
+
+#[test]
+fn a_wrong_primary_that_has_not_heard_the_verdict_rebuilds_nobody() {
+    let mut cluster = start_outnumbered();
+    trust_without_telling_the_primary(&cluster);
+    (2..4).for_each(|index| await_refusal(&cluster, index));
+    cluster.kill(2);
+    cluster.launch(2);
+    await_refusal(&cluster, 2);
+
+    assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
+    cluster.check();
+}
+
+#[test]
+fn a_wrong_copy_that_was_under_way_before_the_verdict_is_not_installed() {
+    let mut cluster = start_outnumbered();
+    // The copy must be well over the mebibyte that the link lets through.
+    cluster.write(KEYS);
+    fail_to_verify(&cluster);
+    let stall = cluster.link_gate.write();
+    cluster.runtime.block_on(cluster.node(2).rebuild(name(2))).unwrap();
+    eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(2).join("scratch")).unwrap().flatten();
+        fs::read_dir(scratches.next()?.path()).ok()?.flatten().next()
+    });
+    trust_without_telling_the_primary(&cluster);
+    drop(stall);
+    await_refusal(&cluster, 2);
+
+    assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
+    cluster.check();
 }
 
 /// Here only the first record of each epoch ends in a slice, and each slice is one bucket.

@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{sleep, spawn};
 use std::time::Duration;
 
@@ -12,13 +13,19 @@ const BYTES_BEFORE_GATE: usize = 1 << 20;
 
 /// An address that leads to `target`, at `rate` bytes a second for each connection and direction.
 /// A connection that is made while `gate` is locked carries a mebibyte, and then waits for it.
-pub(crate) fn to(target: &str, rate: u32, gate: &Arc<RwLock<()>>) -> String {
-    let gate = Arc::clone(gate);
+/// One that is made while the link `refuses` is closed at once.
+pub(crate) fn to(
+    target: &str,
+    rate: u32,
+    gate: &Arc<RwLock<()>>,
+    refuses: &Arc<AtomicBool>,
+) -> String {
+    let (gate, refuses) = (Arc::clone(gate), Arc::clone(refuses));
     let (host, _) = target.rsplit_once(':').unwrap();
     let listener = TcpListener::bind((host, 0)).unwrap();
     let (address, target) = (listener.local_addr().unwrap().to_string(), target.to_owned());
     spawn(move || {
-        for caller in listener.incoming().flatten() {
+        for caller in listener.incoming().flatten().filter(|_| !refuses.load(Ordering::SeqCst)) {
             let Ok(called) = TcpStream::connect(&target) else { continue };
             for (from, to) in [(&caller, &called), (&called, &caller)] {
                 let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
