@@ -41,7 +41,7 @@ All are from three nodes on a RAM disk, on a busy machine, so rates are left out
 | `EXPIRE` of a thousand hot keys | 1.7 µs, 0.3 µs, 8 B | 2.0 µs, 0.4 µs, 8 B |
 
 The added CPU is that of writing one or two members, and much of it is cache misses. In medians of four pairs of runs, prefetching the entries' pages
-under the lock saved 13% on renewals and cost 9% on new keys, so only renewals do it. Prefetching the index's tail with a pipeline's keys saved 11% and 2% against
+under the lock saved 13% on renewals and cost 9% on new keys, so only renewals do it. Prefetching the index's tail with a pipeline's keys (8c097fa) saved 11% and 2% against
 prefetching both, which is hardly more, for a special case in three crates.
 
 **A wrong guess:** that starting each sweep after the last one's deletions was enough to keep tombstones out of its way. A sweep also looks *ahead* for the next deadline, and

@@ -57,6 +57,7 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
         Write::Import(_) => (UPLOAD, IMPORT as usize),
         Write::DeleteAlbum { sizes, .. } => (&album_deletion(*sizes), 1),
         Write::Purge(purge) => (&purge_replies(purge), 1),
+        Write::Session(_) => (&[Done], 1),
     };
     let commands = expected.len() * times;
     open_block(replies, commands)?;

@@ -159,11 +159,11 @@ impl Churn {
     }
 
     pub(super) fn confirm(&mut self, write: &Write, receipt: Receipt) {
-        let number = write.album();
         match *write {
-            Write::DeleteAlbum { .. } => return self.start_purges(number, receipt),
+            Write::Session(_) => return,
+            Write::DeleteAlbum { album, .. } => return self.start_purges(album, receipt),
             Write::Purge(purge) => {
-                let sample = purge.items().iter().find_map(|item| item.key(number));
+                let sample = purge.items().iter().find_map(|item| item.key(write.album()));
                 if let (Some(deleted), false) = (sample, purge.is_in_doubt) {
                     self.deleted.put((deleted, receipt), &mut self.rng);
                 }
@@ -171,7 +171,7 @@ impl Churn {
             }
             _ => {}
         }
-        let chance = self.rng.random_range(0..4);
+        let (number, chance) = (write.album(), self.rng.random_range(0..4));
         let album = self.album(number);
         match *write {
             Write::Like(like) if chance < 1 => album.doomed_likes.push(like.user as u32),
@@ -189,6 +189,7 @@ impl Churn {
     /// A deletion is sent again, or the store would grow. No other write is.
     pub(super) fn abandon(&mut self, write: &Write) {
         match *write {
+            Write::Session(_) => {}
             Write::DeleteAlbum { album, .. } => {
                 self.deletions.push_back(Write::DeleteAlbum { album, sizes: None });
             }

@@ -46,6 +46,8 @@ pub struct Shape {
     pub huge_share: f64,
     /// If the size is fixed: after how many writes the oldest album is replaced by a new one.
     pub churn: Option<u32>,
+    /// The share of writes that begin or renew a session, which is a key that expires.
+    pub session_share: f64,
     /// Starts every key, so that a run on a used server has fresh data.
     pub prefix: String,
 }
@@ -71,6 +73,7 @@ impl Default for Shape {
             heat_moves_ms: None,
             huge_share: 0.0,
             churn: None,
+            session_share: 0.0,
             prefix: String::new(),
         }
     }

@@ -8,6 +8,8 @@ pub const PAGE: usize = 20;
 pub const ALBUM_PAGE_PICTURES: usize = 12;
 /// How many pictures an import adds.
 pub const IMPORT: u64 = 500;
+/// How many seconds a session lasts after its last write.
+const SESSION_SECONDS: u64 = 60;
 
 /// Takes a request's commands, one by one. Any `FnMut(&[&[u8]])` will do.
 pub trait Commands {
@@ -191,6 +193,8 @@ pub enum Write {
     },
     /// With churn: follows the deletion of an album.
     Purge(Purge),
+    /// Begins or renews the session with this id. Nothing deletes it but expiry.
+    Session(u64),
 }
 
 impl Write {
@@ -200,6 +204,7 @@ impl Write {
             Self::Comment { album, .. } | Self::DeleteAlbum { album, .. } => album,
             Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) | Self::Import(it) => it.album,
             Self::Purge(purge) => purge.album,
+            Self::Session(_) => unreachable!("a session belongs to no album"),
         }
     }
 
@@ -209,7 +214,7 @@ impl Write {
             Self::Like(like) | Self::Unlike(like) => Some(Item::Like(like.user as u32)),
             Self::Comment { id, .. } => Some(Item::Comment(Dataset::split_id(id).1)),
             Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) => Some(Item::of_picture(it)),
-            Self::Import(_) | Self::DeleteAlbum { .. } | Self::Purge(_) => None,
+            Self::Import(_) | Self::DeleteAlbum { .. } | Self::Purge(_) | Self::Session(_) => None,
         }
     }
 
@@ -264,6 +269,10 @@ impl Write {
                 Deleted::Album(album).command(b"DEL", data, out);
             }
             Self::Purge(purge) => purge.commands(data, out),
+            Self::Session(id) => {
+                let (state, life) = (data.caption(id, 1), Word::number(SESSION_SECONDS));
+                out.push(&[b"SET", &key("session:", id, ""), &state, b"EX", &life]);
+            }
         }
     }
 
@@ -276,6 +285,7 @@ impl Write {
             Self::Upload(_) => 8,
             Self::Import(_) => 7 * IMPORT + 1,
             Self::Purge(purge) => purge.objects(),
+            Self::Session(_) => 1,
         }
     }
 }

@@ -133,6 +133,16 @@ fn churn_gets_every_answer_right_and_leaves_few_keys() {
 }
 
 #[test]
+fn half_the_writes_of_sessions_make_keys_that_expire() {
+    let redis = Redis::start(None);
+    let args = redis.args("--churn 16 --albums 100 --session-share 0.2 --wait none");
+    Generator::new(&args).unwrap().run(&Plan::preload(20_000)).unwrap();
+    let info = redis.call("INFO keyspace").unwrap().text().to_owned();
+    let expiring = info.split(',').find_map(|part| part.strip_prefix("expires=")).unwrap();
+    assert!((1600..2400).contains(&expiring.parse().unwrap()), "{info}");
+}
+
+#[test]
 fn a_preload_runs_as_many_writes_as_asked() {
     let redis = Redis::start(None);
     let args = redis.args("--wait none --threads 2");
