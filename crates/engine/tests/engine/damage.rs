@@ -29,7 +29,7 @@ struct Specimen {
 
 impl Specimen {
     fn new(with_clears: bool) -> Self {
-        let (rng, vfs) = (&mut StdRng::seed_from_u64(1), SimDisk::new(1).vfs());
+        let (rng, vfs) = (&mut seeded(), SimDisk::new(1).vfs());
         let engine = Lsm::with_tuning(vfs.clone(), TINY).open(DIR.as_ref(), hasher()).unwrap();
         let mut cleared_runs = Vec::new();
         for round in 0..6 {
@@ -77,7 +77,7 @@ impl Specimen {
 
     /// Flips each byte of a file in turn, and counts those that are noticed.
     fn noticed_bytes(&self, dir: &str, path: &Path) -> u64 {
-        let rng = &mut StdRng::seed_from_u64(1);
+        let rng = &mut seeded();
         let is_noticed = |offset: &u64| {
             let bits = rng.random_range(1..=u8::MAX);
             flip(&*self.vfs, path, *offset, bits);

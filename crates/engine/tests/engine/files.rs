@@ -6,6 +6,8 @@ use super::*;
 
 pub(crate) const DIR: &str = "/node/store";
 pub(crate) const POOL: &str = "/node/store/pool";
+/// The room on a new simulated disk.
+pub(crate) const PLENTY: u64 = 1 << 40;
 
 /// With these, a few kibibytes make runs of many blocks, a dictionary, and extents to use again.
 pub(crate) const TINY: Tuning = Tuning {
@@ -19,6 +21,11 @@ pub(crate) const TINY: Tuning = Tuning {
 
 pub(crate) fn paths_in(vfs: &dyn Vfs, dir: &str) -> Vec<PathBuf> {
     vfs.list(dir.as_ref()).unwrap().iter().map(|name| Path::new(dir).join(name)).collect()
+}
+
+/// What all files take of a disk that has [`PLENTY`].
+pub(crate) fn used_bytes(disk: &SimDisk) -> u64 {
+    PLENTY - disk.free_bytes("/".as_ref()).unwrap()
 }
 
 pub(crate) fn runs_of(engine: &dyn Engine) -> Vec<ExportedFile> {
@@ -39,6 +46,10 @@ pub(crate) fn copy(files: &[ExportedFile], vfs: &(dyn Vfs + 'static), dir: &Path
         vfs.write_atomically(&dir.join(&file.name), &file.read(0, file.size)?)?;
     }
     Ok(())
+}
+
+pub(crate) fn seeded() -> StdRng {
+    StdRng::seed_from_u64(1)
 }
 
 /// Words from the vocabulary with that number. A dictionary that was trained on it does them good.

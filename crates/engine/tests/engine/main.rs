@@ -3,7 +3,13 @@
 mod damage;
 mod faults;
 mod files;
+mod history;
+mod paused;
+mod placed;
+mod pool;
 mod space;
+mod wipe;
+mod work;
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
@@ -12,8 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_engine::{
-    ALL_HASHES, Backend, Bytes, Engine, Error, Found, Hasher, InMemory, Key, Lookup, Lsm, Result,
-    Snapshot, Target, Tuning, hashes_of,
+    ALL_HASHES, Backend, Bytes, Engine, Error, Found, Hasher, InMemory, Ingest, Key, Lookup, Lsm,
+    Result, Snapshot, Target, Tuning, Writer, hashes_of,
 };
 use abreast_vfs::sim::SimDisk;
 use abreast_vfs::{BLOCK, Vfs};
@@ -22,6 +28,7 @@ use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::files::*;
+use self::paused::{Paused, Progress, pausable};
 
 type OwnedKey = (u64, Vec<u8>);
 
@@ -30,6 +37,16 @@ struct Change {
     key: OwnedKey,
     clears: bool,
     objects: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+}
+
+impl Change {
+    fn write_to(&self, writer: &mut dyn Writer) -> Result<()> {
+        let key = borrowed(&self.key);
+        if self.clears {
+            writer.clear_members(key)?;
+        }
+        self.objects.iter().try_for_each(|(field, value)| writer.put(key, field, value.as_deref()))
+    }
 }
 
 fn borrowed((hash, bytes): &OwnedKey) -> Key<'_> {
@@ -126,13 +143,7 @@ fn ingest(
         let hashes = hashes_of(partition, engine.partitions());
         let mut writer = ingest.writer(partition, wipe)?;
         for change in changes.iter().filter(|change| hashes.contains(&change.key.0)) {
-            let key = borrowed(&change.key);
-            if change.clears {
-                writer.clear_members(key)?;
-            }
-            for (field, value) in &change.objects {
-                writer.put(key, field, value.as_deref())?;
-            }
+            change.write_to(&mut *writer)?;
         }
         writer.finish()?;
     }

@@ -1,7 +1,6 @@
 //! What the LSM tree takes of the disk and of memory. It is counted, and not timed.
 
-use std::ops::Range;
-
+use super::placed::{self, checkpoint, members};
 use super::*;
 
 fn open() -> Arc<dyn Engine> {
@@ -95,4 +94,50 @@ fn a_compaction_is_not_charged_for_a_cleared_collection() {
     };
     assert!(engine.compact(false, &mut pacer).unwrap());
     assert!((1..1 << 20).contains(&charged), "{charged}");
+}
+
+#[test]
+fn a_large_value_that_shrank_before_it_was_deleted_gives_its_space_back() {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
+    for value in [Some(noise(1 << 20, rng)), Some(b"done".to_vec()), None] {
+        checkpoint(&*engine, 0..32, || vec![(Vec::new(), value.clone())]);
+    }
+    compact_all(&*engine, false).unwrap();
+    assert_eq!(engine.stats().disk_bytes, 0);
+}
+
+/// They are one object in a thousand, and nine tenths of the bytes.
+#[test]
+fn large_values_that_are_deleted_among_small_ones_give_their_space_back() {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
+    let large = (0..5000).step_by(1000);
+    checkpoint(&*engine, 0..32, || {
+        let size = |number| if number % 1000 == 0 { 180_000 } else { 20 };
+        (0..5000).flat_map(|number| members([number], Some(size(number)), rng)).collect()
+    });
+    let before = engine.stats().disk_bytes;
+    checkpoint(&*engine, 0..32, || members(large.clone(), None, rng));
+    compact_all(&*engine, false).unwrap();
+    assert!(engine.stats().disk_bytes < before / 6, "{before} bytes became {:?}", engine.stats());
+}
+
+/// A queue beside a collection that never changes, in the partitions with the extreme thresholds.
+#[test]
+fn members_that_come_and_go_leave_at_most_as_much_again_as_the_live_data() {
+    const BATCH: u32 = 2000;
+    for partition in [0, 31] {
+        let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
+        let only = partition..partition + 1;
+        checkpoint(&*engine, only.clone(), || members(1 << 30..(1 << 30) + 20_000, Some(100), rng));
+        let live = engine.stats();
+        for first in (0..1500).map(|round| round * BATCH) {
+            let taken = members(first..first + BATCH, None, rng);
+            let added = members(first + BATCH..first + 2 * BATCH, Some(8), rng);
+            checkpoint(&*engine, only.clone(), || [&taken[..], &added].concat());
+            compact_all(&*engine, false).unwrap();
+            let stats = engine.stats();
+            assert!(stats.disk_bytes <= 2 * live.disk_bytes, "{live:?} became {stats:?}");
+            assert!(stats.memory_bytes <= 4 * live.memory_bytes, "{live:?} became {stats:?}");
+        }
+    }
 }
