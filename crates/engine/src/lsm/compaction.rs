@@ -133,6 +133,10 @@ impl<'a> Job<'a> {
         let first_hash = crate::hashes_of(self.partition, PARTITIONS).start;
         let mut merge = Merge::new(&inputs, &tree.hasher, first_hash)?;
         let mut writer = RunWriter::new(tree, Purpose::Compaction, &self.older);
+        // A writer that is begun after a wipe would leave the old data in extents that are not stale.
+        if self.place_in(&tree.partitions[self.partition].load().runs).is_none() {
+            return Ok(ControlFlow::Continue(()));
+        }
         let (mut charged, mut steps) = (0, 0_u64);
         while merge.next_key()? {
             if merge.is_cleared() {
@@ -175,13 +179,17 @@ impl<'a> Job<'a> {
         self.tree.reclaim(true, self.is_short).map(ControlFlow::Continue)
     }
 
+    /// Where the inputs start among the partition's `runs`, unless it has been wiped meanwhile.
+    fn place_in(&self, runs: &[Arc<Run>]) -> Option<usize> {
+        runs.iter().position(|run| Arc::ptr_eq(run, &self.inputs[0]))
+    }
+
     /// Readers use the output at once. The manifest on disk may go on naming the inputs, which hold
     /// the same objects, so their space is free only after it has next been saved.
     fn install(&self, output: Option<Arc<Run>>) {
         let (mut state, slot) = (self.tree.state.lock(), &self.tree.partitions[self.partition]);
         let mut runs = slot.load().runs.clone();
-        // They are gone if the partition was wiped meanwhile.
-        if let Some(at) = runs.iter().position(|run| Arc::ptr_eq(run, &self.inputs[0])) {
+        if let Some(at) = self.place_in(&runs) {
             let replaced = runs.splice(at..at + self.inputs.len(), output);
             state.replaced_bytes += replaced.map(|run| self.tree.space_of(&run)).sum::<u64>();
             slot.store(Partition::new(runs));

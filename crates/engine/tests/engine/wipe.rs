@@ -105,3 +105,13 @@ fn a_wipe_leaves_no_trace_of_a_compaction_that_was_under_way() {
     assert!(engine.compact(false, &mut pacer).unwrap() && wipe_once.is_none());
     assert_no_trace(&*engine, &disk);
 }
+
+#[test]
+fn a_wipe_leaves_no_trace_of_a_compaction_that_had_only_claimed_its_inputs() {
+    let disk = SimDisk::new(1);
+    let engine = used_store(&disk);
+    let compaction = Paused::start(&engine, false, false).continue_value().unwrap();
+    wipe(&*engine);
+    compaction.finish().unwrap();
+    assert_no_trace(&*engine, &disk);
+}
