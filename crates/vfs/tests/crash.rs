@@ -140,6 +140,65 @@ fn a_full_disk_takes_what_fits_and_has_room_again_when_the_last_link_goes() {
     }
 }
 
+#[test]
+fn a_hole_reads_as_zeros_and_leaves_the_size_on_both_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    for (vfs, root) in [(abreast_vfs::real(), dir.path()), (SimDisk::new(0).vfs(), path("/"))] {
+        let (file, block) = (vfs.open(&root.join("f"), Open::Write).unwrap(), BLOCK as u64);
+        file.write_all_at(&[1; 4 * BLOCK + 5], 0).unwrap();
+        // The second reaches past the end, and the third lies beyond it.
+        for (first, count) in [(1, 1), (3, 4), (9, 1)] {
+            file.punch_hole(first * block, count * block).unwrap();
+        }
+        let expected = [&[1; BLOCK][..], &[0; BLOCK], &[1; BLOCK], &[0; BLOCK + 5]].concat();
+        assert!(vfs.read(&root.join("f")).unwrap() == expected);
+    }
+}
+
+#[test]
+fn a_hole_takes_no_room_until_it_is_written_again() {
+    let (disk, block) = (SimDisk::new(0), BLOCK as u64);
+    let (vfs, free_blocks) = (disk.vfs(), || disk.free_bytes(path("/")).unwrap() / block);
+    disk.set_capacity(4 * block);
+    let [file, other] = ["f", "g"].map(|name| vfs.open(path(name), Open::Write).unwrap());
+    file.write_all_at(&[1; 4 * BLOCK], 0).unwrap();
+    for _ in 0..2 {
+        file.punch_hole(block, 2 * block).unwrap();
+        assert_eq!(free_blocks(), 2);
+    }
+    // The blocks that a write skips are a hole too.
+    other.write_all_at(&[1; BLOCK], 10 * block).unwrap();
+    assert_eq!(free_blocks(), 1);
+
+    let error = file.write_all_at(&[2; 4 * BLOCK], 0).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+    let first_bytes = Vec::from_iter(vfs.read(path("f")).unwrap().into_iter().step_by(BLOCK));
+    assert_eq!(first_bytes, [2, 2, 0, 1]);
+    file.write_all_at(&[3; BLOCK], 3 * block).unwrap();
+
+    file.set_len(2 * block).unwrap();
+    assert_eq!(free_blocks(), 1);
+}
+
+#[test]
+fn a_hole_is_durable_once_the_file_is_synced() {
+    let disk = SimDisk::new(0);
+    disk.vfs().write_atomically(path("f"), &[1; 2 * BLOCK]).unwrap();
+    let file = disk.vfs().open(path("f"), Open::Write).unwrap();
+    file.punch_hole(0, BLOCK as u64).unwrap();
+    // What the next process reads, and the room that the file takes.
+    let found = |restart| {
+        let disk = disk.restart(restart);
+        disk.set_capacity(2 * BLOCK as u64);
+        let bytes = disk.vfs().read(path("f")).unwrap();
+        (bytes[0], bytes[BLOCK], disk.free_bytes(path("/")).unwrap() as usize)
+    };
+    assert_eq!(found(Restart::Kill), (0, 1, BLOCK));
+    assert_eq!(found(NOTHING), (1, 1, 0));
+    file.sync().unwrap();
+    assert_eq!(found(NOTHING), (0, 1, BLOCK));
+}
+
 /// Saves 1, 2 and 3 in a file. The model is the values that it may hold, with 0 for none.
 fn crash_test_counter(save: impl Fn(&Arc<dyn Vfs>, &Path, &[u8]) -> io::Result<()>) {
     let (dir, file) = (path("a/b/c"), path("a/b/c/counter"));

@@ -92,6 +92,8 @@ impl Contents {
     /// From now on, readers see what the disk has.
     pub(super) fn drop_cache(&mut self) {
         self.visible = Arc::clone(&self.durable);
+        // A punch that was lost has freed nothing.
+        self.holes.retain(|block| self.visible.chunks(BLOCK).nth(*block) == Some(&[0; BLOCK]));
     }
 }
 
