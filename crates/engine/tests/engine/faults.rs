@@ -1,6 +1,6 @@
 //! The LSM tree on a disk that crashes, fails or fills up at every operation.
 
-use abreast_vfs::sim::{Outcome, crash_at_every_operation, for_each_seed};
+use abreast_vfs::sim::{Fault, Outcome, Restart, crash_at_every_operation, for_each_seed};
 
 use super::*;
 
@@ -125,4 +125,23 @@ fn a_crash_at_any_operation_leaves_a_whole_checkpoint() {
 #[test]
 fn a_crash_in_a_store_that_began_as_an_export_leaves_a_whole_checkpoint() {
     crash(copied_store);
+}
+
+/// The disk may have the manifest of a commit that failed, so the runs that it names must stay.
+#[test]
+fn a_crash_after_a_failed_commit_and_further_writes_leaves_a_whole_checkpoint() {
+    for operation in 0.. {
+        let (disk, rng, reference) = (SimDisk::new(1), &mut seeded(), model_engine());
+        let engine = backend(0, &disk.vfs()).open(DIR.as_ref(), hasher()).unwrap();
+        let mut model = Model { states: Vec::new(), exported: None };
+        step([&*engine, &*reference], &mut model, (0, false), rng).unwrap();
+        disk.inject(Fault::Error, operation);
+        if step([&*engine, &*reference], &mut model, (1, false), rng).is_ok() {
+            break;
+        }
+        ingest(&*engine, &small_checkpoint(rng), 2, false, false).unwrap();
+        for restart in [Restart::Kill, Restart::PowerLoss { survival: 0.5 }] {
+            recover(&disk.restart(restart).vfs(), &mut model.clone()).unwrap();
+        }
+    }
 }

@@ -151,8 +151,12 @@ fn ingest(
 }
 
 fn compact_all(engine: &dyn Engine, is_short_of_room: bool) -> Result<()> {
-    while engine.compact(is_short_of_room, &mut |_| ControlFlow::Continue(()))? {}
-    Ok(())
+    for _ in 0..10_000 {
+        if !engine.compact(is_short_of_room, &mut |_| ControlFlow::Continue(()))? {
+            return Ok(());
+        }
+    }
+    panic!("compactions never end");
 }
 
 fn model_engine() -> Arc<dyn Engine> {

@@ -121,6 +121,19 @@ fn large_values_that_are_deleted_among_small_ones_give_their_space_back() {
     assert!(engine.stats().disk_bytes < before / 6, "{before} bytes became {:?}", engine.stats());
 }
 
+/// What they hide is only half of the two runs, and little beside the partition.
+#[test]
+fn tombstones_count_as_garbage_themselves() {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), TINY), &mut seeded());
+    checkpoint(&*engine, 0..1, || members(0..2000, Some(900), rng));
+    let live_bytes = engine.stats().disk_bytes;
+    for size in [Some(0), None] {
+        checkpoint(&*engine, 0..1, || members(2000..7000, size, rng));
+    }
+    compact_all(&*engine, false).unwrap();
+    assert!(engine.stats().disk_bytes < live_bytes + 4000, "{:?}", engine.stats());
+}
+
 /// A queue beside a collection that never changes, in the partitions with the extreme thresholds.
 #[test]
 fn members_that_come_and_go_leave_at_most_as_much_again_as_the_live_data() {

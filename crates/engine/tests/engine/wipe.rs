@@ -17,7 +17,7 @@ fn write_secrets(engine: &dyn Engine, rng: &mut StdRng) {
     checkpoint(engine, 0..4, || secrets.clone());
 }
 
-/// It has a dictionary, spare extents, a full sample for the next dictionary, and compactions that are due.
+/// It has a dictionary, spare extents, and compactions that are due.
 fn used_store(disk: &SimDisk) -> Arc<dyn Engine> {
     let (engine, rng) = (placed::open(disk, TUNING), &mut seeded());
     (0..6).for_each(|_| write_secrets(&*engine, rng));
@@ -114,4 +114,22 @@ fn a_wipe_leaves_no_trace_of_a_compaction_that_had_only_claimed_its_inputs() {
     wipe(&*engine);
     compaction.finish().unwrap();
     assert_no_trace(&*engine, &disk);
+}
+
+/// Nothing can pause the training. So the wipe comes before it, and then after several delays.
+#[test]
+fn a_wipe_leaves_no_trace_of_a_dictionary_that_was_still_to_be_trained() {
+    for delay in [None, Some(1), Some(4), Some(16)] {
+        let disk = SimDisk::new(1);
+        let engine = placed::open(&disk, Tuning { training_bytes: 300_000, ..TUNING });
+        write_secrets(&*engine, &mut seeded());
+        std::thread::scope(|scope| {
+            if let Some(delay) = delay {
+                scope.spawn(|| compact_all(&*engine, false).unwrap());
+                std::thread::sleep(Duration::from_millis(delay));
+            }
+            wipe(&*engine);
+        });
+        assert_no_trace(&*engine, &disk);
+    }
 }

@@ -278,7 +278,7 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    /// Tries once more after an error. Only a failure of the disk may outlast that.
+    /// After an error it usually tries once more. Only a failure of the disk may outlast that.
     fn commit(&mut self, ingest: &dyn Ingest, next: PlainMap) -> ControlFlow<()> {
         self.history.in_doubt.push(next.clone());
         self.plan_fault(8);
@@ -290,6 +290,9 @@ impl<'a> Process<'a> {
             self.history.recover(&disk);
             self.end_faults();
             self.compact_a_little();
+            if self.one_in(5) {
+                return ControlFlow::Continue(());
+            }
             if self.expect(ingest.commit()).is_none() {
                 return ControlFlow::Break(());
             }

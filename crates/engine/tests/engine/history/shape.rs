@@ -46,7 +46,7 @@ impl Shape {
             fields: pick(&[8, 200, 5000], rng),
             prefix: vec![b'p'; pick(&[0, 22, 23, 24, 60], rng)],
             large_values: pick(&[150, 1500, u32::MAX], rng),
-            has_bulk: mask >> 59 == 0 && rng.random_bool(0.5),
+            has_bulk: mask != u64::MAX && rng.random_bool(0.5),
         }
     }
 
@@ -93,11 +93,11 @@ impl Shape {
             let key = ((self.hasher)(&number.to_be_bytes()), number.to_be_bytes().into());
             Change { key, clears: false, objects: vec![(Vec::new(), Some(noise(3000, rng)))] }
         };
-        in_order((0..1200).map(change))
+        in_order((0..2000).map(change))
     }
 
     pub(super) fn changes(&self, rng: &mut StdRng) -> Vec<Change> {
-        if self.has_bulk && rng.random_ratio(1, 25) {
+        if self.has_bulk && rng.random_ratio(1, 40) {
             return self.bulk(rng);
         }
         let count = pick(&[0, 1, 2, 5, 5, 20, 60, 600], rng);
