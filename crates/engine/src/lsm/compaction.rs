@@ -44,9 +44,15 @@ struct Plan {
 }
 
 impl Plan {
-    /// The largest that is due in a partition. When the disk `is_short` of room, it is worth merging
-    /// all the runs for much less garbage.
-    fn of(number: usize, partition: &Partition, extent_bytes: u64, is_short: bool) -> Option<Self> {
+    /// The largest that is due in a partition and reads at most `most_bytes`. When the disk `is_short`
+    /// of room, it is worth merging all the runs for much less garbage.
+    fn of(
+        number: usize,
+        partition: &Partition,
+        extent_bytes: u64,
+        is_short: bool,
+        most_bytes: u64,
+    ) -> Option<Self> {
         let stagger = number as f64 / PARTITIONS as f64;
         let (fanout, garbage_share) = (6.0 + 4.0 * stagger, 0.28 + 0.12 * (stagger * 5.0).fract());
         let runs = &partition.runs;
@@ -64,7 +70,7 @@ impl Plan {
             let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
             let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
             let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 2).contains(&count);
-            if is_wasteful || fills_a_tier || frees_room || is_crowded {
+            if bytes <= most_bytes && (is_wasteful || fills_a_tier || frees_room || is_crowded) {
                 plan = Some(Self { partition: number, count, bytes, freed_bytes });
             }
         }
@@ -101,16 +107,16 @@ impl<'a> Job<'a> {
         // So that the lock is not held for that.
         tree.current().iter().for_each(|partition| _ = partition.garbage());
         let (state, current) = (tree.state.lock(), tree.current());
-        let plan = |at: usize| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short);
-        let due: Vec<_> = (0..PARTITIONS).filter_map(plan).collect();
+        let plan = |at, most| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, most);
+        let due = |most| (0..PARTITIONS).filter_map(move |at| plan(at, most));
         // One that has found the disk full lets the others go first, since they may make its room.
-        let rank = |plan: &&Plan| (state.disk_full_count[plan.partition], -plan.worth(is_short));
-        let best = (due.iter().filter(|plan| plan.bytes <= most_bytes))
-            .min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));
-        let due_bytes: u64 = due.iter().map(|plan| plan.bytes).sum();
+        let rank = |plan: &Plan| (state.disk_full_count[plan.partition], -plan.worth(is_short));
+        let best =
+            due(most_bytes).min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));
+        let due_bytes: u64 = due(u64::MAX).map(|plan| plan.bytes).sum();
         tree.due_bytes.store(due_bytes - best.map_or(0, |plan| plan.bytes), Relaxed);
 
-        let Plan { partition, count, .. } = *best?;
+        let Plan { partition, count, .. } = best?;
         let (inputs, older) = current[partition].runs.split_at(count);
         inputs.iter().for_each(|run| run.is_compacting.store(true, Relaxed));
         let unread = inputs.iter().map(|run| run.about.size).sum();

@@ -70,11 +70,12 @@ fn a_scan_over_a_heap_of_tombstones_reads_a_bounded_number_of_blocks() {
     }
 }
 
-/// There is one thread, and all the checkpoints come during one call of `compact`.
+/// There is one thread, and all the checkpoints come during one call of `compact`. Another partition
+/// waits for a long merge of its own, and needs the small ones too.
 #[test]
 fn a_long_merge_makes_way_for_the_small_ones_that_checkpoints_need() {
     let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
-    (0..2).for_each(|_| checkpoint(&*engine, 0..1, || members(0..25_000, Some(1000), rng)));
+    (0..2).for_each(|_| checkpoint(&*engine, 0..2, || members(0..25_000, Some(1000), rng)));
     let (mut calls, mut checkpoints) = (0, 0);
     let mut pacer = |_| {
         calls += 1;
@@ -87,5 +88,5 @@ fn a_long_merge_makes_way_for_the_small_ones_that_checkpoints_need() {
     };
     assert!(engine.compact(false, &mut pacer).unwrap());
     assert_eq!(checkpoints, 100);
-    assert!(engine.stats().disk_bytes < 30 << 20, "the long merge was not finished");
+    assert!(engine.stats().disk_bytes < 80 << 20, "the long merge was not finished");
 }
