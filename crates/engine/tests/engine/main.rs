@@ -1,4 +1,7 @@
 //! Every engine against the in-memory one, on random checkpoints, compactions, lookups, scans and restarts.
+//!
+//! The other modules test the LSM tree alone, and share the helpers here. `journal/engine-tests.md` lists
+//! the planted bugs that each of them catches.
 
 mod damage;
 mod faults;
