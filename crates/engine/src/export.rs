@@ -7,7 +7,8 @@ use crate::Result;
 type Reader = dyn Fn(&mut [u8], u64) -> Result<()> + Send + Sync;
 
 /// One file of an [export](crate::Engine::export). It need not exist on the disk as a file. The
-/// engine keeps its bytes until it is dropped, even if the engine is closed first.
+/// engine keeps its bytes until it is dropped, even if the engine is closed first. But if its folder
+/// is then opened again they may be written over, and a copy fails its checksums.
 pub struct ExportedFile {
     /// What a copy must be called. It is a plain name, with no folder.
     pub name: String,

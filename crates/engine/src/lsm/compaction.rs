@@ -140,7 +140,7 @@ impl<'a> Job<'a> {
         let mut merge = Merge::new(&inputs, &tree.hasher, first_hash)?;
         let mut writer = RunWriter::new(tree, Purpose::Compaction, &self.older);
         // A writer that is begun after a wipe would leave the old data in extents that are not stale.
-        if self.place_in(&tree.partitions[self.partition].load().runs).is_none() {
+        if self.is_wiped() {
             return Ok(ControlFlow::Continue(()));
         }
         let (mut charged, mut steps) = (0, 0_u64);
@@ -160,6 +160,9 @@ impl<'a> Job<'a> {
                 let is_turn_over = steps.is_multiple_of(STEPS_A_TURN);
                 if pacer(work).is_break() || is_turn_over && self.make_way(pacer)?.is_break() {
                     return Ok(ControlFlow::Break(()));
+                }
+                if self.is_wiped() {
+                    return Ok(ControlFlow::Continue(()));
                 }
             }
         }
@@ -183,6 +186,10 @@ impl<'a> Job<'a> {
             }
         }
         self.tree.reclaim(true, self.is_short).map(ControlFlow::Continue)
+    }
+
+    fn is_wiped(&self) -> bool {
+        self.place_in(&self.tree.partitions[self.partition].load().runs).is_none()
     }
 
     /// Where the inputs start among the partition's `runs`, unless it has been wiped meanwhile.

@@ -158,7 +158,7 @@ impl Pool {
 
     /// Makes all the runs that have been written durable. A sync that fails may have dropped any
     /// writer's data, and the next might not say so. So after one failure, every sync fails.
-    pub(super) fn sync(&self) -> Result<()> {
+    pub(super) fn make_durable(&self) -> Result<()> {
         let mut has_failed = self.has_sync_failed.lock();
         if std::mem::replace(&mut *has_failed, true) {
             return Err(Error::Io(io::Error::other("an earlier sync failed")));
