@@ -25,6 +25,8 @@ So the choice costs 4 to 12% more lookups, and saves about half of the evictions
 - **Sampling is nearly as good, and needs no state.** It lost because a pass over cold data would put an eighth of that data into the table.
 - **What is read ahead always enters,** on probation: a parked request's batch, a dry run, a rehearsal. Otherwise each would be looked up two or three times.
   The read that follows does not promote it unless the doorkeeper has seen it before.
+  So does a watched key, since the table must be able to say later that the key has not changed.
+- **A view remembers its last four answers.** An album's page reads some headers twice, which was two lookups and got them admitted. Lookups fell from 3.81 and 3.40 to 3.74 and 3.18 (on the extent pool's engine).
 - **Completing a popular page by a range is gone.** It counted rows that had been fetched once, and such rows are no longer kept.
 
 ## Two things that this needed

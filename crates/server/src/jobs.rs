@@ -145,6 +145,8 @@ impl Job for Watch<'_> {
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
+        // Of a key that it lacks, the table cannot always tell that it has not changed.
+        view.read_ahead();
         let lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
         reply.ok();
         Ok(lives)

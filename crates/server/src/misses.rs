@@ -10,7 +10,7 @@ use abreast_commands::limits::MAX_KEY_BYTES;
 use abreast_commands::{Access, Command, stored_key};
 use abreast_log::Sequencer;
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{Misses, Pace, Snapshot, Store};
+use abreast_store::{Misses, Pace, Snapshot, Store, Versioned};
 use abreast_view::{HEADER, Interrupted, View};
 use tokio::sync::oneshot;
 
@@ -68,7 +68,7 @@ impl DryRuns<'_> {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
         if command.access == Access::Read {
-            let mut snapshot = self.store.snapshot(Pace::Quick).reading_ahead();
+            let mut snapshot = reading_ahead(self.store);
             _ = command.run(&mut snapshot, args, reply);
             return Some(snapshot.into_misses());
         }
@@ -77,6 +77,12 @@ impl DryRuns<'_> {
         _ = command.run(&mut transaction, args, reply);
         Some(transaction.into_misses())
     }
+}
+
+fn reading_ahead(store: &Store) -> Snapshot<'_> {
+    let mut snapshot = store.snapshot(Pace::Quick);
+    snapshot.read_ahead();
+    snapshot
 }
 
 /// Reads objects that do not depend on one another, and so can go on past a miss.
@@ -88,11 +94,7 @@ struct Probe<'a> {
 
 impl<'a> Probe<'a> {
     fn new(store: &'a Store) -> Self {
-        Self {
-            snapshot: store.snapshot(Pace::Quick).reading_ahead(),
-            unused: Vec::new(),
-            has_given_up: false,
-        }
+        Self { snapshot: reading_ahead(store), unused: Vec::new(), has_given_up: false }
     }
 
     fn add_key(&mut self, name: &[u8]) {

@@ -71,7 +71,8 @@ fn an_object_is_cached_when_it_is_missed_for_the_second_time() {
         drop(filled(&dir, field));
         let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
         let get = |view: &mut dyn View, key: &[u8]| {
-            assert!(view.get(key, field, &mut Vec::new()).unwrap());
+            // Within one view, that is one miss.
+            (0..3).for_each(|_| assert!(view.get(key, field, &mut Vec::new()).unwrap()));
         };
         assert_eq!([(); 3].map(|()| read(&store, 0..10, get)), [10, 10, 0]);
     }

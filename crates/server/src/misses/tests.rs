@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use abreast_engine::InMemory;
 use abreast_log::{Epoch, Point};
-use abreast_store::{Answers, Options, Scope, Versioned};
+use abreast_store::{Answers, Options, Scope};
 use abreast_vfs::sim::SimDisk;
 
 use super::*;
 use crate::execute::{self, Job, Outcome};
-use crate::jobs::Single;
+use crate::jobs::{Single, Watch};
 
 /// A command that counts how often it runs.
 struct Counted<'a>(Single<'a>, &'a Cell<usize>);
@@ -186,6 +186,16 @@ fn a_batch_draws_on_the_budget_until_it_is_cached_and_shrinks_when_that_is_short
     others.set(primary.budget.limit());
     assert_eq!(primary.pipeline(&[mget]), [format!("*100\r\n{}", "$1\r\nv\r\n".repeat(100))]);
     assert!(primary.batches > 10);
+}
+
+#[test]
+fn a_watched_key_is_cached_at_once_so_that_a_checkpoint_does_not_count_as_a_change() {
+    let mut primary = Primary::cold(&["SET k v".to_owned()]);
+    let (watch, mut out) = (Watch { keys: &[b"k"] }, Vec::new());
+    let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+    execute::read(&watch, &primary.store, None, || 0, Pace::Patient, reply).unwrap();
+    assert_eq!(primary.pipeline(&["GET k".to_owned()]), ["$1\r\nv\r\n"]);
+    assert_eq!(primary.store.stats().fills, 1);
 }
 
 #[test]

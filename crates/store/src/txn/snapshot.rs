@@ -30,13 +30,6 @@ impl<'a> Snapshot<'a> {
         Self { clock, ..self }
     }
 
-    /// Has it cache whatever it reads from the engine, since that is about to be read again.
-    #[must_use]
-    pub fn reading_ahead(mut self) -> Self {
-        self.reader.is_reading_ahead = true;
-        self
-    }
-
     /// The earliest deadline that it was asked about and took to lie in the future.
     pub fn valid_before_ms(&self) -> Option<u64> {
         Some(self.reader.valid_before_ms).filter(|&deadline| deadline != u64::MAX)
@@ -54,6 +47,10 @@ impl<'a> Snapshot<'a> {
 }
 
 impl Versioned for Snapshot<'_> {
+    fn read_ahead(&mut self) {
+        self.reader.is_reading_ahead = true;
+    }
+
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
         self.reader.changed_since(self.reader.key(key), position)
     }
