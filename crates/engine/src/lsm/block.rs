@@ -101,9 +101,11 @@ pub(super) fn each_object(
     mut visit: impl FnMut(&[u8], Option<Range<usize>>) -> bool,
 ) -> Result<()> {
     let Some((mut at, _)) = find_key(block, key)? else { return Ok(()) };
-    let mut field = Vec::new();
+    // Not a `Vec`: an empty one points at no memory, and `memcmp` is many times slower on that.
+    let mut field = crate::Bytes::new();
     while let Some(Entry::Object { shared, suffix, value }) = take(block, &mut at)? {
-        next_field(&mut field, shared, &block[suffix]);
+        field.truncate(shared);
+        field.extend_from_slice(&block[suffix]);
         if !visit(&field, value) {
             break;
         }
