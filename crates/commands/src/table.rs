@@ -49,7 +49,8 @@ const STORES: &str = "The result must fit in one record.";
 const LEX_ORDER: &str = "Walks the whole set if its scores differ.";
 const WHOLE_VALUE: &str = "Reads the field's whole value.";
 const DRAWS: &str = "A negative count draws at most 1,048,576.";
-const SHIFTS: &str = "Writes again the elements between the change and the nearer end.";
+const CUTS: &str =
+    "Each change in the middle may also log a few times the square root of the length.";
 
 #[rustfmt::skip]
 const STRINGS: &[Command] = &[
@@ -156,7 +157,7 @@ const SORTED_SETS: &[Command] = &[
 #[rustfmt::skip]
 const LISTS: &[Command] = &[
     read("lindex", 3, ONE, lists::lindex, "Reads an element.").costs("The same at any index.").at(Indexed),
-    write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(SHIFTS),
+    write("linsert", 5, ONE, lists::linsert, "Adds an element beside another.").costs(CUTS),
     read("llen", 2, ONE, lists::llen, "Counts the elements."),
     write("lmove", 5, TWO, lists::lmove, "Moves an element from an end of one list to an end of another."),
     delete("lmpop", -4, COUNTED, lists::lmpop, "Pops from the first list that has elements."),
@@ -165,7 +166,7 @@ const LISTS: &[Command] = &[
     write("lpush", -3, ONE, lists::lpush, "Adds elements at the front.").at(Front),
     write("lpushx", -3, ONE, lists::lpushx, "Adds elements at the front, if the list exists.").at(Front),
     read("lrange", 4, ONE, lists::lrange, "Reads a range.").costs("The same from any index.").at(Indexed),
-    delete("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(SHIFTS),
+    delete("lrem", 4, ONE, lists::lrem, "Removes elements equal to one.").costs(CUTS),
     write("lset", 4, ONE, lists::lset, "Replaces an element.").costs("The same at any index."),
     delete("ltrim", 4, ONE, lists::ltrim, "Keeps only a range.").costs("The lesser of what goes and what stays."),
     delete("rpop", -2, ONE, lists::rpop, "Removes the last elements.").at(Back),

@@ -223,7 +223,7 @@ fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
     let mut redis = Redis::start();
     // A large map is scanned in several steps, which are not the same here as in Redis.
     let is_left_out = |shape: &str| ["store", " A", "scan"].iter().any(|it| shape.contains(it));
-    for (seed, kind) in ["z", "z", "z", "h", "s", "k"].into_iter().enumerate() {
+    for (seed, kind) in ["z", "z", "z", "h", "s", "k", "l", "l", "l"].into_iter().enumerate() {
         let mut shapes = shapes();
         shapes.retain(|shape| family(shape) == kind && !is_left_out(shape));
         let (rng, members) = (StdRng::seed_from_u64(seed as u64), [300, 1000, 60][seed % 3]);

@@ -116,6 +116,32 @@ fn the_ends_of_a_queue_do_not_step_over_what_was_popped() {
 }
 
 #[test]
+fn a_change_in_the_middle_of_a_list_does_not_move_its_half() {
+    const LEN: usize = 10_000;
+    let (mut local, mut model) = (Local::default(), Vec::from_iter(0..LEN));
+    repeat(&mut local, "rpush l #", 0..LEN);
+    for step in 0..1000 {
+        let (place, new) = (step * 7919 % model.len(), LEN + step);
+        if step % 2 == 0 {
+            local.line(&format!("linsert l before {} {new}", model[place]));
+            model.insert(place, new);
+        } else {
+            local.line(&format!("lrem l 0 {}", model.remove(place)));
+        }
+        assert!(local.cost.puts <= 4 * LEN.isqrt(), "{:?}", local.cost);
+    }
+    let ends = [("lpush l a", "10001"), ("rpush l b", "10002"), ("lpop l", "a"), ("rpop l", "b")];
+    check(&mut local, (5, 30), &ends);
+    check(&mut local, (4, 0), &[("lindex l 5000", &model[5000].to_string())]);
+    let expected: Vec<_> = model.iter().map(usize::to_string).collect();
+    assert_eq!(local.call(&["lrange", "l", "0", "-1"]).texts(), expected);
+    for element in &expected[..LEN - 1] {
+        assert_eq!(local.line("lpop l"), *element);
+    }
+    assert_eq!(local.map.objects[&b"l"[..]].len(), 2, "the table is gone");
+}
+
+#[test]
 fn a_top_ten_does_not_step_over_its_old_scores() {
     let mut local = Local::default();
     repeat(&mut local, "zadd z # #", 0..10_000);

@@ -4,7 +4,6 @@ use std::iter::{empty, once};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
-use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
@@ -235,14 +234,9 @@ pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     let from = if count < 0 { RIGHT } else { LEFT };
     let mut list = List::open(view, args[1])?;
     let search = Search { from, count: count.unsigned_abs() as usize, ..Search::FIRST };
-    let found = search.run(view, &list, args[3])?;
-    if let (Some(&first), Some(&last)) = (found.iter().min(), found.iter().max()) {
-        let between = list.load(view, first..last + 1, LEFT)?;
-        let (mut kept, mut charge) = (Vec::new(), Charge::default());
-        charge.reserve(&mut kept, between.len() - found.len())?;
-        kept.extend(between.members().filter(|&element| element != args[3]));
-        list.splice(view, first..last + 1, kept.into_iter())?;
-    }
+    let mut found = search.run(view, &list, args[3])?;
+    found.sort_unstable();
+    list.remove(view, &found)?;
     list.save(view)?;
     answer(reply, found.len())
 }

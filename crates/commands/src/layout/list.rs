@@ -1,16 +1,16 @@
-//! Lists. Every change is a [`splice`](List::splice), which moves the elements on the shorter side
-//! of it, and so at either end moves none.
+//! Lists. Every change is a [`splice`](List::splice). A spilled list's elements lie in
+//! [runs](super::runs).
 
 use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use abreast_log::varint;
+use abreast_budget::Charge;
 use abreast_view::{Direction, Interrupted, View};
 
 use super::collection::Collection;
-use super::number::sortable;
 use super::packed::{self, Packed};
+use super::runs::{Run, Runs};
 use super::{Entry, Kind, Rows};
 use crate::failure::Outcome;
 use crate::limits::MAX_SINGLE_DELETES;
@@ -18,8 +18,9 @@ use crate::limits::MAX_SINGLE_DELETES;
 /// A list. After a change it must be saved.
 pub(crate) struct List<'k> {
     pub(super) collection: Collection<'k>,
-    /// The index of a spilled list's first element. The header has it, unless it is zero.
-    head: i64,
+    /// None while it is packed.
+    runs: Runs,
+    had_table: bool,
 }
 
 impl<'k> List<'k> {
@@ -30,8 +31,11 @@ impl<'k> List<'k> {
 
     #[inline]
     pub(super) fn new(collection: Collection<'k>) -> Self {
-        let zigzag = varint::take(&mut collection.details()).unwrap_or(0);
-        Self { collection, head: (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1) }
+        let runs = match collection.entry.spilled {
+            true => Runs::from_details(collection.details(), collection.len),
+            false => Runs::default(),
+        };
+        Self { had_table: runs.has_unread(), collection, runs }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -40,12 +44,8 @@ impl<'k> List<'k> {
 
     #[inline]
     pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
-        let head = self.head;
-        self.collection.save(view, |details| {
-            if head != 0 {
-                varint::put(details, (head << 1 ^ head >> 63) as u64);
-            }
-        });
+        self.runs.save_table(view, &self.collection.entry.key, self.had_table);
+        self.collection.save(view, |details| self.runs.put_details(details));
         Ok(())
     }
 
@@ -74,9 +74,33 @@ impl<'k> List<'k> {
             rows.walk(direction, |row| step(row.member));
             return Ok(());
         }
-        let [from, to] = [places.start, places.end].map(|at| sortable(self.head + at as i64));
-        let range = (Included(&from[..]), Excluded(&to[..]));
-        view.scan(&self.collection.entry.key, range, direction, &mut |_, element| step(element))
+        let mut runs = self.runs_at(view, places.clone())?.0;
+        if direction == Direction::Backward {
+            runs.reverse();
+        }
+        let mut flow = Continue(());
+        for run in runs {
+            let (from, to) = (run.field(0), run.field(run.len));
+            let range = (Included(&from[..]), Excluded(&to[..]));
+            view.scan(&self.collection.entry.key, range, direction, &mut |_, element| {
+                flow = step(element);
+                flow
+            })?;
+            if flow.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The runs that hold the elements at `places`. The table is read only if it has some of them.
+    #[inline]
+    fn runs_at(&self, view: &mut dyn View, places: Range<usize>) -> Result<Runs, Interrupted> {
+        let runs = self.runs.clip(places.clone());
+        if !runs.has_unread() {
+            return Ok(runs);
+        }
+        Ok(self.runs.read_all(view, &self.collection.entry.key)?.clip(places))
     }
 
     /// The elements at `places`, as the members of rows.
@@ -89,7 +113,7 @@ impl<'k> List<'k> {
         Rows::collect(|visit| self.walk(view, places, direction, |_, element| visit(element, &[])))
     }
 
-    /// Puts `new` elements in the place of those at `places`. If it fails, nothing has changed.
+    /// Puts `new` elements in the place of those at `places`.
     pub(crate) fn splice<'a>(
         &mut self,
         view: &mut dyn View,
@@ -113,9 +137,25 @@ impl<'k> List<'k> {
         self.collection.len = self.collection.len - removed + added;
         self.collection.changed = true;
         if let Some(body) = self.collection.take_overflow() {
-            self.put(view, &mut 0, Packed::new(Kind::List, &body).map(|row| row.member));
+            self.put_all(view, Packed::new(Kind::List, &body).map(|row| row.member));
         }
         Ok(())
+    }
+
+    /// Removes the elements at `places`, which are in order.
+    pub(crate) fn remove(&mut self, view: &mut dyn View, places: &[usize]) -> Outcome {
+        let (Some(&first), Some(&last)) = (places.first(), places.last()) else { return Ok(()) };
+        // Each cut may lead to a merge of runs, so close ones are cheaper to make all at once.
+        if places.len() * self.most_runs() < last - first {
+            let mut places = places.iter().rev();
+            return places.try_for_each(|&at| self.splice(view, at..at + 1, std::iter::empty()));
+        }
+        let between = self.load(view, first..last + 1, Direction::Forward)?;
+        let (mut kept, mut charge) = (Vec::new(), Charge::default());
+        charge.reserve(&mut kept, between.len() - places.len())?;
+        let stays = |(at, element)| places.binary_search(&at).is_err().then_some(element);
+        kept.extend((first..).zip(between.members()).filter_map(stays));
+        self.splice(view, first..last + 1, kept.into_iter())
     }
 
     /// Removes all but the elements at `places`.
@@ -133,49 +173,87 @@ impl<'k> List<'k> {
         self.len().saturating_sub(kept) > MAX_SINGLE_DELETES.max(kept)
     }
 
+    fn most_runs(&self) -> usize {
+        self.len().isqrt() + 1
+    }
+
     fn splice_members<'a>(
         &mut self,
         view: &mut dyn View,
         places: Range<usize>,
         new: impl ExactSizeIterator<Item = &'a [u8]>,
     ) -> Outcome {
-        let (head, len) = (self.head, self.len());
-        let (front, back) = (0..places.start, places.end..len);
-        let new_len = front.len() + new.len() + back.len();
-        let rebuild = self.is_cheaper_to_rebuild(new_len);
-        let front_moves = front.len() <= back.len();
-        let mut load = |side, moves: bool| match rebuild || (moves && new_len != len) {
-            true => self.load(view, side, Direction::Forward),
-            false => Ok(Rows::default()),
-        };
-        let (front, back) = (load(front, front_moves)?, load(back, !front_moves)?);
-
-        let (key, tail) = (&self.collection.entry.key, head + len as i64);
-        let new_head = if front_moves { tail - new_len as i64 } else { head };
-        if rebuild {
-            view.clear_members(key);
-        } else {
-            let vacated = (head..new_head).chain(new_head + new_len as i64..tail);
-            vacated.for_each(|index| view.delete(key, &sortable(index)));
+        let (len, new_len) = (self.len(), self.len() - places.len() + new.len());
+        if new_len == len {
+            let (key, runs) = (&self.collection.entry.key, self.runs_at(view, places)?);
+            runs.fields().zip(new).for_each(|(field, element)| view.put(key, &field, element));
+            return Ok(());
         }
-        let mut next = new_head + (places.start - front.len()) as i64;
-        self.put(view, &mut next, front.members());
-        self.put(view, &mut next, new);
-        self.put(view, &mut next, back.members());
-        (self.head, self.collection.len) = (new_head, new_len);
-        self.collection.changed |= new_len != len;
+        self.collection.changed = true;
+        if self.is_cheaper_to_rebuild(new_len) {
+            let front = self.load(view, 0..places.start, Direction::Forward)?;
+            let back = self.load(view, places.end..len, Direction::Forward)?;
+            view.clear_members(&self.collection.entry.key);
+            (self.collection.len, self.had_table) = (new_len, false);
+            self.put_all(
+                view,
+                front.members().chain(new.map(|it| it as &[u8])).chain(back.members()),
+            );
+            return Ok(());
+        }
+        let is_in_the_middle = places.start > 0 && places.end < len;
+        self.replace(view, places, new)?;
+        while is_in_the_middle && self.runs.0.len() > self.most_runs() {
+            let pair = self.runs.shortest_pair();
+            let elements = self.load(view, pair.clone(), Direction::Forward)?;
+            self.replace(view, pair, elements.members())?;
+        }
         Ok(())
     }
 
-    fn put<'a>(
-        &self,
+    /// Deletes the elements at `places`. The `new` ones join the run at an end of the list, or else
+    /// make a run of their own.
+    fn replace<'a>(
+        &mut self,
         view: &mut dyn View,
-        next: &mut i64,
-        elements: impl Iterator<Item = &'a [u8]>,
-    ) {
-        for element in elements {
-            view.put(&self.collection.entry.key, &sortable(*next), element);
-            *next += 1;
+        places: Range<usize>,
+        new: impl ExactSizeIterator<Item = &'a [u8]>,
+    ) -> Outcome {
+        let (key, len, added) = (&self.collection.entry.key, self.len(), new.len());
+        let outlasts = |run: Option<&Run>| run.is_some_and(|run| run.len > places.len());
+        let is_within_an_end = places.start == 0 && outlasts(self.runs.0.first())
+            || places.end == len && outlasts(self.runs.0.last());
+        if !is_within_an_end {
+            self.runs = self.runs.read_all(view, key)?;
         }
+        self.runs.clip(places.clone()).fields().for_each(|field| view.delete(key, &field));
+        let (mut front, mut back) =
+            (self.runs.clip(0..places.start), self.runs.clip(places.end..len));
+        let target = match (front.0.last_mut(), back.0.first_mut()) {
+            (None, Some(run)) => {
+                (run.first, run.len) = (run.first - added as i64, run.len + added);
+                Run { len: added, ..*run }
+            }
+            (Some(run), None) => {
+                run.len += added;
+                Run { first: run.first + (run.len - added) as i64, len: added, ..*run }
+            }
+            _ => {
+                let run = Run { len: added, ..self.runs.new_run() };
+                front.0.extend((added > 0).then_some(run));
+                run
+            }
+        };
+        new.enumerate().for_each(|(offset, element)| view.put(key, &target.field(offset), element));
+        front.0.append(&mut back.0);
+        (self.runs, self.collection.len) = (front, len - places.len() + added);
+        Ok(())
+    }
+
+    /// Writes all the elements, of a list that has no members yet, as one run.
+    fn put_all<'a>(&mut self, view: &mut dyn View, elements: impl Iterator<Item = &'a [u8]>) {
+        let (key, run) = (&self.collection.entry.key, Run { lane: 0, first: 0, len: self.len() });
+        elements.enumerate().for_each(|(at, element)| view.put(key, &run.field(at), element));
+        self.runs = Runs((run.len > 0).then_some(run).into_iter().collect());
     }
 }

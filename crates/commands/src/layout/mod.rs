@@ -15,15 +15,14 @@
 //! | hash | hash, field | value | `hashed` |
 //! | sorted set | hash, member | score | `hashed` |
 //! | | score, member | nothing | `order` |
-//! | list | index | element | `list` |
+//! | list | index | element | `runs` |
 //!
 //! The hash is 31 bits of the cluster's keyed hash, in four bytes. Members in its order make a
 //! scan's cursor a plain number that means the same on any node, and a random member one seek away.
-//! Scores and indexes are encoded to sort as bytes. A list's indexes have no gaps, and grow outwards
-//! from zero.
+//! Scores and indexes are encoded to sort as bytes.
 //!
 //! A deleted object leaves a tombstone that the store's scans have to step over for a while. No
-//! layout lets a scan meet more than a few for each live member: a list's lie beyond its ends, and
+//! layout lets a scan meet more than a few for each live member: a list's lie outside its runs, and
 //! maps move their members away from theirs.
 //!
 //! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
@@ -46,6 +45,7 @@ mod number;
 mod order;
 mod packed;
 mod rows;
+mod runs;
 mod sample;
 mod score;
 mod sorted;

@@ -158,8 +158,9 @@ impl Local {
             if counter == "strlen" {
                 assert!([0, len].contains(&end_of_pieces(members)), "{key} has strays");
             } else {
-                // The nodes of a sorted set's index are audited by that index's own tests.
-                let objects = members.filter(|(field, _)| counter != "zcard" || field[0] != 0x81);
+                // Left out are a sorted set's nodes, which have an audit of their own, and a list's table.
+                let extra = [("zcard", 0x81), ("llen", 0x89)];
+                let objects = members.filter(|(field, _)| !extra.contains(&(counter, field[0])));
                 assert!(len > 0, "{key} is empty");
                 let is_packed = fields.len() == 1;
                 assert!(is_packed || objects.count() == len * objects_each, "{key} has strays");
