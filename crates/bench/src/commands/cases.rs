@@ -30,7 +30,7 @@ pub(super) struct Family {
 pub(super) struct Case {
     pub(super) request: &'static str,
     pub(super) writes: bool,
-    /// It is about all of a collection, and so is left out on a large one.
+    /// Redis takes time for each member, so on a large key it is not pipelined.
     pub(super) is_linear: bool,
 }
 

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use abreast_security::Credentials;
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::load::wire::{self, Scanner, Stop};
+use crate::load::wire::{self, Scanner, Stop, Token};
 
 /// A request, taken apart once so that it is quick to fill in.
 pub(super) struct Template(Vec<Vec<Word>>);
@@ -40,7 +40,7 @@ impl Template {
 pub(super) struct Client {
     socket: TcpStream,
     output: Vec<u8>,
-    /// The commands in `output`.
+    /// The replies that are to come, and the elements of those that have begun.
     queued: usize,
     input: Vec<u8>,
     words: Vec<Vec<u8>>,
@@ -87,10 +87,15 @@ impl Client {
         self.output.clear();
         let (mut start, mut end, mut first_error) = (0, 0, None);
         while self.queued > 0 {
-            match Scanner(&self.input[start..end]).replies(1) {
-                Ok(reply) => {
-                    first_error = first_error.or(reply.error.map(<[u8]>::to_vec));
-                    (start, self.queued) = (start + reply.bytes.len(), self.queued - 1);
+            let mut scanner = Scanner(&self.input[start..end]);
+            match scanner.token() {
+                Ok(token) => {
+                    match token {
+                        Token::Array(length) => self.queued += length,
+                        Token::Error(text) => first_error = first_error.or(Some(text.to_vec())),
+                        _ => {}
+                    }
+                    (start, self.queued) = (end - scanner.0.len(), self.queued - 1);
                 }
                 Err(Stop::Malformed) => bail!("it does not speak the Redis protocol"),
                 Err(Stop::Incomplete) => {

@@ -2,7 +2,7 @@
 //!
 //! It is there to find cliffs: a command that is much slower on one shape of key than on another,
 //! or on one server than on another. All connections work on the same key, in a closed loop. It
-//! fails on an error reply, and does not otherwise check the answers.
+//! reports error replies, and does not otherwise check the answers.
 
 mod cases;
 mod client;
@@ -68,7 +68,7 @@ pub struct Args {
 struct Row {
     request: &'static str,
     shape: Shape,
-    /// For each server.
+    /// For each server. Zero if it gave an error.
     commands_per_second: Vec<u64>,
 }
 
@@ -97,8 +97,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let mut rows = Vec::new();
     for family in &FAMILIES {
         for &shape in &args.shapes {
-            let suits = |case: &&Case| !(case.is_linear && shape == Shape::Large);
-            let cases = family.cases.iter().filter(suits);
+            let cases = family.cases.iter();
             let cases: Vec<_> = cases.filter(|case| case.request.contains(&args.only)).collect();
             if cases.is_empty() {
                 continue;
@@ -106,8 +105,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let key = Key::new(family, shape, args.size);
             servers.iter_mut().try_for_each(|server| server.build(&key))?;
             for case in cases {
-                let rates = servers.iter_mut().map(|server| server.time(case, &key, args));
-                let commands_per_second = rates.collect::<Result<_>>().context(case.request)?;
+                let rate = |server: &mut Server| {
+                    let rate = server.time(case, &key, args);
+                    rate.inspect_err(|error| eprintln!("{}: {error:#}", case.request)).unwrap_or(0)
+                };
+                let commands_per_second = servers.iter_mut().map(rate).collect();
                 let row = Row { request: case.request, shape, commands_per_second };
                 println!("{row}");
                 rows.push(row);
@@ -199,11 +201,12 @@ impl Server {
     fn time(&mut self, case: &Case, key: &Key, args: &Args) -> Result<u64> {
         let template = Template::new(case.request, &key.name);
         let wait = self.wait.command().filter(|_| case.writes);
+        let pipeline = if case.is_linear && key.shape == Shape::Large { 1 } else { args.pipeline };
         let (began, length) = (Instant::now(), Duration::from_millis(args.millis));
         let send = |client: &mut Client| -> Result<usize> {
             let (mut commands, rng) = (0, &mut rand::rng());
             while commands == 0 || began.elapsed() < length {
-                for _ in 0..args.pipeline {
+                for _ in 0..pipeline {
                     let (old, rank) =
                         (rng.random_range(0..key.len()), rng.random_range(0..key.len()));
                     let new = key.next_new.fetch_add(1, Ordering::Relaxed);
