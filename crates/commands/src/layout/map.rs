@@ -18,7 +18,7 @@ use crate::failure::Outcome;
 /// A hash, a set or a sorted set. After a change it must be saved.
 pub(crate) struct Map<'k> {
     pub(super) collection: Collection<'k>,
-    hashed: Hashed,
+    pub(super) hashed: Hashed,
     /// Means nothing, except in a sorted set that has spilled.
     pub(super) order: Order,
 }

@@ -19,7 +19,7 @@ use crate::failure::Outcome;
 /// A draw takes one of this many members after its seek.
 const WINDOW: usize = 16;
 
-/// A map of up to this many members is always sampled exactly.
+/// A map is always sampled exactly if a walk over it meets no more members and tombstones than this.
 const SMALL: usize = 128;
 
 impl Map<'_> {
@@ -69,7 +69,8 @@ impl Map<'_> {
     }
 
     fn is_worth_seeking(&self, count: usize) -> bool {
-        self.collection.entry.spilled && self.len() > SMALL && count < self.len() / WINDOW
+        let steps = self.len() + self.hashed.dead as usize;
+        self.collection.entry.spilled && steps > SMALL && count < self.len() / WINDOW
     }
 
     fn pick(&self, view: &mut dyn View, indexes: impl IntoIterator<Item = usize>) -> Outcome<Rows> {
