@@ -1,0 +1,60 @@
+# Large values and long histories
+
+**Decision, in force:** counts, pieces and the escape from tombstones are all made of plain objects, in `crates/commands/src/layout`. A long string is pieces.
+A sorted set has a counted B+ tree over chunks of its order. A list is a piece table. A map, or a chunk, counts its deletions and moves its members to a clean
+range of fields. The log, replay and the engine know nothing of any of it, so it holds from disk, and installs still commute.
+
+**Problem.** In 0.1 `APPEND` to 1 MB ran 600 times a second, `ZREVRANK` in a million 140, and the head of a queue after a million pops 66. Going through the
+table found more: a deadline on a long string, every count and rank, `LINSERT` and `LREM` (which logged half the list), a top ten whose scores keep changing,
+and any listing, draw, copy or `DEL` of a small collection that many members had passed through.
+
+## Options
+
+Only the chosen ones were built. The figures for the others are estimates.
+
+| for | option | why not, or what it costs |
+| --- | --- | --- |
+| ranks | counts in the MVCC table's own tree, so nothing is logged | they are gone after an eviction or a restart, and the engine does not count |
+| | members inside the tree's leaves, so no tombstones | each `ZADD` logs a leaf: about 100 bytes more, on a record of 227 |
+| | **counts in nodes, members as before, the last chunk in the header** | adding at the end touches no node; elsewhere, one small object a level |
+| tombstones | a chunk's bounds alone | enough for a queue, but the old scores of a top ten lie between its live members |
+| | rebuild a whole map at once | stalls its shard, and must fit in a record, so it needs a cap on size, above which the cliff is back |
+| | **generations: by chunk in the order, by incremental rehashing elsewhere** | a move for each 4 to 8 deletions. The prefetch hints miss a map that has moved |
+| strings | small pieces always | a 10 KB `SET` would be twenty objects |
+| | **large pieces, cut small by the first partial write** | that write logs up to 16 KiB |
+| | holes for `SETRANGE` past the end | built, and dropped: a `GET` of a 60 MB hole is work that the store cannot see, so it would stay on a client's thread |
+
+## Measured
+
+The main job, before and after. Bytes are from `abreast bench replay`, three million records. Rates are ceilings of 15 s, four nodes on 32 cores, three runs each.
+
+| | before | after |
+| --- | --- | --- |
+| `viral`: objects, bytes a record | 3.67, 227 | 3.69, 231 |
+| `uniform`: the same | 3.28, 204 | 3.28, 204 |
+| `viral`: writes a second | 416,000 to 451,000 | 407,000 to 443,000 |
+
+`scripts/bench-commands.sh` on that machine, one short run each, in thousands of commands a second. "No wait" drops Valkey's `WAITAOF`, which often stalls and so flatters us.
+
+| | Abreast | Valkey | Valkey, no wait |
+| --- | --- | --- | --- |
+| `APPEND` to 1 MB | 168 to 170 | 35 | 189 |
+| `ZREVRANK` in a million | 277 to 295 | 186 | 215 |
+| `ZRANGE 0 0` after a million removals | 583 to 624 | 925 | 660 |
+| `ZADD` and `ZPOPMIN` on a million | 47 to 75 | 35 | 134 |
+| `ZINCRBY` in a million | 37 to 40 | stalled | 60 |
+| `LINSERT` and `LREM` in a million | 0.021 | not reached | 0.033 |
+| `COPY` of 100 members, and `DEL` | 24 to 26 | 55 | 260 |
+
+In those runs a single draw from a churned map of 100 was at 0.27 to 0.64 of Valkey's rate, since it walked half the tombstones. Such a map is now drawn from by a seek.
+
+## Not mended
+
+- **`RENAME` and `COPY` write every member,** and a million of them do not fit in a request's memory. A member is stored under its key, whose hash chooses its lock and
+  its place on disk. A constant `RENAME` needs members under an id, and a transaction that locks a key that it was not given.
+- A read from disk takes in 32 members at a time, which for a string's large pieces is half a megabyte.
+
+## Wrong guesses
+
+- We first meant to give an emptied chunk's range to its neighbour. The neighbour would then have covered tombstones that it had not counted. Hence gaps.
+- The fields of a string's pieces took 37 KB of the largest record, so the longest strings could no longer be set. Two tests caught it. Those strings now stay whole.
