@@ -28,7 +28,8 @@ Whether the key exists may not.
 
 ## Figures
 
-All are from three nodes on a RAM disk, on a busy machine, so rates are left out. None is from a real disk, or from more than 7.5 million keys.
+All are from three nodes on a busy machine, so rates are left out. The table's are from a RAM disk. On a real one, whose files were in the page cache, the first row was
+the same among 10 million keys, and the store shrank from 662 to 383 MiB. Nothing larger was tried, and no cold disk.
 
 | | before | after |
 | --- | --- | --- |
