@@ -49,9 +49,14 @@ fn cluster_with_data(disk: &Path) -> Cluster {
     let mut cluster = Cluster::create_in(disk, 3);
     cluster.start_all();
     let mut primary = cluster.connect_primary();
+    // In the first half of the list, each large element is followed by the same small ones.
+    let markers: Vec<_> = (0..50).map(|marker| marker.to_string()).collect();
     for key in 0..250 {
         write(&mut primary, &[b"SET".to_vec(), key.to_string().into(), noise(key, 100_000)]);
         write(&mut primary, &[b"RPUSH".to_vec(), b"list".to_vec(), noise(key + 250, 100_000)]);
+        if key < 125 {
+            write(&mut primary, &[&["RPUSH".into(), "list".into()], &markers[..]].concat());
+        }
     }
     write(&mut primary, &["SET", "last", "saved"]);
     cluster
@@ -76,12 +81,11 @@ fn nodes_serve_reads_restart_and_free_their_room_by_deleting() {
     cluster.admin("verify", &[]).success();
     assert_all_serve(&cluster);
     // Each of these moves half of the list. They must not use up the room for the deletions that follow.
-    let mut middle = 350..400;
+    let mut markers = 0..50;
     wait_until("a large deletion is refused", || {
         fill(&disk);
-        let element = noise(middle.next().expect("too many were let in"), 100_000);
-        primary.queue_words(&[&b"LREM"[..], b"list", b"1", &element]).flush().unwrap();
-        primary.receive().to_string().contains("delete less at a time")
+        let marker = markers.next().expect("too many were let in");
+        primary.ask(&format!("LREM list 0 {marker}")).to_string().contains("delete less at a time")
     });
     write(&mut primary, &["DEL", "0"]);
 
