@@ -1,6 +1,8 @@
 //! A checkpoint as files that can be copied elsewhere, for a transfer or an archive.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::Result;
 
@@ -17,15 +19,32 @@ pub struct ExportedFile {
     /// Whether a file of this name has the same bytes in every later export from this engine.
     pub is_immutable: bool,
     read: Box<Reader>,
+    copies: Arc<CopyCount>,
+}
+
+/// How many [`CopyGuard`]s a file has.
+pub(crate) type CopyCount = AtomicUsize;
+
+/// Tells the engine that a copy of a file exists, which is to be brought up to a later export. While
+/// the guard lives, the engine avoids rewriting the file, since the result would have to be copied too.
+/// It is only a hint, and keeps no bytes on the disk.
+#[derive(Debug)]
+pub struct CopyGuard(Arc<CopyCount>);
+
+impl Drop for CopyGuard {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl ExportedFile {
     pub(crate) fn immutable(
         name: String,
         size: u64,
+        copies: Arc<CopyCount>,
         read: impl Fn(&mut [u8], u64) -> Result<()> + Send + Sync + 'static,
     ) -> Self {
-        Self { name, size, is_immutable: true, read: Box::new(read) }
+        Self { name, size, is_immutable: true, read: Box::new(read), copies }
     }
 
     pub(crate) fn mutable(name: &str, bytes: Vec<u8>) -> Self {
@@ -34,7 +53,19 @@ impl ExportedFile {
             buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
             Ok(())
         };
-        Self { name: name.to_owned(), size, is_immutable: false, read: Box::new(read) }
+        Self {
+            name: name.to_owned(),
+            size,
+            is_immutable: false,
+            read: Box::new(read),
+            copies: Arc::default(),
+        }
+    }
+
+    /// See [`CopyGuard`]. The guard may outlive this file.
+    pub fn guard_copy(&self) -> CopyGuard {
+        self.copies.fetch_add(1, Relaxed);
+        CopyGuard(Arc::clone(&self.copies))
     }
 
     /// Up to `most_bytes` from `offset` on, and none at the end. It waits for the disk.

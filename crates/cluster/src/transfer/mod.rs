@@ -2,8 +2,10 @@
 //!
 //! A copy is of use only if the sender still has the log that follows it, and a long transfer may
 //! outlast that. So it goes in *rounds*. Each brings the copy up to the sender's last checkpoint,
-//! and since runs never change, it sends only those that are new. The rounds get shorter, until
-//! one ends with the log still there.
+//! and since runs never change, it sends only those that are new. Meanwhile the engine
+//! [avoids compacting](abreast_store::CopyGuard) the runs that were sent, so a round is about as large
+//! as what was written during the round before. If the link is faster than the writes, the rounds get
+//! shorter, until one ends with the log still there.
 
 pub(crate) mod receive;
 pub(crate) mod send;

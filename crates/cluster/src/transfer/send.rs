@@ -1,13 +1,13 @@
 //! The sending end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Mark;
 use abreast_replication::{Input, StreamId};
-use abreast_store::{Backlog, Bucket, Export, ExportedFile, Store};
+use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
 use crate::digests::Lineage;
@@ -70,7 +70,7 @@ async fn send(
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
     link.sender.send(&(stream, lineage)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let mut held = BTreeSet::new();
+    let mut held = BTreeMap::new();
     loop {
         let mark = send_round(shared, &mut link, store, &mut held).await?;
         if let Receipt::Damaged = link.receiver.receive().await? {
@@ -96,10 +96,11 @@ async fn send_round(
     shared: &Shared,
     link: &mut Link,
     store: &Store,
-    held: &mut BTreeSet<String>,
+    held: &mut BTreeMap<String, CopyGuard>,
 ) -> io::Result<Mark> {
     let Export { mark, files } = store.export().map_err(io::Error::other)?;
-    let had = std::mem::replace(held, files.iter().map(|file| file.name.clone()).collect());
+    let guards = files.iter().map(|file| (file.name.clone(), file.guard_copy()));
+    let had: BTreeSet<_> = std::mem::replace(held, guards.collect()).into_keys().collect();
     let (unchanged, new): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| file.is_immutable && had.contains(&file.name));
     let unchanged: BTreeSet<_> = unchanged.into_iter().map(|file| file.name).collect();
@@ -107,6 +108,7 @@ async fn send_round(
         link.sender.send(&Part::Obsolete(name.clone())).await?;
     }
     let total = new.iter().map(|file| file.size).sum();
+    tracing::info!(position = %mark.position, bytes = total, "a round of the copy begins");
     link.sender.send(&Part::Begin(mark.position, total)).await?;
     link.receiver.receive::<Receipt>().await?;
     let (room_for_log, bucket) = (shared.room_for_log(), Bucket::default());

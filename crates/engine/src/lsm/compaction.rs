@@ -10,6 +10,11 @@
 //!
 //! Merging a whole partition can take minutes. So a merge is preempted by any much smaller one that
 //! falls due meanwhile, and checkpoints never wait for a long one, however few threads there are.
+//!
+//! A transfer sends each run once, and so would send again whatever a merge rewrites. Runs that it
+//! [has copied](crate::CopyGuard) are therefore left alone until it ends, and newer runs are merged
+//! among themselves. The exceptions are runs that are nearly all garbage, a disk that is short of
+//! room, and a crowded partition.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -31,6 +36,8 @@ const PREEMPTION_RATIO: u64 = 8;
 /// With this many runs, the newest half are merged whatever their sizes. Runs that get steadily
 /// smaller fill no tier, and would otherwise pile up until checkpoints stalled for ever.
 const CROWDED_RUNS: usize = super::STALL_AT_RUNS / 2;
+/// A merge that makes a transfer send data again must free this many times as much.
+const FREED_PER_RESENT: u64 = 8;
 
 /// A compaction that is due.
 #[derive(Clone, Copy)]
@@ -58,19 +65,25 @@ impl Plan {
         let runs = &partition.runs;
         let total: u64 = runs.iter().map(|run| run.about.size).sum();
         let (mut bytes, mut freed_bytes, mut weight, mut plan) = (0, 0, 0, None);
+        let mut resent_bytes = 0;
         let idle = runs.iter().take_while(|run| !run.is_compacting.load(Relaxed));
         for (count, (run, garbage)) in (1..).zip(idle.zip(partition.garbage())) {
             // A run is padded by half an extent on average, so none counts as smaller than that.
             let own_weight = run.about.size.max(extent_bytes / 2);
             (bytes, weight) = (bytes + run.about.size, weight + own_weight);
             freed_bytes += garbage;
+            if run.copies.load(Relaxed) > 0 {
+                resent_bytes += run.about.size.saturating_sub(*garbage);
+            }
+            let spares_transfers = is_short || resent_bytes * FREED_PER_RESENT <= freed_bytes;
             // Garbage that is small beside the partition can wait, unless it is very cheap to remove.
             let share = if freed_bytes > total / 10 { garbage_share } else { 2.0 * garbage_share };
             let is_wasteful = freed_bytes as f64 > share * bytes as f64;
             let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
             let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
             let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 2).contains(&count);
-            if bytes <= most_bytes && (is_wasteful || fills_a_tier || frees_room || is_crowded) {
+            let is_worthwhile = (is_wasteful || fills_a_tier) && spares_transfers;
+            if bytes <= most_bytes && (is_worthwhile || frees_room || is_crowded) {
                 plan = Some(Self { partition: number, count, bytes, freed_bytes });
             }
         }

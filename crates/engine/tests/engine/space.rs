@@ -1,5 +1,7 @@
 //! What the LSM tree takes of the disk and of memory. It is counted, and not timed.
 
+use std::collections::HashMap;
+
 use super::placed::{self, checkpoint, members};
 use super::*;
 
@@ -34,6 +36,47 @@ fn overwritten_and_deleted_objects_give_their_space_back() {
     }
     write(&*engine, KEYS, true);
     assert_eq!(engine.stats().disk_bytes, 0);
+}
+
+/// The bytes of each round of a transfer, when half as much is written during a round as it sends.
+fn rounds_of_a_transfer(mut keys: impl Iterator<Item = u32>) -> Vec<u64> {
+    const KEYS_A_CHECKPOINT: usize = 4000;
+    let (engine, mut held) = (open(), HashMap::new());
+    let mut write_more = || write(&*engine, keys.by_ref().take(KEYS_A_CHECKPOINT), false);
+    write_more();
+    let checkpoint_bytes = engine.stats().disk_bytes;
+    (1..KEYS.len() / KEYS_A_CHECKPOINT).for_each(|_| write_more());
+    let round = |_| {
+        let runs = runs_of(&*engine);
+        let bytes =
+            runs.iter().filter(|run| !held.contains_key(&run.name)).map(|run| run.size).sum();
+        held = runs.into_iter().map(|run| (run.name.clone(), run.guard_copy())).collect();
+        (0..bytes / 2 / checkpoint_bytes).for_each(|_| write_more());
+        bytes
+    };
+    (0..5).map(round).collect()
+}
+
+#[test]
+fn a_transfer_sends_little_more_than_what_is_written_meanwhile() {
+    for rounds in [rounds_of_a_transfer(0..), rounds_of_a_transfer(KEYS.cycle())] {
+        assert!(rounds.windows(2).all(|pair| pair[1] < pair[0] * 6 / 10), "{rounds:?}");
+    }
+}
+
+#[test]
+fn garbage_in_copied_runs_goes_when_the_transfer_ends_or_the_disk_is_short() {
+    for is_short in [false, true] {
+        let engine = open();
+        write(&*engine, KEYS, false);
+        let live_bytes = engine.stats().disk_bytes;
+        let mut guards: Vec<_> = runs_of(&*engine).iter().map(|run| run.guard_copy()).collect();
+        write(&*engine, KEYS.filter(|key| key % 4 > 0), true);
+        assert!(engine.stats().disk_bytes > live_bytes);
+        guards.retain(|_| is_short);
+        compact_all(&*engine, is_short).unwrap();
+        assert!(engine.stats().disk_bytes < live_bytes / 3);
+    }
 }
 
 #[test]
