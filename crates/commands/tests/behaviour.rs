@@ -91,7 +91,29 @@ fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
     local.reads_may_write = true;
     check(&mut local, &[("llen l", "0"), ("dbsize", "3")]);
     check(&mut local, &[("exists h s", "1")]);
+    local.audit();
     assert_eq!(local.map.totals, Totals { keys: 2, expiring: 0 });
+}
+
+/// These pass through a sorted set's index, so their cost varies a little with its shape.
+#[test]
+fn the_usual_commands_on_a_ranking_cost_little_more_than_their_members() {
+    for len in [300, 10_000] {
+        let mut local = collections(len);
+        for (request, most) in [
+            ("zadd z 5 new", [4, 4, 5, 0]),
+            ("zadd z 6 new", [4, 4, 3, 1]),
+            ("zrange z -20 -1", [2, 80, 0, 0]),
+            ("zrange z 100 inf byscore limit 0 20", [4, 24, 0, 0]),
+            ("zrevrank z 3", [5, 7, 0, 0]),
+        ] {
+            local.line(request);
+            let Cost { reads, rows, puts, deletes } = local.cost;
+            let is_within =
+                [reads, rows, puts, deletes].iter().zip(most).all(|(n, most)| *n <= most);
+            assert!(is_within, "{request} on {len} members: {:?}", local.cost);
+        }
+    }
 }
 
 #[test]

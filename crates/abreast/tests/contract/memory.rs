@@ -56,6 +56,9 @@ fn a_block_that_goes_over_the_budget_writes_nothing() {
     // What is overwritten is not counted again.
     assert_eq!(block(&mut primary, times(1000, "APPEND pic x")).list().len(), 1000);
     assert_eq!(block(&mut primary, times(1000, "COPY pic other REPLACE")).list().len(), 1000);
+    // Nor are the pieces of a copy that has been deleted.
+    let copies = (0..1000).flat_map(|n| [format!("COPY pic {n}"), format!("DEL {n}")]);
+    assert_eq!(block(&mut primary, copies).list().len(), 2000);
     assert_bounded(&cluster);
 }
 
