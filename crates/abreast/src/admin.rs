@@ -93,16 +93,17 @@ impl Target {
     fn current_report(&self) -> anyhow::Result<Report> {
         let access = self.access()?;
         let mut report = access.report(&self.address)?;
-        let Status { members, primary, .. } = &mut report.cluster;
-        let mut members: Vec<_> = members.iter_mut().filter(|member| member.reachable).collect();
-        members.sort_by_key(|member| Some(&member.name) == primary.as_ref());
-        for member in members {
+        let Status { mut members, primary, .. } = report.cluster.clone();
+        let mut reachable: Vec<_> = members.iter_mut().filter(|member| member.reachable).collect();
+        reachable.sort_by_key(|member| Some(&member.name) == primary.as_ref());
+        for member in reachable {
             let Some(address) = member.client_address.clone() else { continue };
             let Ok(Report { cluster, .. }) = access.report(&address) else { continue };
             if let Some(own) = cluster.member(&member.name).filter(|own| own.name == cluster.name) {
                 member.clone_from(own);
             }
         }
+        report.cluster.replace_members(members);
         Ok(report)
     }
 

@@ -103,6 +103,14 @@ impl Status {
         self.members.iter().find(|member| member.name == name)
     }
 
+    /// Puts in newer reports of the members, and keeps what is said of their clocks in step.
+    pub fn replace_members(&mut self, members: Vec<MemberStatus>) {
+        let outdated = clock_troubles(&self.members);
+        self.troubles.retain(|trouble| !outdated.contains(trouble));
+        self.troubles.extend(clock_troubles(&members));
+        self.members = members;
+    }
+
     pub(crate) fn gather(shared: &Shared) -> Self {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
         let own = Remarks::own(shared);
@@ -111,9 +119,7 @@ impl Status {
         let members = seen.config.iter().flat_map(|config| &config.members);
         let members: Vec<_> =
             members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
-        let skews: Vec<_> =
-            members.iter().filter_map(|m| Some((&*m.name, m.clock_skew_ms?))).collect();
-        let troubles = [troubles(&driver, &seen, &own), clock::troubles(&skews)].concat();
+        let troubles = [troubles(&driver, &seen, &own), clock_troubles(&members)].concat();
         Self {
             name: shared.name.to_string(),
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
@@ -126,6 +132,11 @@ impl Status {
             log_bytes,
         }
     }
+}
+
+fn clock_troubles(members: &[MemberStatus]) -> Vec<String> {
+    let skews = members.iter().filter_map(|member| Some((&*member.name, member.clock_skew_ms?)));
+    clock::troubles(&skews.collect::<Vec<_>>())
 }
 
 fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {

@@ -62,16 +62,16 @@ impl Skewed {
         serde_json::from_str(&self.0.admin("status", &["--json"]).success()).unwrap()
     }
 
-    /// Waits until `abreast status` shows these skews, in seconds.
+    /// Returns the first `abreast status` that shows these skews, in seconds.
     #[track_caller]
-    fn await_skews(&self, expected: &[i64]) {
-        wait_until(&format!("the skews are {expected:?}"), || {
-            let status = self.status();
+    fn await_skews(&self, expected: &[i64]) -> Json {
+        let shows_all = |status: &Json| {
             expected.iter().enumerate().all(|(node, expected)| {
                 let skew = status["members"][node]["clock_skew_ms"].as_i64();
                 skew.is_some_and(|skew| (skew - expected * 1000).abs() < 1000)
             })
-        });
+        };
+        eventually(&format!("the skews are {expected:?}"), || Some(self.status()).filter(shows_all))
     }
 
     fn switch_to(&self, node: usize) {
@@ -254,9 +254,8 @@ fn after_every_clock_was_ahead_a_reset_revives_no_key() {
     (0..3).for_each(|node| cluster.set(node, DAY));
     wait_until("the cluster follows", || primary.ask("TTL week").int() <= 6 * DAY);
     (0..3).for_each(|node| cluster.set(node, 0));
-    cluster.await_skews(&[-DAY; 3]);
-    // The advice goes by the heartbeats that have reached the primary, which the skews do not.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    let status = cluster.await_skews(&[-DAY; 3]);
+    assert!(status["troubles"].to_string().contains("abreast reset-clock"), "{status}");
     assert!(cluster.0.admin("status", &[]).success().contains("abreast reset-clock"));
     assert_eq!(primary.ask("SET lock v PX 200"), "OK");
     wait_until("expiry goes on", || primary.ask("EXISTS lock") == "0");
