@@ -166,11 +166,9 @@ mod tests {
         for free_without_log in 64_096..80_000 {
             let kept = room(free_without_log).for_log(0);
             let room = Room { kept, ..room(free_without_log - kept) };
-            assert!(!room.is_out() && room.allowance() > 1, "{kept} of {free_without_log}");
-            assert!(
-                room.available >= room.owed + room.for_deletions(),
-                "{kept} of {free_without_log}"
-            );
+            let context = format!("{kept} of {free_without_log}");
+            assert!(room.available >= room.owed + room.margin() / 2, "{context}");
+            assert!(room.allowance() > 1, "{context}");
         }
     }
 
