@@ -13,6 +13,7 @@ fn hostile_requests_cost_no_more_than_their_share() {
         round: 0,
         seconds: 30,
         keep_going: false,
+        short_pipelines: true,
     };
     assert_eq!(fuzz(&options).unwrap(), 0, "a round failed");
 }

@@ -64,19 +64,23 @@ pub struct Fuzzing {
     /// Go on after a failure, with a new cluster
     #[arg(long)]
     pub keep_going: bool,
+    /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, for a short run
+    #[arg(long)]
+    pub short_pipelines: bool,
 }
 
 /// Fuzzes, and prints a line for each round, and the requests of each that fails. Returns how many
 /// failed. An error means that a cluster could not be made.
 pub fn fuzz(options: &Fuzzing) -> Result<u64> {
-    let Fuzzing { seed, round: first, .. } = *options;
+    let Fuzzing { seed, round: first, short_pipelines, .. } = *options;
+    let flags = if short_pipelines { " --short-pipelines" } else { "" };
     println!("seed {seed}. Each round's peaks are given as shares of their bounds.");
     let (started, mut failures, mut tally) = (Instant::now(), 0, Tally::new());
     let mut kept = None;
     for number in first.. {
         let mut target = kept.take().map_or_else(|| Target::start(options, number), Ok)?;
         let (mut transcript, began) = (Vec::new(), Instant::now());
-        let outcome = target.play(rng(seed, number), &mut transcript, &mut tally);
+        let outcome = target.play(rng(seed, number), short_pipelines, &mut transcript, &mut tally);
         let Peaks { memory, cpu, disk, starvation } = target.watch.peaks;
         println!(
             "round {number} took {:.1?}: memory {memory:.2}, CPU {cpu:.2}, disk {disk:.2}, \
@@ -86,7 +90,7 @@ pub fn fuzz(options: &Fuzzing) -> Result<u64> {
         if let Err(error) = outcome {
             failures += 1;
             println!(
-                "{}\nFAILED with --seed {seed} --round {number}: {error:#}",
+                "{}\nFAILED with --seed {seed} --round {number}{flags}: {error:#}",
                 transcript.join("\n")
             );
             target.leave_logs()?;
@@ -146,6 +150,7 @@ impl Target {
     fn play(
         &mut self,
         mut rng: StdRng,
+        short_pipelines: bool,
         transcript: &mut Vec<String>,
         tally: &mut Tally,
     ) -> Result<()> {
@@ -155,7 +160,7 @@ impl Target {
             Command::all(&step.until(|| step.ask(0, &["COMMAND"]))?)
         })?;
         let mut round = Round {
-            planner: Planner::new(StdRng::from_rng(&mut rng), &commands),
+            planner: Planner::new(StdRng::from_rng(&mut rng), &commands, short_pipelines),
             password_file: self.folder.path().join("password"),
             watch: &mut self.watch,
             owed: Allowance::default(),
@@ -209,6 +214,9 @@ struct Round<'a> {
 
 impl Round<'_> {
     fn play(&mut self) -> Result<()> {
+        if let Some(pipeline) = self.planner.long_pipeline() {
+            self.send(&[pipeline])?;
+        }
         let build = self.planner.build();
         self.send(slice::from_ref(&build))?;
         // Some costs add up over checkpoints, as each leaves files that a compaction must merge.

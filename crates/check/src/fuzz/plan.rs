@@ -19,6 +19,8 @@ use super::words::{self, Family, Word, extent, magnitude, one_of, word};
 const MAX_SIZE: usize = 96 << 20;
 /// The size of the data that a round builds first.
 const MAX_BUILT: usize = 96 << 20;
+/// The most requests in a pipeline.
+const MAX_PIPELINE: usize = 1 << 12;
 /// The most that a pipeline may rightly go over, as its length times the size of the data.
 const MAX_PIPELINE_WORK: usize = 256 << 20;
 
@@ -41,6 +43,8 @@ pub(super) struct Planner<'a> {
     members: Family,
     /// How many members the largest collection was given.
     population: usize,
+    /// Whether a pipeline of `SETRANGE`s is shortened by the padding that it asks for.
+    short_pipelines: bool,
     /// The size of the data, if every write so far has succeeded.
     pub(super) data: u64,
 }
@@ -56,17 +60,28 @@ struct Draft<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub(super) fn new(mut rng: StdRng, commands: &'a [Command]) -> Self {
+    pub(super) fn new(mut rng: StdRng, commands: &'a [Command], short_pipelines: bool) -> Self {
         let longest_member = (32 << 20) / magnitude(&mut rng, 32);
         let keys = Family::draw(&mut rng, 1 << 17);
         let members = Family::draw(&mut rng, longest_member);
         let types = [(); 2].map(|()| rng.random_range(0..TYPES.len()));
-        Self { rng, commands, keys, types, members, population: 1, data: 0 }
+        Self { rng, commands, keys, types, members, population: 1, short_pipelines, data: 0 }
     }
 
     /// The keys that most requests name: one of each type, and two to copy to.
     pub(super) fn keys(&self) -> impl Iterator<Item = Word> {
         (0..TYPES.len() + 2).map(|number| self.keys.name(number))
+    }
+
+    /// Now and then, a long pipeline of tiny writes to the end of a large string. Left to chance, no
+    /// such pipeline was drawn in thousands of rounds.
+    pub(super) fn long_pipeline(&mut self) -> Option<Burst> {
+        if self.short_pipelines || !self.rng.random_ratio(1, 32) {
+            return None;
+        }
+        let offset = (60 << 20) / magnitude(&mut self.rng, 64);
+        let request = write([word("setrange"), self.keys.name(0), word(offset), word("x")]);
+        Some(self.counted(Burst::plain(repeat_n(request, MAX_PIPELINE).collect())))
     }
 
     /// Writes that fill the round's keys, and sometimes make many more.
@@ -112,9 +127,10 @@ impl<'a> Planner<'a> {
         let data = (self.data as usize).max(1 << 10) * connections;
         let first = self.request();
         // A pipeline of `SETRANGE`s makes its own data. It may be longer, or they would never add up.
-        let padding = first.padding().map_or(0, |(_, len)| len as usize) * connections;
+        let padding = first.padding().filter(|_| self.short_pipelines);
+        let padding = padding.map_or(0, |(_, len)| len as usize) * connections;
         let pipeline = MAX_PIPELINE_WORK / data.max(padding / 8);
-        let most = if is_block { 1 << 17 } else { pipeline.min(1 << 12) };
+        let most = if is_block { 1 << 17 } else { pipeline.min(MAX_PIPELINE) };
         let mut requests = self.requests(first, most, MAX_SIZE / connections);
         if is_block {
             requests.insert(0, Request::of("multi"));
