@@ -1,5 +1,7 @@
 //! Short runs of the whole check. They need `cargo build --release` first, and `etcd` on the PATH.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use abreast_check::Fault::*;
@@ -13,9 +15,8 @@ fn survives(seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault])
     survives_with(4, seed, coordinator, replay, faults);
 }
 
-fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
-    let _turn = ONE_AT_A_TIME.lock();
-    let setup = Setup {
+fn setup(nodes: u8, coordinator: Coordinator, replay: &str, faults: &[Fault]) -> Setup {
+    Setup {
         binary: Path::new(env!("CARGO_BIN_EXE_abreast-check")).with_file_name("abreast"),
         nodes,
         coordinator,
@@ -24,8 +25,16 @@ fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, f
         faults: faults.to_vec(),
         crowd: None,
         node_options: Vec::new(),
-    };
-    let load = Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0 };
+    }
+}
+
+fn load(seed: u64) -> Load {
+    Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0 }
+}
+
+fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
+    let _turn = ONE_AT_A_TIME.lock();
+    let (setup, load) = (setup(nodes, coordinator, replay, faults), load(seed));
     let folder = tempfile::tempdir().unwrap();
     let history = run(&setup, &load, folder.path()).unwrap();
     let report = judge(&history);
@@ -59,4 +68,17 @@ fn lost_disks() {
 fn backups_that_pass_the_log_on() {
     let faults = [KillPrimary, KillBackups, FreezeBackup, RandomCuts, LoseACopy, Switchover];
     survives_with(7, 4, Coordinator::Etcd, "sharded", &faults);
+}
+
+#[test]
+fn a_fault_that_never_takes_effect_fails_the_run() {
+    let _turn = ONE_AT_A_TIME.lock();
+    let (real, folder) =
+        (setup(4, Coordinator::File, "sharded", &[Switchover]), tempfile::tempdir().unwrap());
+    let binary = folder.path().join("refuses-switchovers");
+    let script = format!("#!/bin/sh\n[ $1 != switchover ] && exec {:?} \"$@\"\n", real.binary);
+    fs::write(&binary, script).unwrap();
+    fs::set_permissions(&binary, Permissions::from_mode(0o755)).unwrap();
+    let report = judge(&run(&Setup { binary, ..real }, &load(5), folder.path()).unwrap());
+    assert!(!report.passed() && report.to_string().contains("missed its moment"), "{report}");
 }

@@ -153,6 +153,12 @@ impl Recorder {
         })
     }
 
+    /// Whether a node is up, and yet serves no reads.
+    pub(crate) fn refuses_reads(&self, node: usize) -> bool {
+        let reply = ask(self.shared.nodes[node], BRIEFLY, &["GET", "nothing"]);
+        reply.is_some_and(|reply| reply.error_code().is_some())
+    }
+
     pub(crate) fn is_primary(&self, node: usize) -> bool {
         let info = ask(self.shared.nodes[node], BRIEFLY, &["INFO", "replication"]);
         info.is_some_and(|info| info.info_field("role") == Some("master"))

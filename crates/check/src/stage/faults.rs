@@ -84,8 +84,9 @@ pub enum Fault {
 }
 
 impl Scene<'_> {
-    /// Injects the fault, and returns when it is time to undo whatever is left of it.
-    pub(super) fn play(mut self, fault: Fault) -> Result<()> {
+    /// Injects the fault, and returns when it is time to undo whatever is left of it. Says
+    /// whether it met every moment that it aims at.
+    pub(super) fn play(mut self, fault: Fault) -> Result<bool> {
         let (primary, backup) = (self.primary, self.backups[0]);
         match fault {
             Fault::KillPrimary => self.kill(&[primary]).and_then(|()| self.go_on(0..1500)),
@@ -118,7 +119,8 @@ impl Scene<'_> {
             Fault::DuringRebuild => self.during_rebuild(),
             Fault::Cascade => self.cascade(),
             Fault::Storm => self.storm(),
-        }
+        }?;
+        Ok(self.is_on_target)
     }
 
     fn kill_backups(&mut self) -> Result<()> {
@@ -263,8 +265,9 @@ impl Scene<'_> {
         self.say("begin to switch over to", &[heir]);
         let mut command =
             self.cluster.command(&["switchover", &address, "--to", &name(heir)]).spawn()?;
-        self.rest(2..40);
+        self.rest_briefly(2..40);
         let node = if self.rng.random() { self.primary } else { heir };
+        self.aim_at("the switchover", node, command.try_wait()?.is_none());
         let outcome = self.hit(node);
         self.rest(500..2500);
         command.kill()?;
@@ -288,8 +291,9 @@ impl Scene<'_> {
             self.hand_over_to(self.backups[0]);
         }
         self.order(&["rebuild"], &name(rebuilt))?;
-        self.rest(0..500);
+        self.rest_briefly(0..500);
         let node = if self.rng.random() { rebuilt } else { self.anyone() };
+        self.aim_at("the rebuild", rebuilt, self.recorder.refuses_reads(rebuilt));
         self.hit(node)?;
         self.rest(0..1500);
         Ok(())
@@ -307,7 +311,9 @@ impl Scene<'_> {
 
     fn during_election(&mut self) -> Result<()> {
         self.hit(self.primary)?;
-        self.rest(0..1000);
+        self.rest_briefly(0..1000);
+        let is_over = self.backups.iter().any(|&node| self.recorder.is_primary(node));
+        self.aim_at("the election", self.backups[0], !is_over);
         self.hit(self.backups[0])?;
         self.rest(500..2500);
         Ok(())
@@ -322,7 +328,7 @@ impl Scene<'_> {
         self.watch_for("a new run", node, || {
             let is_busy = has_busy_thread(process, "checkpoint");
             modified.replace(disk::pool_modified(&disk)) != modified.get() && is_busy
-        });
+        })?;
         self.rest(0..30);
         self.kill(&[node])
     }
@@ -332,12 +338,12 @@ impl Scene<'_> {
     fn during_commit(&mut self) -> Result<()> {
         let node = self.anyone();
         let draft = self.cluster.disk(node).join("store/manifest.new");
+        let mut caught = false;
         for most_micros in [4000, 1000, 250, 1] {
-            let seen = self.watch_for("a new manifest", node, || draft.exists());
+            let seen = self.watch_for("a new manifest", node, || draft.exists())?;
             sleep(Duration::from_micros(self.rng.random_range(0..most_micros)));
             self.kill(&[node])?;
-            let caught = draft.exists();
-            self.say(if caught { "caught a commit on" } else { "missed it on" }, &[node]);
+            caught = draft.exists();
             self.start(node)?;
             self.rest(0..150);
             self.kill(&[node])?;
@@ -346,6 +352,7 @@ impl Scene<'_> {
             }
             self.start(node)?;
         }
+        self.aim_at("a commit", node, caught);
         Ok(())
     }
 
@@ -353,7 +360,7 @@ impl Scene<'_> {
     fn during_compaction(&mut self) -> Result<()> {
         let node = self.anyone();
         let process = self.cluster.process_id(node).context("the node is not running")?;
-        self.watch_for("a compaction", node, || has_busy_thread(process, "compact"));
+        self.watch_for("a compaction", node, || has_busy_thread(process, "compact"))?;
         sleep(Duration::from_micros(self.rng.random_range(0..4000)));
         self.kill(&[node])?;
         self.start(node)?;
@@ -364,7 +371,7 @@ impl Scene<'_> {
         self.watch_for("a run freed", node, || {
             let sizes = size.replace(disk::manifest_bytes(&disk)).zip(size.get());
             sizes.is_some_and(|(before, now)| now + LEAST_ENTRY_BYTES <= before)
-        });
+        })?;
         self.kill(&[node])
     }
 
@@ -377,12 +384,11 @@ impl Scene<'_> {
         self.start(node)?;
         for _ in 0..3 {
             let primary = self.recorder.await_health()?;
-            let is_ahead = self.skew_clock(node)? > 0;
+            self.skew_clock(node)?;
             self.rest(1000..2000);
             match self.rng.random_range(0..4) {
                 0 => self.kill(&[primary]).and_then(|()| self.go_on(0..1000))?,
-                // The first two nodes to start believe the earlier of their clocks.
-                1 if is_ahead => self.kill_all()?,
+                1 => self.kill_all()?,
                 _ => self.hand_over_to(node),
             }
             self.rest(2000..4000);
@@ -397,9 +403,12 @@ impl Scene<'_> {
         let empty = self.backups[0];
         self.kill(&[empty])?;
         self.wipe(empty)?;
-        for _ in 0..2 {
+        for is_first in [true, false] {
             self.cluster.restore()?;
-            self.rest(50..1200);
+            self.rest_briefly(50..1200);
+            if is_first {
+                self.aim_at("the rebuild", empty, self.recorder.refuses_reads(empty));
+            }
             let node = if self.rng.random() { self.primary } else { empty };
             self.hit(node)?;
             self.rest(0..1500);

@@ -11,7 +11,7 @@ mod scene;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -24,6 +24,9 @@ use crowd::Crowd;
 pub(crate) use disk::files;
 pub use faults::Fault;
 use scene::Scene;
+
+/// A fault that misses its moment this often in a row fails the run.
+const MAX_ATTEMPTS: usize = 32;
 
 /// Where the cluster keeps its one agreed value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -99,7 +102,8 @@ pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
     Ok(history)
 }
 
-/// Deals faults from a shuffled deck, so that even a short run meets many kinds.
+/// Deals faults from a shuffled deck, so that even a short run meets many kinds. A fault that
+/// misses its moment must be survived too, but it does not count, and is played again.
 fn inject(
     cluster: &mut Cluster,
     recorder: &Recorder,
@@ -108,6 +112,8 @@ fn inject(
     episodes: &mut Vec<Episode>,
 ) -> Result<()> {
     let mut rng = StdRng::seed_from_u64(load.seed);
+    // Apart from `rng`, so that a miss does not change what a seed deals.
+    let mut retries = StdRng::seed_from_u64(!load.seed);
     let mut deck =
         if setup.faults.is_empty() { Fault::value_variants() } else { &setup.faults }.to_vec();
     deck.retain(|&fault| {
@@ -123,18 +129,31 @@ fn inject(
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(rng.random_range(0..1000)));
-            let start = recorder.now();
-            println!("{:9.3} {fault:?}, with n{primary} as primary", start as f64 / 1e6);
-            let played =
-                Scene::new(cluster, recorder, primary, StdRng::from_rng(&mut rng)).play(fault);
-            let recovered = played.context("with the fault in force").and_then(|()| {
-                println!("{:9.3}   restore", recorder.now() as f64 / 1e6);
-                cluster.restore()?;
-                recorder.await_health()
-            });
-            episodes.push(Episode { fault: format!("{fault:?}"), start, end: recorder.now() });
-            primary =
-                recovered.with_context(|| format!("{fault:?} at {:.3} s", start as f64 / 1e6))?;
+            for misses in 0.. {
+                ensure!(misses < MAX_ATTEMPTS, "{fault:?} missed its moment {MAX_ATTEMPTS} times");
+                let start = recorder.now();
+                println!("{:9.3} {fault:?}, with n{primary} as primary", start as f64 / 1e6);
+                let rng = StdRng::from_rng(if misses == 0 { &mut rng } else { &mut retries });
+                let played = Scene::new(cluster, recorder, primary, rng, misses).play(fault);
+                let has_missed = matches!(played, Ok(false));
+                let recovered = played.context("with the fault in force").and_then(|_| {
+                    println!("{:9.3}   restore", recorder.now() as f64 / 1e6);
+                    cluster.restore()?;
+                    recorder.await_health()
+                });
+                if !has_missed {
+                    episodes.push(Episode {
+                        fault: format!("{fault:?}"),
+                        start,
+                        end: recorder.now(),
+                    });
+                }
+                primary = recovered
+                    .with_context(|| format!("{fault:?} at {:.3} s", start as f64 / 1e6))?;
+                if !has_missed {
+                    break;
+                }
+            }
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::process::Child;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,10 @@ pub(super) struct Scene<'a> {
     /// As they were when the fault began.
     pub(super) primary: usize,
     pub(super) backups: Vec<usize>,
+    /// Whether every step so far came at the moment that it aimed at.
+    pub(super) is_on_target: bool,
+    /// How often in a row this fault has missed before.
+    misses: usize,
 }
 
 impl<'a> Scene<'a> {
@@ -30,10 +35,11 @@ impl<'a> Scene<'a> {
         recorder: &'a Recorder,
         primary: usize,
         mut rng: StdRng,
+        misses: usize,
     ) -> Self {
         let mut backups: Vec<_> = (0..cluster.nodes).filter(|&node| node != primary).collect();
         backups.shuffle(&mut rng);
-        Self { cluster, recorder, rng, primary, backups }
+        Self { cluster, recorder, rng, primary, backups, is_on_target: true, misses }
     }
 
     pub(super) fn say(&self, what: &str, nodes: &[usize]) {
@@ -45,6 +51,14 @@ impl<'a> Scene<'a> {
         sleep(Duration::from_millis(self.rng.random_range(milliseconds)));
     }
 
+    /// Rests before a step that must come while something lasts. How long that lasts depends on the
+    /// machine, so after each miss the rest is halved, down to a sixteenth, and then starts over.
+    pub(super) fn rest_briefly(&mut self, milliseconds: Range<u64>) {
+        sleep(
+            Duration::from_millis(self.rng.random_range(milliseconds)) / (1 << (self.misses % 5)),
+        );
+    }
+
     /// Requires that writes resume with the fault in force, and keeps it so a while longer.
     pub(super) fn go_on(&mut self, milliseconds: Range<u64>) -> Result<()> {
         // A signal or a cut takes a moment to bite.
@@ -54,19 +68,39 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
-    /// Polls until something happens on a node, and says whether it did. With much memory or little
-    /// load, checkpoints are rare, so it may not.
-    pub(super) fn watch_for(&self, what: &str, node: usize, happened: impl Fn() -> bool) -> bool {
-        let start = Instant::now();
-        while !happened() {
-            if start.elapsed() > Duration::from_secs(10) {
-                self.say(&format!("waited in vain for {what} on"), &[node]);
-                return false;
+    /// Notes whether the fault met the `moment` that it aims at. If not, it does not count.
+    pub(super) fn aim_at(&mut self, moment: &str, node: usize, is_met: bool) {
+        self.say(&format!("{} {moment} on", if is_met { "met" } else { "missed" }), &[node]);
+        self.is_on_target &= is_met;
+    }
+
+    /// Polls until something happens in a node's store, and says whether it did. With much memory or
+    /// little load checkpoints are rare, so after a while it forces them, with `abreast verify`.
+    pub(super) fn watch_for(
+        &mut self,
+        what: &str,
+        node: usize,
+        happened: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let (start, address) = (Instant::now(), self.cluster.addresses[node].to_string());
+        let mut verify: Option<Child> = None;
+        let is_met = loop {
+            let is_met = happened();
+            if is_met || start.elapsed() > Duration::from_secs(10) {
+                break is_met;
+            }
+            let has_ended = |child: &mut Child| matches!(child.try_wait(), Ok(Some(_)));
+            if start.elapsed() > Duration::from_secs(5) && verify.as_mut().is_none_or(has_ended) {
+                verify = Some(self.cluster.command(&["verify", &address]).spawn()?);
             }
             sleep(Duration::from_micros(100));
+        };
+        if let Some(mut child) = verify {
+            // On another thread, or the moment would pass meanwhile.
+            std::thread::spawn(move || child.kill().and_then(|()| child.wait()));
         }
-        self.say(&format!("saw {what} on"), &[node]);
-        true
+        self.aim_at(what, node, is_met);
+        Ok(is_met)
     }
 
     /// The primary as often as a backup.
@@ -98,12 +132,12 @@ impl<'a> Scene<'a> {
         Ok(fs::remove_dir_all(self.cluster.disk(node))?)
     }
 
-    /// Puts a node's time of day ahead or behind, and returns by how many seconds.
-    pub(super) fn skew_clock(&mut self, node: usize) -> Result<i64> {
+    /// Puts a node's time of day ahead or behind.
+    pub(super) fn skew_clock(&mut self, node: usize) -> Result<()> {
         let size = [1, 5, 45, 3600, 400 * 86_400].choose(&mut self.rng).expect("not empty");
         let seconds = if self.rng.random() { *size } else { -size };
         self.say(&format!("skew by {seconds:+} s the clock of"), &[node]);
-        self.cluster.skew_clock(node, seconds).map(|()| seconds)
+        self.cluster.skew_clock(node, seconds)
     }
 
     pub(super) fn cut(&mut self, from: usize, to: usize) {
@@ -152,12 +186,13 @@ impl<'a> Scene<'a> {
         })
     }
 
-    /// A refusal is no violation: the node may not be fit to lead just now.
+    /// A refusal is no violation, since the node may not be fit to lead just now. But it is a miss.
     pub(super) fn hand_over_to(&mut self, node: usize) {
         self.say("switch over to", &[node]);
         let address = self.cluster.addresses[node].to_string();
         if let Err(error) = self.cluster.abreast(&["switchover", &address, "--to", &name(node)]) {
             self.say(error.to_string().trim(), &[]);
+            self.aim_at("the primary's role", node, self.recorder.is_primary(node));
         }
     }
 }
