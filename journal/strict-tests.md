@@ -87,3 +87,25 @@ had to send most of the store again. With padding no longer counted as garbage i
 it passed 12 times of 12, in two or three rounds. **It still fails on an overloaded machine, and did before the pool.** Side by side at a load of 85 on 32 cores, it failed
 1 time of 10 with the pool and 2 of 10 without, with rounds of the same sizes. Compaction about doubles what a round must send, and the link is only twice as quick as the writes,
 so the rounds can stop shrinking. The remedies are the two that were not tried above.
+
+## Three tests and two gaps that were left
+
+| test | what was loose | now |
+| --- | --- | --- |
+| the room's unit test | `!is_out()` could not fail, since kept log does not count towards that | what is available must cover the debts and half a margin, which the first case meets to the byte |
+| the advice to reset the clock | it slept for a second | asserted in the first status that shows all three skews |
+| the fuzzer's pipelines of `SETRANGE` | cut from 4,096 writes to about 34 | cut only by `--short-pipelines`, which `make test` passes, so its rounds are unchanged |
+| `wrong-clock` | it killed every node only when the clock was ahead | it does so either way |
+| a fault that missed its moment | it counted as passed | it does not count, and is played again; 32 misses in a row fail the run |
+
+**The strict test of the advice failed,** in two runs of four, and the fault was the system's. `abreast status` asks each node for its own skew, but took the
+advice from the first node, which had not yet heard the others. The advice now goes by the skews that are shown, and the test passed 20 times of 20.
+
+**Lifting the fuzzer's cut was not enough.** About 8,800 rounds, drawn but not sent, had no pipeline of over 100 `SETRANGE`s beyond 8 MiB. So one round in 32 now begins with 4,096.
+A round that was forced to begin so, at 60 MB, passed in 5.5 s.
+The rounds that [the fuzzer's journal](fuzzer.md) names are played with `--short-pipelines`.
+
+**More faults missed than were known to.** Besides those that watch the store, the faults during an election, a switchover or a rebuild now check that it is
+still going on, and a refused switchover is a miss. `during-rebuild` missed 6 times of 7 in `make test`, since a small store is filled before its random wait ends.
+A fault's first attempt waits as it did, and each retry halves the wait. In two runs, 64 of these faults met their moment and 14 missed. A fault that watches the store forces checkpoints after 5 s.
+A miss is still judged like the rest of the history. One of those runs failed because its shell exited while a node was frozen, so the kernel sent that node `SIGHUP`.
