@@ -108,4 +108,5 @@ The rounds that [the fuzzer's journal](fuzzer.md) names are played with `--short
 **More faults missed than were known to.** Besides those that watch the store, the faults during an election, a switchover or a rebuild now check that it is
 still going on, and a refused switchover is a miss. `during-rebuild` missed 6 times of 7 in `make test`, since a small store is filled before its random wait ends.
 A fault's first attempt waits as it did, and each retry halves the wait. In two runs, 64 of these faults met their moment and 14 missed. A fault that watches the store forces checkpoints after 5 s.
+On a RAM disk `during-commit` then missed 28 times of 29, so for its last kill it stops the node, and wakes it again if the draft has gone.
 A miss is still judged like the rest of the history. One of those runs failed because its shell exited while a node was frozen, so the kernel sent that node `SIGHUP`.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::SliceRandom;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::cluster::name;
 use super::disk;
@@ -340,7 +341,11 @@ impl Scene<'_> {
         let draft = self.cluster.disk(node).join("store/manifest.new");
         let mut caught = false;
         for most_micros in [4000, 1000, 250, 1] {
-            let seen = self.watch_for("a new manifest", node, || draft.exists())?;
+            let process = self.cluster.process_id(node).context("the node is not running")?;
+            // On a quick disk even the last kill would be late, so for that one the node is stopped.
+            let seen = self.watch_for("a new manifest", node, || {
+                draft.exists() && (most_micros > 1 || stop_if(process, || draft.exists()))
+            })?;
             sleep(Duration::from_micros(self.rng.random_range(0..most_micros)));
             self.kill(&[node])?;
             caught = draft.exists();
@@ -440,6 +445,18 @@ impl Scene<'_> {
         }
         Ok(())
     }
+}
+
+/// Stops a process, and wakes it again unless `condition` then holds.
+fn stop_if(process: u32, condition: impl Fn() -> bool) -> bool {
+    let signal = |signal| Pid::from_raw(process as i32).map(|pid| kill_process(pid, signal));
+    signal(Signal::STOP);
+    sleep(Duration::from_millis(1));
+    let holds = condition();
+    if !holds {
+        signal(Signal::CONT);
+    }
+    holds
 }
 
 /// Whether one of the process's threads with this name is running, or waiting for the disk.
