@@ -108,6 +108,7 @@ pub(crate) async fn serve(
             Pause::Close => closing = true,
             Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
+            Pause::Lock(until) => deadline = Some(until),
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
         }
@@ -183,8 +184,8 @@ fn trim_if_crowded(worker: &Worker, input: &mut Input, session: &mut Session) {
 
 /// Whether it is the client that keeps the connection from going on, and not the node.
 fn waits_for_client(pause: &Pause, session: &Session) -> bool {
-    let waits_for_node =
-        matches!(pause, Pause::Overload | Pause::Memory) || session.output.waiting_for().is_some();
+    let waits_for_node = matches!(pause, Pause::Overload | Pause::Memory | Pause::Lock(_))
+        || session.output.waiting_for().is_some();
     !waits_for_node || !session.output.ready().is_empty()
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Nearly everything runs at once on the connection's own thread, at [`Pace::Quick`]. What would
 //! have to wait for the disk is interrupted instead, and [parked](crate::misses). What would work
-//! for long, or wait for a slow holder of a lock, is run again at [`Pace::Patient`] on a thread of
-//! its own, where it holds up no other client.
+//! for long is run again at [`Pace::Patient`] on a thread of its own, where it holds up no other
+//! client. What meets the locks of such a request [backs off](crate::backoff).
 
 use abreast_budget::OverBudget;
 use abreast_cluster::{Service, Unavailable};
@@ -74,6 +74,8 @@ pub(crate) enum Outcome<E> {
     OverBudget(OverBudget),
     /// It needs these from the disk. It wrote nothing, and holds no lock.
     WouldBlock(Misses),
+    /// A slow request has locked one of its keys. It wrote nothing, and holds no lock.
+    Locked,
     /// It needs a thread of its own.
     TooSlow,
 }
@@ -128,8 +130,10 @@ pub(crate) fn execute<J: Job>(
         if !matches!(attempt, Ok(Outcome::Read(..) | Outcome::Tentative(..))) {
             reply.rewind(start);
         }
-        if let Ok(outcome) = attempt {
-            return outcome;
+        match attempt {
+            Ok(outcome) => return outcome,
+            Err(Interrupted::Locked) => return Outcome::Locked,
+            Err(_) => {}
         }
     }
     if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }

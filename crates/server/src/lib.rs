@@ -7,6 +7,7 @@
 
 mod admin;
 mod auth;
+mod backoff;
 mod client;
 mod client_command;
 mod connection;

@@ -9,6 +9,7 @@ use abreast_resp::Protocol;
 use abreast_store::{Misses, Pace};
 
 use crate::admin::Errand;
+use crate::backoff::{self, Backoff};
 use crate::errors;
 use crate::execute::{Job, Outcome, execute};
 use crate::memory::QUICK_LIMIT;
@@ -32,6 +33,8 @@ pub(crate) enum Pause {
     Overload,
     /// The next request needs memory that other clients hold.
     Memory,
+    /// The next request needs a key that a slow request has locked, and tries again at this time.
+    Lock(Instant),
     /// The next request needs a thread of its own.
     Thread,
     /// The next request is parked until these have been read from the disk.
@@ -55,6 +58,7 @@ impl Pause {
             self,
             Self::Overload
                 | Self::Memory
+                | Self::Lock(_)
                 | Self::Thread
                 | Self::Disk(_)
                 | Self::Position(..)
@@ -83,6 +87,7 @@ pub(crate) struct Manner {
 pub(crate) struct HeldBack {
     overload: Option<Instant>,
     memory: Option<Instant>,
+    lock: Option<Backoff>,
 }
 
 /// Notes that a request is held back, and says whether it may be any longer.
@@ -149,6 +154,16 @@ impl Runner<'_> {
         };
         let mut outcome =
             if load.large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
+        match outcome {
+            Outcome::Locked => {
+                match self.held_back.lock.get_or_insert_with(Backoff::start).next_attempt() {
+                    Some(time) => return Err(Pause::Lock(time)),
+                    None => outcome = Outcome::TooSlow,
+                }
+            }
+            Outcome::TooSlow => {}
+            _ => self.held_back.lock = None,
+        }
         // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
         let first_wait_for = own_writes.filter(|_| !writes);
         if matches!(outcome, Outcome::TooSlow)
@@ -156,6 +171,8 @@ impl Runner<'_> {
             && how.patience == Pace::Patient
         {
             outcome = attempt(Pace::Patient);
+            self.held_back.lock = None;
+            backoff::note_patient_attempt();
         }
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),
@@ -183,8 +200,10 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::WouldBlock(misses), _) => return Err(Pause::Disk(misses)),
-            (Outcome::TooSlow, Some(last)) => return Err(Pause::Position(last, None)),
-            (Outcome::TooSlow, None) => return Err(Pause::Thread),
+            (Outcome::TooSlow | Outcome::Locked, Some(last)) => {
+                return Err(Pause::Position(last, None));
+            }
+            (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
         };
         self.output.waits.add_lock_waits();
         self.held_back.memory = None;

@@ -105,6 +105,7 @@ impl PipelineWaits {
         self.add_lock_waits();
         match pause {
             Pause::Input => *self = Self::default(),
+            Pause::Lock(_) => self.current = Some((Wait::Lock, Instant::now())),
             Pause::Disk(_) => self.current = Some((Wait::Disk, Instant::now())),
             Pause::Overload | Pause::Memory => {
                 self.current = Some((Wait::Admission, Instant::now()));
@@ -116,6 +117,7 @@ impl PipelineWaits {
     /// Notes that the session is about to work again.
     pub(crate) fn end(&mut self) {
         match self.current.take() {
+            Some((Wait::Lock, since)) => self.lock += since.elapsed(),
             Some((Wait::Disk, since)) => self.disk += since.elapsed(),
             Some((_, since)) => self.admission += since.elapsed(),
             None => {}

@@ -49,6 +49,8 @@ pub enum Interrupted {
     SnapshotTooOld,
     /// It lost a race, for a lock or with a key's deadline, that another attempt may win.
     Retry,
+    /// A slow transaction has locked one of its keys, and this thread must not wait for that.
+    Locked,
     /// It was refused memory, and [`abreast_budget::check`] says why.
     OverBudget,
     /// The store or the log has closed, or failed.

@@ -1,0 +1,63 @@
+//! Backoff, for a request that finds one of its keys locked by a slow request.
+//!
+//! It must not wait on its client thread, which has other connections to serve. Nor should it take a
+//! blocking thread to wait on. There it would count as a slow holder in its turn, and send the next
+//! requests for that key after it: one slow request on a hot key once moved 31,000 others so. Instead
+//! its connection sleeps and tries again, at intervals that grow with the wait.
+//!
+//! Polling could lose for ever to slow requests that follow each other without a gap. So a request
+//! that several of them have overtaken does get a thread, and queues for the lock there.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// The timer keeps to no shorter pause.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+/// A request is starving if it has waited this long, and this many slow requests have ended meanwhile.
+const STARVING_AFTER: Duration = Duration::from_millis(10);
+const STARVING_BEHIND: u64 = 2;
+
+/// How many attempts have ended on blocking threads.
+static PATIENT_ATTEMPTS: AtomicU64 = AtomicU64::new(0);
+
+/// Notes that an attempt on a blocking thread has ended, and so released any locks.
+pub(crate) fn note_patient_attempt() {
+    PATIENT_ATTEMPTS.fetch_add(1, Relaxed);
+}
+
+/// One request's wait.
+pub(crate) struct Backoff {
+    started: Instant,
+    patient_attempts_before: u64,
+}
+
+impl Backoff {
+    pub(crate) fn start() -> Self {
+        Self { started: Instant::now(), patient_attempts_before: PATIENT_ATTEMPTS.load(Relaxed) }
+    }
+
+    /// When to try again, unless the request is starving.
+    pub(crate) fn next_attempt(&self) -> Option<Instant> {
+        let now = Instant::now();
+        let overtaken_by = PATIENT_ATTEMPTS.load(Relaxed) - self.patient_attempts_before;
+        pause(now - self.started, overtaken_by).map(|pause| now + pause)
+    }
+}
+
+fn pause(waited: Duration, overtaken_by: u64) -> Option<Duration> {
+    let is_starving = waited >= STARVING_AFTER && overtaken_by >= STARVING_BEHIND;
+    (!is_starving).then(|| (waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_wait_behind_several_slow_requests_earns_a_thread() {
+        assert_eq!(pause(Duration::from_secs(30), 1), Some(LONGEST_PAUSE));
+        assert_eq!(pause(Duration::ZERO, 1000), Some(SHORTEST_PAUSE));
+        assert_eq!(pause(STARVING_AFTER, 2), None);
+    }
+}
