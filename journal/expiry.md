@@ -45,6 +45,9 @@ The added CPU is that of writing one or two members, and much of it is cache mis
 under the lock saved 13% on renewals and cost 9% on new keys, so only renewals do it. Prefetching the index's tail with a pipeline's keys (8c097fa) saved 11% and 2% against
 prefetching both, which is hardly more, for a special case in three crates.
 
+One thread sweeps, at 400,000 to 800,000 keys a second, and at about 150,000 beside a flood of writes on an overloaded machine. Writers that make short-lived keys
+faster than that build up a backlog of expired keys, which no read shows.
+
 **A wrong guess:** that starting each sweep after the last one's deletions was enough to keep tombstones out of its way. A sweep also looks *ahead* for the next deadline, and
 renewed sessions leave half an hour of tombstones there. So the MVCC table's tree now lets any scan skip pages that an earlier scan found dead.
 

@@ -20,8 +20,19 @@ const BLOCKING_THREADS: usize = 16;
 
 pub(crate) fn run(node: &Node) {
     loop {
-        let service = node.service().filter(|service| service.may_delete().is_ok());
+        let service = node.service().filter(|service| wait_for_admission(service));
         std::thread::sleep(service.map_or(PAUSE, |service| lap(&service)));
+    }
+}
+
+/// Waits out backpressure as a client's write does, and says whether this node may delete. Under load
+/// the gate closes many times in a lap, so a lap that gave up then would never reach its last shards.
+fn wait_for_admission(service: &Service) -> bool {
+    loop {
+        match service.may_delete() {
+            Err(Unavailable::Overloaded) => std::thread::sleep(Duration::from_millis(1)),
+            verdict => return verdict.is_ok(),
+        }
     }
 }
 
@@ -55,7 +66,7 @@ fn sweep(service: &Service, shard: IndexShard, pace: Pace) -> Result<bool, Inter
     let Service { store, clock, sequencer: Some(sequencer), .. } = service else {
         return Ok(false);
     };
-    if service.may_delete().is_err() {
+    if !wait_for_admission(service) {
         return Ok(false);
     }
     if pace == Pace::Patient {
