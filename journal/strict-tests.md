@@ -86,7 +86,7 @@ The rebuild test above was not touched, and **failed** on the new engine. Compac
 had to send most of the store again. With padding no longer counted as garbage it still failed 1 time of 7. With tiers also judged by the runs' real sizes, as before the pool,
 it passed 12 times of 12, in two or three rounds. **It still fails on an overloaded machine, and did before the pool.** Side by side at a load of 85 on 32 cores, it failed
 1 time of 10 with the pool and 2 of 10 without, with rounds of the same sizes. Compaction about doubles what a round must send, and the link is only twice as quick as the writes,
-so the rounds can stop shrinking. The remedies are the two that were not tried above.
+so the rounds can stop shrinking. [Compaction now leaves alone what has been sent](copies-and-compaction.md), which mends that.
 
 ## Three tests and two gaps that were left
 
@@ -110,3 +110,29 @@ still going on, and a refused switchover is a miss. `during-rebuild` missed 6 ti
 A fault's first attempt waits as it did, and each retry halves the wait. In two runs, 64 of these faults met their moment and 14 missed. A fault that watches the store forces checkpoints after 5 s.
 On a RAM disk `during-commit` then missed 28 times of 29, so for its last kill it stops the node, and wakes it again if the draft has gone.
 A miss is still judged like the rest of the history. One of those runs failed because its shell exited while a node was frozen, so the kernel sent that node `SIGHUP`.
+
+## A reading of the changes from `6598b57` to `751befa`
+
+A reader who wrote none of them compared every changed test, and the checker, with what they replaced. This was a reading: no bugs were planted. The simulator did not change.
+
+The replacements for the pool are as strict as the table above says, and each fails if it finds nothing to damage, count or parse. So are the engine's own tests:
+the flipped bytes that are noticed must add up to exactly the runs' bytes, and the crash test has more keys and also looks for leftover extents.
+The three tests and two gaps of the last section are stricter than before, and a fault's first attempt keeps its timing and its seed.
+
+These had been eased:
+
+| test | what had happened | now |
+| --- | --- | --- |
+| the cost of the usual commands | three reads of a sorted set were dropped, and its two `ZADD`s moved to the end, where they are cheapest. The new bound for such commands was 250 objects | all five are back, bounded by what they cost now. That is more than before the index: `ZRANGE -20 -1` reads up to 80 rows, and read 20 |
+| a write deletes an expired key | lost its audit of the objects | restored |
+| a block over the budget | 1,000 copies and deletions of a mebibyte became 30,000 small ones, since the first now fits | both run; the first must succeed, within the same bound on memory |
+| a reset of the clock revives no key | its workload is the same, but the sweeper is now so quick that probably no expired key is still stored at the reset | **left:** only a unit test of the commands now reaches that case |
+| two unit tests of slewing | they allow 20 s for 15, and 99 s for 70 | **left:** slewing went from a tenth to a nineteenth, to keep times to live within 5%, and the new times are what that rate needs |
+| the audit of a key's objects | it passes over a sorted set's index and a list's table | **left:** the index has its own audit. A stray table beside a live list would go unnoticed |
+
+Four other tests changed their data so as to keep their subject, since long strings are now in pieces and a cut in a list moves nothing: the CPU limit, the abandoned attempt at a block,
+many readers of large values, and large deletions on a full disk. Their assertions are the same.
+
+Three weaknesses are not easings. The checker takes a node that refuses reads to be in a rebuild, which is also true of a node that is only catching up.
+Its table of pauses for each fault leaves out the attempts that missed. And the test of damage that is met only after the start waits 60 s for a scrub that comes
+60 s after the election, as it did at `6598b57`, so it passes by about the time that its setup takes.
