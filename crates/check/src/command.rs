@@ -35,6 +35,31 @@ impl Span {
     pub(crate) fn members(self) -> std::ops::Range<u32> {
         self.0..self.0 + self.1
     }
+
+    /// The first and the last, as Redis takes a range.
+    fn ends(self) -> Vec<String> {
+        vec![self.0.to_string(), (self.0 + self.1 - 1).to_string()]
+    }
+}
+
+/// A text of `length` bytes, in which a piece that is out of place shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Filler {
+    pub(crate) number: u64,
+    pub(crate) length: u32,
+}
+
+impl Filler {
+    pub(crate) fn text(self) -> String {
+        let mut text = String::new();
+        while text.len() < self.length as usize {
+            let noise =
+                xxhash_rust::xxh3::xxh3_64_with_seed(&text.len().to_le_bytes(), self.number);
+            text += &format!("<{} at {}: {noise:x}>", self.number, text.len());
+        }
+        text.truncate(self.length as usize);
+        text
+    }
 }
 
 /// A Redis command without its key. A `u64` is a value's number, and a `u32` a member's unless
@@ -60,6 +85,33 @@ pub(crate) enum Verb {
     /// How many copies, and of what.
     Rpush(u32, u64),
     Lpop,
+    /// A time of day, in milliseconds since 1970.
+    PexpireAt(u64),
+    SetLong(Filler),
+    AppendLong(Filler),
+    /// At an offset.
+    Setrange(u32, Filler),
+    /// The span is of ranks, here and in `Zrange`.
+    ZremRanks(Span),
+    /// How many.
+    Zpopmin(u32),
+    /// The span is of values' numbers, so that a later command can name an element.
+    RpushSpan(Span),
+    /// The pivot, and what goes before it.
+    Linsert(u64, u64),
+    /// How many, from the tail if negative, and of what.
+    Lrem(i64, u64),
+    /// Drops this many from the head, and this many from the tail.
+    Ltrim(u32, u32),
+    /// The span is of bytes.
+    Getrange(Span),
+    Zrank(u32),
+    Zrevrank(u32),
+    /// Between two scores.
+    Zcount(u64, u64),
+    Zrange(Span),
+    /// The span is of indexes.
+    Lrange(Span),
     Get,
     Strlen,
     Type,
@@ -105,7 +157,9 @@ impl Verb {
         use Verb::*;
         matches!(self, Append(_) | Set(_) | SetNx(_) | SetPx(..) | Pexpire(_) | Persist | IncrBy(_))
             || matches!(self, Del | Hset(..) | Hdel(_) | Sadd(_) | Srem(_) | Zadd(..) | Zrem(_))
-            || matches!(self, Rpush(..) | Lpop)
+            || matches!(self, Rpush(..) | Lpop | PexpireAt(_) | SetLong(_) | AppendLong(_))
+            || matches!(self, Setrange(..) | ZremRanks(_) | Zpopmin(_) | RpushSpan(_))
+            || matches!(self, Linsert(..) | Lrem(..) | Ltrim(..))
     }
 
     /// Whether a command that got this reply changed anything, and so has a position of its own.
@@ -114,6 +168,9 @@ impl Verb {
         match self {
             SetNx(_) | Lpop => reply != "(nil)",
             Pexpire(_) | Persist | Del | Hdel(_) | Sadd(_) | Srem(_) | Zrem(_) => reply != ":0",
+            PexpireAt(_) | ZremRanks(_) | Lrem(..) => reply != ":0",
+            Linsert(..) => reply != ":0" && reply != ":-1",
+            Zpopmin(_) => reply != "[]",
             _ => self.is_write(),
         }
     }
@@ -141,6 +198,22 @@ impl Verb {
             Zrem(m) => ("ZREM", vec![member(m)]),
             Rpush(count, n) => ("RPUSH", vec![value(n); count as usize]),
             Lpop => ("LPOP", vec![]),
+            PexpireAt(deadline) => ("PEXPIREAT", vec![deadline.to_string()]),
+            SetLong(filler) => ("SET", vec![filler.text()]),
+            AppendLong(filler) => ("APPEND", vec![filler.text()]),
+            Setrange(offset, filler) => ("SETRANGE", vec![offset.to_string(), filler.text()]),
+            ZremRanks(span) => ("ZREMRANGEBYRANK", span.ends()),
+            Zpopmin(count) => ("ZPOPMIN", vec![count.to_string()]),
+            RpushSpan(span) => ("RPUSH", span.members().map(|n| value(n.into())).collect()),
+            Linsert(pivot, n) => ("LINSERT", vec!["BEFORE".into(), value(pivot), value(n)]),
+            Lrem(count, n) => ("LREM", vec![count.to_string(), value(n)]),
+            Ltrim(head, tail) => ("LTRIM", vec![head.to_string(), format!("-{}", tail + 1)]),
+            Getrange(span) => ("GETRANGE", span.ends()),
+            Zrank(m) => ("ZRANK", vec![member(m)]),
+            Zrevrank(m) => ("ZREVRANK", vec![member(m)]),
+            Zcount(least, most) => ("ZCOUNT", vec![least.to_string(), most.to_string()]),
+            Zrange(span) => ("ZRANGE", [span.ends(), words(&["WITHSCORES"])].concat()),
+            Lrange(span) => ("LRANGE", span.ends()),
             Get => ("GET", vec![]),
             Strlen => ("STRLEN", vec![]),
             Type => ("TYPE", vec![]),

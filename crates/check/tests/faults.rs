@@ -29,14 +29,17 @@ fn setup(nodes: u8, coordinator: Coordinator, replay: &str, faults: &[Fault]) ->
 }
 
 fn load(seed: u64) -> Load {
-    Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0 }
+    Load { seed, seconds: 0, clients: 6, think_micros: 5000, ballast: 3.0, large: false }
 }
 
 fn survives_with(nodes: u8, seed: u64, coordinator: Coordinator, replay: &str, faults: &[Fault]) {
+    passes(&setup(nodes, coordinator, replay, faults), &load(seed));
+}
+
+fn passes(setup: &Setup, load: &Load) {
     let _turn = ONE_AT_A_TIME.lock();
-    let (setup, load) = (setup(nodes, coordinator, replay, faults), load(seed));
     let folder = tempfile::tempdir().unwrap();
-    let history = run(&setup, &load, folder.path()).unwrap();
+    let history = run(setup, load, folder.path()).unwrap();
     let report = judge(&history);
     if !report.passed() {
         history.save(&folder.path().join("history.jsonl")).unwrap();
@@ -68,6 +71,12 @@ fn lost_disks() {
 fn backups_that_pass_the_log_on() {
     let faults = [KillPrimary, KillBackups, FreezeBackup, RandomCuts, LoseACopy, Switchover];
     survives_with(7, 4, Coordinator::Etcd, "sharded", &faults);
+}
+
+#[test]
+fn large_keys_and_scans() {
+    let faults = [KillPrimary, KillAll, EmptyDisk, Switchover];
+    passes(&setup(4, Coordinator::File, "sharded", &faults), &Load { large: true, ..load(6) });
 }
 
 #[test]

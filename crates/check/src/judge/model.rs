@@ -1,5 +1,6 @@
 //! One album, as Redis would keep it. It shares no code with the store.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -12,6 +13,8 @@ use crate::wire::Reply;
 const EXPIRY_EARLY: Micros = 250 * MILLISECOND;
 /// How much too late: a backup may lag by 2 s, and the log's clock by a little more.
 const EXPIRY_LATE: Micros = 3000 * MILLISECOND;
+/// Clocks this close count as agreeing, so a deadline given as a time of day may be out by as much.
+const CLOCKS_AGREE: Micros = 2000 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -79,12 +82,25 @@ impl Album {
                 self.values.insert(key, text.into());
                 Reply::Text("OK".into())
             }
+            Verb::SetLong(filler) => {
+                self.remove(key);
+                let text = Value { text: filler.text(), ..Value::empty(Kind::String) };
+                self.values.insert(key, text.into());
+                Reply::Text("OK".into())
+            }
             Verb::SetPx(number, life) => {
                 let reply = self.run_on_any_kind(key, Verb::Set(number), when);
                 self.run_on_any_kind(key, Verb::Pexpire(life), when);
                 reply
             }
-            Verb::Pexpire(_) if present.is_none() => Reply::Int(0),
+            Verb::Pexpire(_) | Verb::PexpireAt(_) if present.is_none() => Reply::Int(0),
+            Verb::PexpireAt(deadline) => {
+                let deadline = deadline * MILLISECOND;
+                let earliest = deadline.saturating_sub(CLOCKS_AGREE + EXPIRY_EARLY);
+                let latest = (deadline + CLOCKS_AGREE).max(when.latest).saturating_add(EXPIRY_LATE);
+                self.deadlines.insert(key, Window { earliest, latest });
+                Reply::Int(1)
+            }
             Verb::Pexpire(life) => {
                 let life = Micros::from(life) * MILLISECOND;
                 let earliest = (when.earliest + life).saturating_sub(EXPIRY_EARLY);
@@ -106,11 +122,17 @@ fn kind_needed(verb: Verb) -> Option<Kind> {
     use Verb::*;
     match verb {
         Set(_) | SetNx(_) | SetPx(..) | Pexpire(_) | Persist | Del | Type => None,
+        PexpireAt(_) | SetLong(_) => None,
         Append(_) | IncrBy(_) | Get | Strlen => Some(Kind::String),
+        AppendLong(_) | Setrange(..) | Getrange(_) => Some(Kind::String),
         Hset(..) | Hdel(_) | Hget(_) | Hlen | Hgetall => Some(Kind::Hash),
         Sadd(_) | Srem(_) | Sismember(_) | Scard | Smembers => Some(Kind::Set),
         Zadd(..) | Zrem(_) | Zcard | Ztop | Zall => Some(Kind::Zset),
+        ZremRanks(_) | Zpopmin(_) | Zrank(_) | Zrevrank(_) | Zcount(..) | Zrange(_) => {
+            Some(Kind::Zset)
+        }
         Rpush(..) | Lpop | Llen | Lall => Some(Kind::List),
+        RpushSpan(_) | Linsert(..) | Lrem(..) | Ltrim(..) | Lrange(_) => Some(Kind::List),
     }
 }
 
@@ -141,8 +163,60 @@ impl Value {
                 count(self.items.len())
             }
             Verb::Lpop => self.items.pop_front().map_or(Reply::Nil, |n| Reply::Text(value(n))),
+            Verb::AppendLong(filler) => {
+                self.text += &filler.text();
+                count(self.text.len())
+            }
+            Verb::Setrange(offset, filler) => {
+                let (start, end) = (offset as usize, (offset + filler.length) as usize);
+                self.text += &"\0".repeat(end.saturating_sub(self.text.len()));
+                self.text.replace_range(start..end, &filler.text());
+                count(self.text.len())
+            }
+            Verb::ZremRanks(ranks) => count(self.remove_ranks(ranks).len()),
+            Verb::Zpopmin(most) => {
+                list(self.remove_ranks(Span(0, most)).into_iter().flat_map(with_score))
+            }
+            Verb::RpushSpan(span) => {
+                self.items.extend(span.members().map(u64::from));
+                count(self.items.len())
+            }
+            Verb::Linsert(..) if self.items.is_empty() => Reply::Int(0),
+            Verb::Linsert(pivot, number) => match self.items.iter().position(|&n| n == pivot) {
+                Some(index) => {
+                    self.items.insert(index, number);
+                    count(self.items.len())
+                }
+                None => Reply::Int(-1),
+            },
+            Verb::Lrem(most, number) => count(self.remove_items(most, number)),
+            Verb::Ltrim(head, tail) => {
+                self.items.truncate(self.items.len().saturating_sub(tail as usize));
+                self.items.drain(..self.items.len().min(head as usize));
+                Reply::Text("OK".into())
+            }
             _ => unreachable!("{verb:?} is not a write to one kind of value"),
         }
+    }
+
+    fn remove_ranks(&mut self, ranks: Span) -> Vec<(u64, u32)> {
+        let rows: Vec<_> = within(self.by_score(), ranks).collect();
+        for (_, m) in &rows {
+            self.members.remove(m);
+        }
+        rows
+    }
+
+    /// As `LREM` does, for a count that is not 0.
+    fn remove_items(&mut self, most: i64, number: u64) -> usize {
+        let mut found: Vec<_> =
+            (0..self.items.len()).filter(|&i| self.items[i] == number).collect();
+        if most < 0 {
+            found.reverse();
+        }
+        found.truncate(most.unsigned_abs() as usize);
+        found.sort_unstable();
+        found.iter().rev().filter_map(|&index| self.items.remove(index)).count()
     }
 
     fn add(&mut self, span: Span, to: impl Fn(u32) -> u64) -> Reply {
@@ -150,7 +224,12 @@ impl Value {
     }
 
     fn read(&self, verb: Verb) -> Reply {
-        let with_score = |(score, m): (u64, u32)| [member(m), score.to_string()];
+        let rank = |m, order| match self.members.get(&m) {
+            Some(&score) => count(
+                self.members.iter().filter(|&(&n, &s)| (s, n).cmp(&(score, m)) == order).count(),
+            ),
+            None => Reply::Nil,
+        };
         match verb {
             Verb::Get => Reply::Text(self.text.clone()),
             Verb::Strlen => count(self.text.len()),
@@ -163,6 +242,14 @@ impl Value {
             Verb::Zall => list(self.by_score().flat_map(with_score)),
             Verb::Llen => count(self.items.len()),
             Verb::Lall => list(self.items.iter().copied().map(value)),
+            Verb::Getrange(bytes) => Reply::Text(within(self.text.chars(), bytes).collect()),
+            Verb::Zrank(m) => rank(m, Ordering::Less),
+            Verb::Zrevrank(m) => rank(m, Ordering::Greater),
+            Verb::Zcount(least, most) => {
+                count(self.members.values().filter(|&score| (least..=most).contains(score)).count())
+            }
+            Verb::Zrange(ranks) => list(within(self.by_score(), ranks).flat_map(with_score)),
+            Verb::Lrange(indexes) => list(within(self.items.iter().copied(), indexes).map(value)),
             _ => unreachable!("{verb:?} is not a read of one kind of value"),
         }
     }
@@ -172,6 +259,14 @@ impl Value {
         rows.sort_unstable();
         rows.into_iter()
     }
+}
+
+fn within<T>(items: impl Iterator<Item = T>, span: Span) -> impl Iterator<Item = T> {
+    items.skip(span.0 as usize).take(span.1 as usize)
+}
+
+fn with_score((score, m): (u64, u32)) -> [String; 2] {
+    [member(m), score.to_string()]
 }
 
 fn count(number: usize) -> Reply {

@@ -110,7 +110,7 @@ impl Client<'_> {
             if rng.random_bool(writes) {
                 shared.workload.write(shared.next_id(), album, rng)
             } else {
-                workload::read(shared.next_id(), album, rng)
+                shared.workload.read(shared.next_id(), album, rng)
             }
         };
         Ok((0..depth).map(next).collect())

@@ -7,7 +7,8 @@ use crate::history::{Micros, Operation, Outcome, Window};
 use crate::wire::{Connection, Reply};
 
 /// The errors that the contract says mean "nothing was written".
-const REFUSALS: [&str; 5] = ["READONLY", "MASTERDOWN", "LOADING", "TRYAGAIN", "NOREPLICAS"];
+pub(super) const REFUSALS: [&str; 5] =
+    ["READONLY", "MASTERDOWN", "LOADING", "TRYAGAIN", "NOREPLICAS"];
 const AT_TIMEOUT_MS: &str = "200";
 const INFO: [&str; 2] = ["INFO", "replication"];
 
@@ -51,7 +52,7 @@ pub(super) fn exchange(
     flushed
 }
 
-fn time_of_day() -> Micros {
+pub(super) fn time_of_day() -> Micros {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 

@@ -1,8 +1,10 @@
 //! Runs clients against a cluster that starts empty, and records what they send and get back.
 
 mod ballast;
+mod census;
 mod client;
 mod exchange;
+mod large;
 mod workload;
 
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -43,6 +45,10 @@ pub struct Load {
     /// MiB a second of bulk writes besides, to force checkpoints, eviction and rebuilds
     #[arg(long, default_value_t = 8.0)]
     pub ballast: f64,
+    /// Also use long strings, large sorted sets, long lists and deadlines given as times of day,
+    /// and check SCAN and its kin while what they list is deleted
+    #[arg(long)]
+    pub large: bool,
 }
 
 struct Shared {
@@ -88,6 +94,7 @@ impl Shared {
 pub(crate) struct Recorder {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Vec<Operation>>>,
+    census: Option<JoinHandle<Result<()>>>,
 }
 
 impl Recorder {
@@ -98,7 +105,7 @@ impl Recorder {
             nodes,
             think: Duration::from_micros(load.think_micros),
             start: Instant::now(),
-            workload: Workload::new(),
+            workload: Workload::new(load.large),
             ids: AtomicU64::new(1),
             highest: AtomicU64::new(0),
             last_saved: AtomicU64::new(0),
@@ -112,6 +119,10 @@ impl Recorder {
                 Client { shared: &shared, habit, rng, record: Vec::new() }.run()
             }));
         }
+        let census = load.large.then(|| {
+            let (shared, rng) = (shared.clone(), StdRng::from_rng(&mut seeds));
+            thread::spawn(move || census::run(&shared, rng))
+        });
         if load.ballast > 0.0 {
             let (shared, rate) = (shared.clone(), load.ballast);
             threads.push(thread::spawn(move || {
@@ -119,7 +130,7 @@ impl Recorder {
                 Vec::new()
             }));
         }
-        Self { shared, threads }
+        Self { shared, threads, census }
     }
 
     pub(crate) fn now(&self) -> Micros {
@@ -181,6 +192,12 @@ impl Recorder {
                 }
             }
         });
+        if let Some(census) = self.census {
+            let listed = census.join().expect("the census panicked");
+            let results = [listed, census::check_count(shared)];
+            let errors = results.into_iter().filter_map(Result::err);
+            history.failures.extend(errors.map(|error| format!("{error:#}")));
+        }
         history
     }
 }

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::large;
 use crate::command::{Command, Key, Span, Verb};
 use crate::history::{Operation, Outcome};
 
@@ -18,7 +19,7 @@ const MAX_WRITES: u32 = 600;
 /// Each bare write that may have been lost multiplies the judge's work on its album.
 const MAX_FLOATING_BARE: u32 = 2;
 /// The most members that one command adds.
-const LARGE: u32 = 4000;
+pub(super) const LARGE: u32 = 4000;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -30,11 +31,13 @@ struct Usage {
 pub(super) struct Workload {
     /// By album. Never empty.
     usage: Mutex<Vec<Usage>>,
+    /// Whether most commands are those of [`large`].
+    has_large_keys: bool,
 }
 
 impl Workload {
-    pub(super) fn new() -> Self {
-        Self { usage: Mutex::new(vec![Usage::default()]) }
+    pub(super) fn new(has_large_keys: bool) -> Self {
+        Self { usage: Mutex::new(vec![Usage::default()]), has_large_keys }
     }
 
     pub(super) fn albums(&self) -> u32 {
@@ -56,15 +59,28 @@ impl Workload {
         let floating_bare = &mut usage[album as usize].floating_bare;
         if *floating_bare < MAX_FLOATING_BARE && rng.random_bool(0.4) {
             *floating_bare += 1;
-            return Operation {
-                id,
-                album,
-                commands: vec![typed_write(id, rng)],
-                ..Operation::default()
-            };
+            let write = if self.is_large(rng) { large::bare_write } else { typed_write };
+            return Operation { id, album, commands: vec![write(id, rng)], ..Operation::default() };
         }
         drop(usage);
-        writing_block(id, album, rng)
+        let mut block = writing_block(id, album, rng);
+        if self.is_large(rng) {
+            block.commands.extend(large::writes_in_block(id, rng));
+        }
+        block
+    }
+
+    pub(super) fn read(&self, id: u64, album: u32, rng: &mut StdRng) -> Operation {
+        let mut operation = read(id, album, rng);
+        if self.is_large(rng) {
+            operation.commands[0] = large::read(rng);
+        }
+        operation
+    }
+
+    /// Draws nothing unless large keys are on, so that they do not change what other seeds give.
+    fn is_large(&self, rng: &mut StdRng) -> bool {
+        self.has_large_keys && rng.random_bool(0.7)
     }
 
     pub(super) fn settle(&self, operation: &Operation) {
@@ -94,7 +110,7 @@ pub(super) fn writing_block(id: u64, album: u32, rng: &mut StdRng) -> Operation 
     Operation { id, album, block: true, commands, ..Operation::default() }
 }
 
-pub(super) fn read(id: u64, album: u32, rng: &mut StdRng) -> Operation {
+fn read(id: u64, album: u32, rng: &mut StdRng) -> Operation {
     let block = rng.random_bool(0.5);
     let mut commands = vec![typed_read(rng)];
     if block {
@@ -129,7 +145,7 @@ fn any_span(rng: &mut StdRng) -> Span {
     Span(any_member(rng), rng.random_range(1..=most))
 }
 
-fn any_life(rng: &mut StdRng) -> u32 {
+pub(super) fn any_life(rng: &mut StdRng) -> u32 {
     rng.random_range(300..4000)
 }
 
