@@ -7,9 +7,19 @@ use std::sync::atomic::AtomicU64;
 
 use abreast_cluster::Storage;
 use abreast_engine::InMemory;
-use common::{eventually, start};
+use abreast_store::Store;
+use common::{Client, eventually, start};
 
 const KEYS: usize = 20;
+
+fn evict_what_was_written(store: &Store, client: &mut Client) {
+    let (written, padding) = (store.readable().position, "x".repeat(30_000));
+    let mut pads = 0..;
+    eventually(|| {
+        client.ask(&[&format!("SET pad{} {padding}", pads.next().unwrap())]);
+        store.checkpointed().position >= written && store.stats().evictions > 20 * KEYS as u64
+    });
+}
 
 #[test]
 fn parked_requests_are_answered_in_order_and_take_effect_once() {
@@ -24,12 +34,7 @@ fn parked_requests_are_answered_in_order_and_take_effect_once() {
         client.ask_until(&format!("RPUSH list{key} {}", items.join(" ")), ":");
     }
     let store = nodes[0].service().unwrap().store.clone();
-    let (written, padding) = (store.readable().position, "x".repeat(30_000));
-    let mut pads = 0..;
-    eventually(|| {
-        client.ask(&[&format!("SET pad{} {padding}", pads.next().unwrap())]);
-        store.checkpointed().position >= written && store.stats().evictions > 20 * KEYS as u64
-    });
+    evict_what_was_written(&store, &mut client);
 
     let fills = store.stats().fills;
     let (mut requests, mut replies) = (String::new(), Vec::new());
@@ -65,4 +70,21 @@ fn an_attempt_at_a_block_that_is_given_up_leaves_the_connection_as_it_was() {
     (0..20).for_each(|key| _ = client.ask(&[&format!("SETRANGE {key} 60000000 x")]));
     assert!(client.ask(&["EXEC"]).starts_with("-ERR too much data"));
     assert_eq!(client.ask(&["CLIENT GETNAME", ""]), "later");
+}
+
+#[test]
+fn keys_are_swept_although_their_part_of_the_expiry_index_is_not_at_hand() {
+    let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
+    let engine = Arc::new(InMemory::new(abreast_vfs::real()));
+    let (nodes, mut client) =
+        start(dir.path(), &free, 0, &Storage { engine, ..Storage::default() });
+    for key in 0..KEYS {
+        client.ask_until(&format!("SET {key} v EX 1000"), "+OK");
+    }
+    let store = nodes[0].service().unwrap().store.clone();
+    evict_what_was_written(&store, &mut client);
+    for key in 0..KEYS {
+        client.ask_until(&format!("PEXPIRE {key} 1"), ":1");
+    }
+    eventually(|| store.readable().totals.expiring == 0);
 }

@@ -162,3 +162,34 @@ fn a_deadline_that_stays_in_its_slot_leaves_the_index_alone() {
     transaction.update_expiry(b"key", at(SLOT_MS), at(2 * SLOT_MS - 1));
     assert_eq!(transaction.record_bytes(), 0);
 }
+
+#[test]
+fn the_last_deadline_of_a_slot_is_not_swept_early() {
+    let dir = tempfile::tempdir().unwrap();
+    let (primary, deadline_ms) = (Primary::open(dir.path()), 2 * SLOT_MS - 1);
+    primary.set(b"key", false, None, at(deadline_ms));
+    for (now_ms, exists) in [(deadline_ms - 1, true), (deadline_ms + 1, false)] {
+        primary.publish(Point::Plain);
+        primary.sweep(now_ms);
+        primary.publish(Point::Plain);
+        assert_eq!(primary.objects(b"key").0, exists);
+    }
+}
+
+/// A rehearsal reads a snapshot, so it does not see the entries of writes that are yet to commit.
+#[test]
+fn a_rehearsed_sweep_does_not_make_later_sweeps_pass_over_a_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let primary = Primary::open(dir.path());
+    primary.set(b"later", false, None, at(9000));
+    primary.publish(Point::Plain);
+    primary.set(b"sooner", false, None, at(1000));
+    for shard in primary.store.shards_due(2000) {
+        let mut rehearsal =
+            primary.store.rehearse(&primary.sequencer, 2000, Pace::Patient).unwrap();
+        rehearsal.delete_expired(shard).unwrap();
+    }
+    primary.sweep(2000);
+    primary.publish(Point::Plain);
+    assert_eq!(primary.store.readable().totals, Totals { keys: 1, expiring: 1 });
+}

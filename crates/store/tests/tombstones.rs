@@ -55,3 +55,19 @@ fn only_the_first_scan_pays_for_deleted_members() {
         }
     }
 }
+
+/// The older scan starts on pages that are dead for it too, and so tries to skip from there.
+#[test]
+fn a_scan_does_not_skip_members_that_were_deleted_after_its_snapshot() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    write(&store, 0..9000, Some(b""));
+    write(&store, 0..3000, None);
+    write(&store, 6000..9000, None);
+    let mut older = store.snapshot(Pace::Patient);
+    write(&store, 3000..6000, None);
+    assert_eq!(scan(&mut store.snapshot(Pace::Patient), Forward), Ok(vec![]));
+    for direction in [Forward, Backward] {
+        assert!(scan(&mut older, direction).unwrap().into_iter().eq(3000..6000));
+    }
+}

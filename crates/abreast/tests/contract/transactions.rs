@@ -159,6 +159,19 @@ fn keys_expire_on_every_node_and_are_swept() {
     cluster.admin("verify", &[]).success();
 }
 
+/// Replay does not tell a node's sweeper of new deadlines, so it must forget what it knew before.
+#[test]
+fn a_node_that_is_primary_again_sweeps_the_keys_that_were_set_in_between() {
+    let cluster = Cluster::start(2);
+    let mut first = cluster.connect(0);
+    first.pipeline(&["SET lasting 1 EX 1000", "SET brief 1 PX 300"]);
+    wait_until("every shard has been swept", || first.ask("DBSIZE") == "1");
+    cluster.admin("switchover", &["--to", "n1"]).success();
+    assert_eq!(cluster.connect_primary().ask("SET between 1 PX 3000"), "OK");
+    cluster.admin("switchover", &["--to", "n0"]).success();
+    wait_until("it is swept", || cluster.connect_primary().ask("DBSIZE") == "1");
+}
+
 #[test]
 fn an_idle_cluster_logs_nothing_until_a_key_expires() {
     let cluster = Cluster::start(2);

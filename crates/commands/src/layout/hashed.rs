@@ -127,3 +127,31 @@ impl Hashed {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use abreast_view::MapView;
+
+    use super::*;
+
+    /// A step that runs out of bytes between them must leave both behind.
+    #[test]
+    fn members_that_share_a_hash_are_still_found_after_a_step_of_rehashing() {
+        let (mut view, mut seen) = (MapView::default(), HashMap::new());
+        let secret = *view.hash_secret();
+        let twins = (0_u32..)
+            .map(u32::to_be_bytes)
+            .find_map(|member| Some([seen.insert(hash_of(&secret, &member), member)?, member]))
+            .unwrap();
+        let mut hashed = Hashed::default();
+        for member in twins {
+            view.put(b"key", &hashed.field(&secret, &member), &[0; MOST_MOVED_BYTES * 2 / 3]);
+        }
+        hashed.rehash(&mut view, b"key", 64).unwrap();
+        for member in twins {
+            assert!(view.get(b"key", &hashed.field(&secret, &member), &mut Vec::new()).unwrap());
+        }
+    }
+}

@@ -342,4 +342,20 @@ mod tests {
         }
         assert!(matches!(pages.root, Node::Page(_)));
     }
+
+    /// Evicted pages are joined into one, whose range has live members in the engine.
+    #[test]
+    fn a_dead_page_loses_its_mark_when_it_is_evicted() {
+        let (prefixes, position) = (Prefixes::new(Mark::default()), Position(1));
+        let context = Context { batch: (position, position), prefix: &prefixes.current() };
+        let mut pages = Pages::new(true, Position::ZERO);
+        for number in 0..600_u16 {
+            let value = (number >= 300).then_some(&[][..]);
+            pages.insert(Row { field: &number.to_be_bytes(), position, value }, context);
+        }
+        assert!(pages.mark_if_dead(pages.page(&[]), position));
+        assert_eq!(pages.sweep(&[], |page| drop(page.forget())), None);
+        let rest = pages.skip_dead(Window::default(), Direction::Forward, position);
+        assert!(rest.is_some_and(|rest| rest.contains(&300_u16.to_be_bytes())));
+    }
 }
