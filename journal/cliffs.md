@@ -58,3 +58,9 @@ In those runs a single draw from a churned map of 100 was at 0.27 to 0.64 of Val
 
 - We first meant to give an emptied chunk's range to its neighbour. The neighbour would then have covered tombstones that it had not counted. Hence gaps.
 - The fields of a string's pieces took 37 KB of the largest record, so the longest strings could no longer be set. Two tests caught it. Those strings now stay whole.
+
+## Review
+
+A reviewer compared over 800,000 commands with Redis over the wire, at the real sizes, on nodes of 16 and 32 MiB, across kills, restarts and switchovers. No reply differed.
+Of five bugs planted in the layouts the tests missed one, a step of rehashing that parts two members with the same hash. It now has a test.
+A `SETRANGE` over existing bytes logs a field for each 512 of them, so one of 63 MiB no longer fits in a record, and is refused.

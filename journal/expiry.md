@@ -63,3 +63,9 @@ does not know whether a write made a key. So the first scan pays for the tombsto
 | `RANDOMKEY`, with the tombstones in the engine | 170 ms | 1.2 ms, after one scan of 130 ms |
 
 The millisecond is a visit to each of the 4,096 shards, which any nearly empty store pays.
+
+## Review
+
+Deadlines that were set, moved and removed across failovers and rollbacks lost no live key, and scans that hopped between nodes found every key once.
+The tests noticed each planted bug in the upkeep of the index and in the memos. They missed four in the sweep: one that comes a millisecond early, a rehearsal that raises a bound,
+bounds that outlive a change of role, and an index that has to be read from the disk. They also missed two in skipping dead pages. Each now has a test.

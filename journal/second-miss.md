@@ -41,3 +41,8 @@ even once their reads drew on the memory budget. A 256 MiB node passed 2 GiB, an
 
 Three tenths of its time went in passing over a shard's chunks: twice for their sizes, and once more for each chunk that it took. It now sorts them once a visit.
 Threads share one hand, and do not own shards, so a thread that is kept from its core leaves no shard unvisited.
+
+## Review
+
+Audits of balances, on nodes of 16 MiB that were evicting and failing over, found no stale read. But three checks that guard a read of the engine against a checkpoint
+could each be removed without failing a test, since the race is too narrow for a random test to meet. The reader's tests now stage it from inside the engine's read.
