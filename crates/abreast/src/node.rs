@@ -18,8 +18,9 @@ use crate::{allocator, machine, repair};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
-/// With this many, the threads that serve clients already wait for a hot key a quarter of the time.
-const MOST_DEFAULT_THREADS: usize = 16;
+/// With this many, the threads that serve clients wait for a hot key a quarter of the time. So beyond
+/// this their number grows more slowly with the cores.
+const MANY_THREADS: usize = 16;
 /// How long a client may be silent before its machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 
@@ -52,9 +53,9 @@ pub(crate) struct Args {
     /// The address that clients are told [default: --listen]
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_ADVERTISE")]
     advertise: Option<String>,
-    /// Threads that serve clients [default: three quarters of the cores, up to 16; a quarter if --peer-listen is on loopback]
+    /// Threads that serve clients [default: three quarters of the cores up to 16, or half if that is more; a quarter if --peer-listen is on loopback]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
-    threads: Option<std::num::NonZeroUsize>,
+    pub(crate) threads: Option<std::num::NonZeroUsize>,
     /// Threads that replay the log [default: a quarter of the cores]
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
@@ -186,10 +187,11 @@ impl Args {
     /// A request that comes alone costs three times as much as one in a pipeline, so a node with a
     /// machine to itself gives clients most of it. If peers call on loopback, they are all here.
     fn client_threads(&self) -> anyhow::Result<usize> {
+        let cores = machine::cores();
         Ok(match self.threads {
             Some(threads) => threads.get(),
-            None if machine::is_loopback(&self.peer_listen)? => (machine::cores() / 4).max(2),
-            None => (3 * machine::cores()).div_ceil(4).min(MOST_DEFAULT_THREADS),
+            None if machine::is_loopback(&self.peer_listen)? => (cores / 4).max(2),
+            None => (3 * cores).div_ceil(4).min(MANY_THREADS).max(cores / 2),
         })
     }
 

@@ -132,6 +132,9 @@ impl Args {
         if options.memory.is_none() {
             command.arg(format!("--memory={}", machine::memory() / 5 * 3 / members.len() as u64));
         }
+        if options.threads.is_none() {
+            command.arg(format!("--threads={}", client_threads(machine::cores(), members.len())));
+        }
         let scheme =
             if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };
         let dashboard = format!("{scheme}://{http_address}");
@@ -144,6 +147,12 @@ impl Args {
             .spawn()?;
         Ok(Process { name, address, dashboard, access, log, child })
     }
+}
+
+/// Any node may become the primary, so each has enough client threads for that. The fewer the nodes,
+/// the more of the machine is the primary's: 12 of 32 cores with two nodes, and 8 with four or more.
+fn client_threads(cores: usize, nodes: usize) -> usize {
+    (3 * cores / (2 * nodes + 4)).max(cores / 4).max(2)
 }
 
 /// What the node that `command` starts will make of its options, file and environment together.
