@@ -14,7 +14,7 @@ so the "late" speeds went too. [The governor](../crates/store/src/governor.rs) h
 | the right of way | a 50 ms pause after a slow sync, in the governor. That it helps has still not been shown side by side |
 | a sync after each mebibyte | a request to start writeback, which waits for nothing |
 | long and short steps for merges; gradual deletion | gone with RocksDB |
-| the wait for a full set of checkpoints; a backup's rest between syncs | **still there.** They are for slow disks, and need a paired run on one before they go |
+| the wait for a full set of checkpoints; a backup's rest between syncs | gone since, [after a paired run](admission.md#the-two-slow-disk-throttles) |
 
 The scrub's duty cycle is new, and is not under the governor either.
 

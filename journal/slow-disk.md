@@ -1,5 +1,7 @@
 # A backup on a disk that is short of operations
 
+**No longer in force:** the wait for a full set and the rest between syncs [have been removed](admission.md#the-two-slow-disk-throttles). Checkpoints that have piled up still share a set.
+
 **Problem.** [Seeds 304 and 311](outside-check.md#catching-up-on-a-slow-disk) failed `Recovers`: a backup with 48 MiB, on a disk capped at 400 operations a second,
 took its checkpoints more slowly than the log came. That was about 18 MB of log a second (inferred from the checkpoints' positions).
 Every figure is one run on five virtual machines of two cores, whose network was slow and varied from minute to minute.
@@ -30,10 +32,10 @@ So a set of 16 MiB cost about 350, and the log took as much of the rest as it co
 Thrift begins when three checkpoints are due, and ends 10 s after that was last so. These were measured together:
 
 - A set is 32 MiB of log and not 16, and as much again may wait, however small the checkpoints. Memory may be 64 MiB over its budget meanwhile, which is now checked too.
-- The store [waits for a full set](../crates/store/src/checkpoint/thrift.rs), for up to ten times as long as RocksDB took over the last.
+- The store waits for a full set, for up to ten times as long as RocksDB took over the last.
 - The eight files are taken at once. That was dropped before, for no gain; that the log then took what it saved is inferred.
 - Merges go in steps of 2 MiB, and do not stand aside: on such a disk every sync counts as slow. Those that a start finds waiting take long steps too.
-- A backup [rests between the log's syncs](../crates/cluster/src/intake.rs), for up to 250 ms, if the primary has committed past it. So the furthest backup never does.
+- A backup rests between the log's syncs, for up to 250 ms, if the primary has committed past it. So the furthest backup never does.
 
 ## Results
 

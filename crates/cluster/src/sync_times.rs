@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_replication::Time;
 
 /// A client would not notice a quicker sync than this.
-pub(crate) const NOTICEABLE: Duration = Duration::from_millis(3);
+const NOTICEABLE: Duration = Duration::from_millis(3);
 /// A sync stands out if it is noticeable, and takes this many times as long as usual.
 const RATIO: u32 = 4;
 /// Each sync moves the usual time by this fraction, so that under load it takes a minute to double.

@@ -95,12 +95,6 @@ impl Node {
         self.is_being_rebuilt() && position < self.log.history.start().position
     }
 
-    /// Whether the source has committed records that are not yet durable here. If so, another backup
-    /// is further, and no write is waiting for this one.
-    pub fn is_outrun(&self) -> bool {
-        self.committed_by_source().is_some_and(|committed| committed > self.log.durable)
-    }
-
     pub(super) fn is_being_rebuilt(&self) -> bool {
         self.follow.as_ref().is_some_and(|follow| follow.want == Want::Rebuild)
     }

@@ -18,7 +18,6 @@ pub(crate) mod metadata;
 mod output;
 pub(crate) mod queue;
 mod scrub;
-pub(crate) mod thrift;
 
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
@@ -37,7 +36,6 @@ use crate::checkpoint::digest::Digest;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::output::Output;
 use crate::checkpoint::queue::{NO_SLACK, URGENT, WORTHWHILE_BYTES};
-use crate::checkpoint::thrift::Thrift;
 use crate::key::{SHARDS, hasher, shards_of};
 use crate::mvcc::prefix::Prefix;
 use crate::{Backlog, Bucket, Error, Event, Shared};
@@ -93,9 +91,7 @@ fn take_all(
     requests: &Receiver<Request>,
     scan: impl Fn(Point, Mark),
 ) -> Result<(), Error> {
-    let mut thrift = Thrift::default();
     for first in requests {
-        thrift.wait_for_company(store)?;
         let group = gather(store, first, requests);
         let (point, set) = (group[group.len() - 1].point, Set::new(store, &group));
         let (ingest, digests) = retry_if_full(store, || {
@@ -103,7 +99,7 @@ fn take_all(
             let written = set.write(&*ingest, engine.partitions());
             Ok((ingest, written.inspect_err(|_| changes::mark_dirty_again(store, set.saved))?))
         })?;
-        thrift.note_ingestion(take(store, engine, &*ingest, group)?);
+        take(store, engine, &*ingest, group)?;
         store.disk_bytes.store(engine.stats().disk_bytes, Ordering::Relaxed);
         for (&mark, digest) in set.ends.iter().zip(digests) {
             (store.on_event)(Event::Checkpointed { mark, digest });
@@ -137,13 +133,13 @@ fn gather(store: &Shared, first: Request, waiting: &Receiver<Request>) -> Vec<Re
     std::iter::successors(Some(first), next).collect()
 }
 
-/// Has the engine take the files that were written for `group`, and says how long that step took.
+/// Has the engine take the files that were written for `group`.
 fn take(
     store: &Shared,
     engine: &dyn Engine,
     ingest: &dyn Ingest,
     group: Vec<Request>,
-) -> Result<Duration, Error> {
+) -> Result<(), Error> {
     // The earlier prefixes are let go, or they would count as readers to wait for.
     let (count, last) = (group.len(), group.into_iter().next_back().expect("it has a request"));
     let mark = last.prefix.end;
@@ -156,12 +152,11 @@ fn take(
         store.pause(Duration::from_millis(1))?;
     }
     store.oldest_readable.store(mark.position.0, Ordering::SeqCst);
-    let took = {
-        let (_exports, began) = (store.ingesting.lock(), Instant::now());
+    {
+        let _exports = store.ingesting.lock();
         retry_if_full(store, || Ok(ingest.commit()?))?;
         *store.checkpointed.lock() = mark;
-        began.elapsed()
-    };
+    }
     for index in 0..SHARDS {
         let mut shard = store.memory.write(index);
         shard.checkpointed = mark.position;
@@ -169,7 +164,7 @@ fn take(
         shard.wipes.retain(|wipe| *wipe >= last_wipe);
     }
     store.queue.note_saved(count, last.published_bytes);
-    Ok(took)
+    Ok(())
 }
 
 /// The checkpoints that share one set of files.
