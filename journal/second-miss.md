@@ -29,6 +29,25 @@ So the choice costs 4 to 12% more lookups, and saves about half of the evictions
 - **A view remembers its last four answers.** An album's page reads some headers twice, which was two lookups and got them admitted. Lookups fell from 3.81 and 3.40 to 3.74 and 3.18 (on the extent pool's engine).
 - **Completing a popular page by a range is gone.** It counted rows that had been fetched once, and such rows are no longer kept.
 
+## What it gains
+
+A quiet machine of 32 cores, with nodes of 1 GiB restarted on 22 million writes, and the store in `tmpfs`. Flat out for 10 s after 8 s of warm-up; three runs each, in turn, on the extent pool's engine.
+The variants are switches on one build, so "every miss enters" has the new evictor too.
+
+| thousands of writes a second | |
+| --- | --- |
+| four nodes | 192, 195, 196 |
+| every miss enters the table | 178, 179, 178 |
+| no group prefetching in the engine | 191, 188, 189 |
+| two nodes, each with the reads of one of four; three evictors | 238, 273, 258 |
+| the same with one evictor | 259, 255, 246 |
+
+Resident memory peaked at 1,062 to 1,145 MiB. **More evictors gained nothing at these rates.** Eviction now costs about 1.2 µs a write at 1 GiB, so one thread should end near 800,000 (inferred).
+There is one for each 24 cores, for machines that go beyond that.
+
+On the primary's client threads, lookups are then over a third of the time, and nothing else in the store or the server is over 2% but the table's own prefetching, at 6 to 7%.
+Hashing keys is under 3% in all, so hashes are not carried from one step to the next.
+
 ## Two things that this needed
 
 **A wipe that is not yet checkpointed.** The engine still has what `FLUSHALL` deleted. A filled version was hidden by its stamp, but an answer that bypasses the table has none,
