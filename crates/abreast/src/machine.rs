@@ -1,43 +1,19 @@
 //! What this machine has, and how it says to stop.
 
 use std::net::ToSocketAddrs;
-use std::sync::OnceLock;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustix::process::{
     Resource, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
 };
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Tells a node the id of the `up` that started it.
 pub(crate) const PARENT_VARIABLE: &str = "ABREAST_STARTED_BY";
 
-/// How many cores this process may use, by its affinity mask and its cgroup's quota. Those that it
-/// later [keeps off](keep_off) still count.
+/// The cores that this process may use.
 pub(crate) fn cores() -> usize {
-    static CORES: OnceLock<usize> = OnceLock::new();
-    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
-}
-
-/// The numbers of the cores in this thread's affinity mask.
-pub(crate) fn allowed_cores() -> Vec<usize> {
-    let allowed = sched_getaffinity(None).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
-}
-
-/// Keeps this thread, and those that it starts, off the `reserved` cores.
-pub(crate) fn keep_off(reserved: &[usize]) -> anyhow::Result<()> {
-    if reserved.is_empty() {
-        return Ok(());
-    }
-    cores();
-    let mut rest = sched_getaffinity(None)?;
-    for &core in reserved {
-        ensure!(core < CpuSet::MAX_CPU, "there is no core {core}");
-        rest.unset(core);
-    }
-    sched_setaffinity(None, &rest).context("--reserved-cores must leave some for other threads")
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// The bytes of memory that this process may use.

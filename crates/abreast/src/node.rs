@@ -56,9 +56,6 @@ pub(crate) struct Args {
     /// Threads that serve clients [default: three quarters of the cores up to 16, or half if that is more; a quarter if --peer-listen is on loopback]
     #[arg(long, value_name = "N", env = "ABREAST_THREADS")]
     pub(crate) threads: Option<std::num::NonZeroUsize>,
-    /// Cores that only a primary's client threads use. Give every node on a machine the same
-    #[arg(long, value_name = "N,N", value_delimiter = ',', env = "ABREAST_RESERVED_CORES")]
-    pub(crate) reserved_cores: Vec<usize>,
     /// Threads that replay the log [default: a quarter of the cores]
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
@@ -116,7 +113,6 @@ fn serve(args: Args) -> anyhow::Result<()> {
     let memory = args.memory.unwrap_or(ByteSize(machine::memory() / 5));
     ensure!(memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(args.rebuild_rate >= ByteSize::mib(1), "--rebuild-rate must be at least 1MiB");
-    machine::keep_off(&args.reserved_cores)?;
     allocator::tune(memory.as_u64())?;
     let others = args.sentinel_listen.iter().chain(&args.http_listen);
     for address in [&args.listen, &args.peer_listen].into_iter().chain(others) {
@@ -158,7 +154,6 @@ fn serve(args: Args) -> anyhow::Result<()> {
         listener,
         sentinel_listener,
         threads,
-        reserved_cores: args.reserved_cores,
         memory: memory.as_u64(),
         max_clients: args.max_clients.min(machine::descriptors_for_clients()),
         max_delay: (args.max_delay_ms > 0).then(|| Duration::from_millis(args.max_delay_ms)),

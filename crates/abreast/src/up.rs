@@ -2,13 +2,9 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io;
 use std::net::TcpListener;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -23,8 +19,6 @@ const HOST: &str = "127.0.0.1";
 const PEER_OFFSET: u16 = 100;
 const SENTINEL_OFFSET: u16 = 200;
 const HTTP_OFFSET: u16 = 300;
-/// On a smaller machine, no thread can spare the cores that a reservation would leave idle.
-const LEAST_CORES_TO_RESERVE: usize = 16;
 const POLL: Duration = Duration::from_millis(50);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
 const STOP_WITHIN: Duration = Duration::from_secs(15);
@@ -138,13 +132,8 @@ impl Args {
         if options.memory.is_none() {
             command.arg(format!("--memory={}", machine::memory() / 5 * 3 / members.len() as u64));
         }
-        let default_threads = client_threads(machine::cores(), members.len());
         if options.threads.is_none() {
-            command.arg(format!("--threads={default_threads}"));
-        }
-        if options.reserved_cores.is_empty() {
-            let cores = cores_to_reserve(options.threads.map_or(default_threads, usize::from));
-            command.args(cores.iter().map(|core| format!("--reserved-cores={core}")));
+            command.arg(format!("--threads={}", client_threads(machine::cores(), members.len())));
         }
         let scheme =
             if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };
@@ -164,23 +153,6 @@ impl Args {
 /// the more of the machine is the primary's: 12 of 32 cores with two nodes, and 8 with four or more.
 fn client_threads(cores: usize, nodes: usize) -> usize {
     (3 * cores / (2 * nodes + 4)).max(cores / 4).max(2)
-}
-
-/// A core for each of the primary's client threads, or none if that could do harm: if few would be
-/// left, if a cgroup's quota says that the cores are shared, or if another `up` has reserved its own.
-fn cores_to_reserve(threads: usize) -> Vec<usize> {
-    /// Only one process on a machine can hold the name, and only for as long as it lives.
-    static CLAIM: LazyLock<io::Result<UnixDatagram>> = LazyLock::new(|| {
-        UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("abreast-reserved-cores")?)
-    });
-    let mut allowed = machine::allowed_cores();
-    let has_enough = allowed.len() >= LEAST_CORES_TO_RESERVE.max(2 * threads);
-    if has_enough && allowed.len() == machine::cores() && CLAIM.is_ok() {
-        // The first cores tend to get the interrupts.
-        allowed.split_off(allowed.len() - threads)
-    } else {
-        Vec::new()
-    }
 }
 
 /// What the node that `command` starts will make of its options, file and environment together.

@@ -6,7 +6,6 @@
 //! those of the keys' shards. What the node may do at present comes from its `Service`.
 
 mod admin;
-mod affinity;
 mod auth;
 mod backoff;
 mod client;
@@ -67,8 +66,6 @@ pub struct Options {
     pub sentinel_listener: Option<TcpListener>,
     /// How many threads serve them.
     pub threads: usize,
-    /// The cores, if any, that those threads move to while the node is the primary.
-    pub reserved_cores: Vec<usize>,
     /// The node's memory bound, a share of which is for requests and replies.
     pub memory: u64,
     /// Connections beyond this many are refused.
@@ -90,7 +87,6 @@ struct Server {
     primary_watch: PrimaryWatch,
     started: Instant,
     port: u16,
-    reserved_cores: Vec<usize>,
     memory: u64,
     max_clients: usize,
     max_delay: Option<Duration>,
@@ -116,7 +112,6 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
         primary_watch: PrimaryWatch::new(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
-        reserved_cores: options.reserved_cores,
         memory: options.memory,
         max_clients: options.max_clients,
         max_delay: options.max_delay,

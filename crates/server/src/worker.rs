@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::client::Client;
 use crate::relay::Relay;
-use crate::{Server, affinity, gate, naps};
+use crate::{Server, gate, naps};
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
 /// for each this much of `--memory`, and each worker between 2 and 32.
@@ -35,7 +35,6 @@ impl Worker {
             .enable_all()
             .on_thread_park(naps::nap_if_crowded)
             .thread_name("patient")
-            .on_thread_start(affinity::move_to_shared)
             .max_blocking_threads(patient_threads.clamp(2, 32))
             .build()?;
         let (arrivals, queue) = mpsc::channel(ARRIVALS);
@@ -67,14 +66,6 @@ impl Worker {
         gate::enter(self, socket, client).await
     }
 
-    fn follow_role(&self, is_primary: bool) {
-        match &self.server.reserved_cores[..] {
-            [] => {}
-            cores if is_primary => affinity::move_to_reserved(cores),
-            _ => affinity::move_to_shared(),
-        }
-    }
-
     /// How many connections this thread serves.
     pub(crate) fn connections(&self) -> usize {
         self.connections.get()
@@ -86,7 +77,6 @@ impl Worker {
         if relay.as_ref().is_none_or(|relay| relay.progress().ended) {
             let changes = self.server.node.changes();
             *relay = self.server.node.service().map(|service| Relay::start(service, changes));
-            self.follow_role(relay.as_ref().is_some_and(|it| it.service.sequencer.is_some()));
         }
         relay.clone().filter(|relay| !relay.progress().ended)
     }

@@ -1,12 +1,8 @@
 //! `init`, `node`, `status`, `verify`, `switchover` and `member`.
 
-use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::scope;
-
-use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::common::{Cluster, Connection, RaiseOnDrop, cli, run, wait_until};
 
@@ -163,36 +159,4 @@ fn members_come_and_go_while_the_cluster_runs() {
     assert_says(&cluster.admin("verify", &[]).success(), "All 3");
     cluster.admin("switchover", &["--to", "n3"]).success();
     assert_eq!(cluster.connect(3).ask("INCR a"), "2");
-}
-
-/// The names of a node's threads that may run on `core`.
-fn threads_on(cluster: &Cluster, node: usize, core: usize) -> BTreeSet<String> {
-    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(node).as_raw_nonzero()));
-    let name_if_allowed = |thread: std::fs::DirEntry| {
-        let id = Pid::from_raw(thread.file_name().to_str()?.parse().ok()?);
-        let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
-        sched_getaffinity(id).ok()?.is_set(core).then(|| name.trim_end().to_owned())
-    };
-    threads.unwrap().flatten().filter_map(name_if_allowed).collect()
-}
-
-#[test]
-fn reserved_cores_follow_the_primary() {
-    let allowed = sched_getaffinity(None).unwrap();
-    // A machine with one core has none to reserve.
-    let Some(core) = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(1) else {
-        return;
-    };
-    let cluster = Cluster::start_with(2, &["--reserved-cores", &core.to_string()]);
-    for _ in 0..2 {
-        let (primary, backup) = (cluster.primary(), cluster.backups()[0]);
-        wait_until("only the primary's client threads are there", || {
-            // A thread moves when it next serves a client.
-            [primary, backup].iter().for_each(|&node| _ = cluster.connect(node).ask("PING"));
-            threads_on(&cluster, primary, core).contains("clients")
-                && threads_on(&cluster, backup, core).is_empty()
-        });
-        assert_eq!(threads_on(&cluster, primary, core).len(), 1);
-        cluster.admin("switchover", &["--to", &format!("n{backup}")]).success();
-    }
 }

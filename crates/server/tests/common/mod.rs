@@ -74,7 +74,6 @@ pub(crate) fn start(
         listener,
         sentinel_listener: None,
         threads: 1,
-        reserved_cores: Vec::new(),
         memory,
         max_clients: 10,
         max_delay: None,
