@@ -63,3 +63,26 @@ coordinator down it has not, and if it then won an election, it would bring alon
 
 **Tests that changed with the rules.** Two unit tests wait about twice as long, since slewing is half as fast. Two tests set deadlines on two nodes that had started in disagreement.
 One now asserts the refusal, and the other has its clock go wrong after the start.
+
+## Late messages ended keys early, with every clock right
+
+A fault run under load saw a key of 1.9 s gone after 1.35 s, at a failover. Staging the schedule showed why. A backup was cut off, the primary died, and when
+the network healed the dead primary's last message arrived a second late. A backup copies the primary's clock, so it went back by that second. It was elected
+before that reading had aged out, and a serving primary only slews. So it set deadlines by a clock that lagged, and its successor stepped under them.
+The simulation had missed this because its messages all had one short delay, and its elections waited 2 s.
+
+Two rules changed. A node that takes over stops following its predecessor and makes its last small step *before* it serves. And the range of the true time
+starts no earlier than the time that the node's own wall clock and any one peer's have reached, since a lease proves only one reading to be fresh.
+With one wrong clock that time has truly passed. With up to three nodes the majority already implied it.
+
+| for late readings | why not |
+| --- | --- |
+| never take a backup's clock back | It has to follow a primary that slews back, or whose clock it was ahead of. The lag is harmless until it leads. |
+| step to the majority's time on taking over, and no more | Of four nodes, two readings can be late: the dead primary's and one more. |
+| bound each reading's delay by a round trip, and drop late ones | It is the general cure, but needs an echo for each peer in every message. |
+| never step after an election | An outage of all nodes has to count as time, and cannot be told from a lag. |
+
+So a new primary still steps by whatever lag its predecessor had. Such a lag now takes a wrong clock: two nodes alone that differ by under 2 s, or most clocks stepping ahead.
+
+*The wrong guess* was again that a late reading is harmless. A second simulation now holds messages, delivers them after their sender's death, and elects as soon as
+one reading is fresh. The old rules fail its third seed.

@@ -209,6 +209,10 @@ impl Driver {
 
     fn renew_lease(&mut self, shared: &Shared, until: Time) {
         let leadership = self.leadership.as_ref().expect("only a leader has a lease");
+        if clock::now() < until {
+            // The clock may step as it takes over, which must come before any deadline is set.
+            shared.clock.note_log(self.end, true);
+        }
         if let Some(service) = &leadership.service {
             return service.renew(until);
         }

@@ -22,6 +22,12 @@
 //! clock steps to 9:00 and refuses deadlines. A third node says 12:00, so the clock steps again and
 //! takes them. No lock was taken in between, so none ends early.
 //!
+//! A message can be held for any time, and its reading then makes the sender seem behind. A primary
+//! that began from such readings would lag, and its successor would step. But a lease comes with
+//! one peer's fresh reading. So a node that takes over stops following its predecessor, and first
+//! steps to the time that its own wall clock and any one peer's have both reached. If that is over
+//! [`MAX_SKEW`] ahead, it refuses deadlines until a majority agree.
+//!
 //! What is left out:
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day, or a
@@ -194,8 +200,13 @@ impl Agreement {
     }
 
     pub(crate) fn note_log(&mut self, local: LocalClocks, log: LogState) {
-        // The lease came with a fresh reading, and from now on a step could end a lock early.
-        self.pause.take_if(|_| log.is_primary && !self.log.is_primary);
+        if log.is_primary && !self.log.is_primary {
+            // The lease came with a fresh reading, and from now on a step could end a lock early.
+            // So this is the last update that may make a small one.
+            self.pause = None;
+            self.heard.values_mut().for_each(|(reading, _)| reading.is_primary = false);
+            self.note_log(local, LogState { is_primary: false, ..log });
+        }
         self.log = log;
         self.update(local);
     }
@@ -203,6 +214,7 @@ impl Agreement {
     pub(crate) fn update(&mut self, local: LocalClocks) {
         let elapsed = self.advance(local);
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
+        let range = range.and_then(|range| self.discount_late_readings(range));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
             self.offset = primary.offset;
@@ -260,6 +272,16 @@ impl Agreement {
         holdover.confirm(range, self.local.monotonic - oldest);
         self.holdover = holdover;
         Some(range)
+    }
+
+    /// Raises `range` to the time that this node's wall clock and any one peer's have both reached,
+    /// since the other peers' readings may be late. A step over [`MAX_SKEW`] still takes a majority.
+    fn discount_late_readings(&self, range: TimeRange) -> Option<TimeRange> {
+        let latest_peer = self.peers().map(|peer| peer.wall).max()?;
+        let reached = latest_peer.min(self.local.wall) + self.log.offset;
+        let raised = range.map(|time| time.max(reached));
+        let is_near = reached <= self.time.max(range.earliest) + MAX_SKEW;
+        Some(if is_near { raised } else { TimeRange { earliest: range.earliest, ..raised } })
     }
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.

@@ -3,6 +3,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+mod late_messages;
 mod simulation;
 
 const STEP: Micros = 50 * MILLISECOND;
