@@ -223,6 +223,7 @@ fn listen(address: &str) -> anyhow::Result<TcpListener> {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        repair::yield_to_restart();
         report(panic);
         std::process::abort();
     }));

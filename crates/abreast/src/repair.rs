@@ -6,6 +6,7 @@
 use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// Carries the number of restarts in a row from one run to the next.
@@ -14,6 +15,15 @@ const RESTARTS: &str = "ABREAST_RESTARTS_FOR_DAMAGE";
 const MAX_RESTARTS: u32 = 3;
 /// A run of this length shows that the last repair held.
 const SOUND_RUN: Duration = Duration::from_secs(3600);
+
+/// Held while the process replaces itself.
+static REPLACING: Mutex<()> = Mutex::new(());
+
+/// Returns at once, unless the process is replacing itself, which ends the calling thread.
+/// Linux refuses new threads during `execve`, and a panic over that must not abort the restart.
+pub(crate) fn yield_to_restart() {
+    drop(REPLACING.lock());
+}
 
 /// Returns only if `error` is not damage, or starting again is of no use.
 pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> anyhow::Error {
@@ -32,6 +42,8 @@ pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> any
     let mut program = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut words = env::args_os();
     program.arg0(words.next().unwrap_or_default()).args(words);
-    let failure = program.env(RESTARTS, (earlier + 1).to_string()).exec();
+    program.env(RESTARTS, (earlier + 1).to_string());
+    let _replacing = REPLACING.lock();
+    let failure = program.exec();
     error.context(format!("cannot start again ({failure})"))
 }

@@ -36,13 +36,11 @@ impl Drop for PanicGuard {
 impl Launcher {
     pub(crate) fn start(outlets: Arc<Outlets>) -> Self {
         let (queue, launches) = mpsc::channel::<Launch>();
+        let guard = PanicGuard(Arc::clone(&outlets), "launcher");
         thread::spawn(move || {
+            let _guard = guard;
             for (builder, run) in launches {
-                if let Err(error) = builder.spawn(run) {
-                    // A node with a thread missing would look alive.
-                    tracing::error!("cannot start a thread: {error}");
-                    std::process::abort();
-                }
+                builder.spawn(run).expect("the system has room for a thread");
             }
         });
         Self { queue, outlets }
