@@ -128,9 +128,9 @@ impl Args {
             .args(self.config.iter().flat_map(|path| ["--config".as_ref(), path.as_os_str()]))
             .args(&self.node_options);
         let options = options_of(&command)?;
-        // The nodes share the machine.
+        // The nodes share the machine, and leave most of it to the page cache, which holds the stores.
         if options.memory.is_none() {
-            command.arg(format!("--memory={}", machine::memory() / 5 * 3 / members.len() as u64));
+            command.arg(format!("--memory={}", machine::memory() / 5 * 2 / members.len() as u64));
         }
         if options.threads.is_none() {
             command.arg(format!("--threads={}", client_threads(machine::cores(), members.len())));
