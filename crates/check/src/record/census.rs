@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::exchange::REFUSALS;
 use super::{RECOVERY, Shared, wait_for};
@@ -219,7 +220,8 @@ fn count_keys(mut connection: Connection) -> Option<[i64; 3]> {
     loop {
         let reply = connection.call(&["SCAN", &cursor, "COUNT", "2000"]).ok()?;
         let (next, items) = page(&reply)?;
-        keys.extend(items.iter().map(Reply::to_string));
+        // Freeing millions of strings would stall the allocator, and a proxy with it, for seconds.
+        keys.extend(items.iter().map(|key| xxh3_128(key.to_string().as_bytes())));
         cursor = next.to_owned();
         if cursor == "0" {
             break;
