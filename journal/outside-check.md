@@ -297,3 +297,55 @@ Some runs have the kills and no damage at all. A run that was deleted by hand di
 **The fuzzer's hour was therefore in three parts,** on seed 20270105: 16 minutes on `d0446c7`, and 5 and 40 on `65e0b0f`. Other seeds ran for 31 minutes on those and an earlier build, and for 17 on `733e2a3`. No round failed.
 
 Tried once by hand, on `65e0b0f`: a backup of 1.2 GiB under load was whole, and was refused with two bytes changed. After `FLUSHALL` a store of 1.3 GiB was empty within a minute.
+
+## The pool and large keys
+
+**The new layouts are checked by the same model, behind `--large`, and scans by a client of their own.** The workload kept its strings short, asked for no ranks and never scanned, so
+most of what was new was out of its reach. Without the option, a seed gives what it gave. A scan spans many positions, so the model cannot judge it; Redis's rule for scans can.
+Whoever ran this round wrote none of the store and did not read it. `docs/guarantees.md` has the totals.
+
+| promised | checked by | seen on `35a28b1` |
+| --- | --- | --- |
+| The contract's five promises | the checker and the crowd | no wrong reply |
+| A crash leaves the old checkpoint or the new; extents are reused only after a durable manifest | kills at a new run, a commit, a compaction and a freed run; real power loss | 66, 70, 60 and 60 such kills; no loss |
+| A transfer from the pool is whole, and ends under load | the faults that rebuild; power loss during a copy over a slow link | identical afterwards |
+| Misses give right answers, cached or not | stores of several times the memory, and old albums read throughout | no wrong reply |
+| Long strings, ranks, counts and the middles of lists give Redis's replies | `--large`, in 40 runs | no wrong reply |
+| A cursor is good on any node, for ever | `--large` | 11,510 scans, none wrong |
+| An archive is one prefix, with all that was acknowledged before it | a script, under load and kills | 54 were whole; 9 were restored, and right, also after more writes and a kill of every node |
+| After `FLUSHALL` no store or new archive has the old data | a script that looks for random values in the files | none left, in 3 runs |
+| Expired keys are deleted within about a second; an idle log is silent | a script: 20,000 keys among 180,000, across a failover | passed 3 times; about 0.2 s |
+| A deadline is kept or refused, whatever one clock says | `wrong-clock`; a script for the table in `operations.md`, without the rows on drift and on a step back of under a minute | passed, once the table was corrected |
+| Writes slow smoothly to the pace of most backups, which go on serving | disks capped on five machines, on the two earlier builds only | one slow backup fell behind alone; **not so with three** |
+
+The scripts are not kept. Threads' placement was left to the kernel, so there was nothing to check.
+
+### Keys that expired early
+
+Seed 10502 failed `OnePrefix` during a `storm`, with every clock right. A key that was set to live 1,904 ms was gone after at most 1,351, at the first record of the next primary.
+Random kills and freezes of idle clusters did not repeat it, nor did ten more runs of storms. So the failed run's own sequence was staged, with a client that compared `PEXPIRETIME` with the true time:
+
+1. Kill the primary. Once another leads, restart the other three within a second.
+2. Isolate one of the three, and kill the new primary 0.3 s later.
+3. Heal after 0.9 s. If the isolated node is elected, kill it 1.4 s later.
+
+That node's clock was behind by about the time from the second kill to the healing, 0.9 to 1.1 s. It accepted deadlines, and the next primary stepped forward by what was left. That happened in 6 plays of 216 before
+`81e00ba`, always under the crowd's full load, and in none of 153 after. On the same machines and the same three seeds, 2 short runs of 12 failed before, and none of 51 after.
+The staged sequence is not among the checker's faults, and seed 10502 itself was not run again.
+
+### The other failures
+
+- *A panic, seed 11200.* A node that had found a damaged block was starting itself again when another thread failed to spawn one, with `EAGAIN`. It was met once, so the later runs say little about the fix.
+- *The last `verify` timed out,* in four runs with `--large` and a crowd of many keys. The count of keys had just freed a string for each. During such a `verify` the idle checker used 0.72 s of CPU, and 0.01 s with glibc's
+  fastbins off, so we infer that the proxy's next thread was left to merge them. The count now keeps hashes, and no limit changed. Those options failed 4 times in 6 before, and never in 7 on `35a28b1`.
+  Wrong guess: that a forwarded `verify` has a time limit. One of 28 s passed.
+- *The crowd exited at its start,* in four runs with `--nuisance slow-command`, because the first fault came while it was filling its set. The generator is not mended. Later runs had `--burst 3` instead, so no slow command ran on `35a28b1`.
+- *Seed 5006.* The primary's virtual machine vanished during the last count of keys. The host reports the same for a machine that it takes back and one that runs out of memory. The other nodes had peaked at 0.3 GiB of 16,
+  the same plan then passed, and in a like run the primary peaked at 0.4 GiB. A fresh machine was rebuilt in 11 s, and identical. Three machines that hosted whole runs vanished too, and the runs not yet fetched from them are not counted.
+- *The clock's table.* It said that two nodes which start in disagreement refuse all deadlines. After an outage of under 2 s they accept a time to live, which lasted within 5% in each trial. The table was corrected,
+  and the script now asks for the refusal after an outage of 4 s.
+
+### Saturated disks
+
+With all three backups' disks capped at 3 MiB a second, 30 seconds of 53 had no acknowledgement, the longest gap was 12.2 s, and the two better backups took turns being up to 6 s behind. No answer was wrong,
+and the rate came back within seconds of lifting the caps. The build that still had two throttles for slow disks did the same: 27 seconds, and 13.7 s.
