@@ -4,6 +4,8 @@
 The rule is that ours stays only if it is 1.3 times as good in the ten-minute run or beyond memory, in three paired runs, and no worse in the rest. Beyond memory it has so far tied, in memory it lost 14%,
 and the other comparisons have not been made. **`3f1b4a5` is the last commit with RocksDB,** [tuned](rocksdb-tuned.md) and with [the new miss path](one-miss-path.md). Measure against that.
 
+Since this was written the engine has gained [a pool](extent-pool.md), [another codec](block-codec.md) and [another estimate of garbage](garbage-estimate.md). The race against RocksDB has not been run again, so the decision is still provisional.
+
 **Problem.** 0.1 was not fresh for ten minutes at 160,000 writes a second. A miss cost 18 to 26 µs of CPU, and the store took 110 to 150 bytes a write, where one machine's disk allows 70 to 95.
 Then [the fuzzer](fuzzer.md) showed that RocksDB holds large objects whole. Twenty-two checkpoints of one 60 MB string took a 256 MiB node to 1.9 GiB, and sixteen members of 20 MiB took a 64 MiB node to 2.6 GiB.
 Forty such strings, or forty members of 20 MB, now peak at 601 and 673 MiB on a 256 MiB node, and the fuzzer's round passes.
@@ -53,7 +55,7 @@ and RocksDB's are slow mainly because it asks them one after another; ours have 
 
 ## Ten minutes on one machine
 
-See [the runs](../docs/performance.md#ten-minutes-on-the-new-engine). The cores end them, not the disk. Near the end a write costs about 100 µs: 32 on the primary, 20 on each backup and 8 in the generator.
+See [the runs](earlier-runs.md#ten-minutes-on-the-new-engine). The cores end them, not the disk. Near the end a write costs about 100 µs: 32 on the primary, 20 on each backup and 8 in the generator.
 Checkpoints and compaction are about a third of a backup's share, and Zstandard is most of compaction. The primary's eight client threads then ran 70% of the time and waited for a core 24%, while 15% of the machine was idle.
 
 | tried | result, one run each | |

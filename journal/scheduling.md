@@ -46,3 +46,13 @@ starved thread can hold a shard's, the engine's or the file system's lock. Here 
 - *The prototype's gain would survive an unconfined generator.* When the other cores fill up, the kernel presumably moves it to the reserved ones, which look idle.
 - *Yielding often is a cheap, reversible low priority.* It helped the log's threads a little, and client threads not at all.
 - *The generator has one costly step.* Its 9.7 µs are spread out: a third is the kernel's, and copying, the largest part of the rest, is a fifth of the whole.
+
+## More client threads
+
+Four nodes of 3 GiB, a quarter of the users and albums, and 290,000 writes a second offered for 45 s after 20 million, which is more than that machine could take. In three pairs, eight threads carried
+241,000, 278,000 and 261,000 a second, and twelve 245,000, 280,000 and 258,000. So the default for four nodes stays at eight. This says nothing of latency below the ceiling.
+
+## The default memory under `abreast up`
+
+It was three fifths of the machine, and is now two. In a ten-minute run at 260,000 with 38 GB left for the page cache, which is what three fifths leaves, reads from the disk began at 540 s and reached 15,000 a second, and a fifth
+of the last 30 seconds' writes were slow. With two fifths there were next to none. That first run had reserved cores and other work beside it, so this is not a pair, and nothing between the two was tried.

@@ -136,3 +136,9 @@ many readers of large values, and large deletions on a full disk. Their assertio
 Three weaknesses are not easings. The checker takes a node that refuses reads to be in a rebuild, which is also true of a node that is only catching up.
 Its table of pauses for each fault leaves out the attempts that missed. And the test of damage that is met only after the start waits 60 s for a scrub that comes
 60 s after the election, as it did at `6598b57`, so it passes by about the time that its setup takes.
+
+A second reader, who wrote none of them, then read every later change to an existing test or to the checker, the first reader's own, and those to the log's tests for a failed sync. None was eased against its parent commit.
+The test of forged handshakes had failed because it spoke the last version of the peer protocol, and now speaks the present one.
+
+`crashes_and_freezes` failed once, with two keys that outlived their deadlines. The virtual machine had been paused, and its wall clock stepped 35 s in the middle of the run; both reads came within 70 ms of that step, before
+the nodes could have heard each other's clocks. The checker assumes a steady wall clock. Neither it nor the system was changed.

@@ -5,10 +5,11 @@
 //! engine takes in one atomic step together with the position. They are digested on the way, so
 //! the digest that nodes compare is of what memory held and what the disk now holds.
 //!
-//! A set of files costs some thirty syncs, however small. So small checkpoints that have piled up
-//! share one set. Each is still copied and digested by itself, as it is on every other node.
+//! A set of files costs three syncs and some thirty writes, however small. So small checkpoints that
+//! have piled up share one set. Each is still copied and digested by itself, as it is on every other
+//! node.
 //!
-//! A checkpoint that finds the disk full deletes its files and starts again, for as long as it takes.
+//! A checkpoint that finds the disk full frees what it wrote and starts again, for as long as it takes.
 //! Meanwhile the store serves reads, and backpressure bounds its memory.
 
 mod changes;
