@@ -10,8 +10,9 @@
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
+use abreast_view::prefetch::prefetch;
+
 use crate::key::Tag;
-use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::tree;
 
 /// With fewer slots, a tiny node would forget nearly every miss before the next.

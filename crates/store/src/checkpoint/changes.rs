@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use abreast_log::{Position, varint};
+use abreast_view::prefetch::prefetch;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::checkpoint::digest::Digest;
@@ -10,7 +11,6 @@ use crate::checkpoint::output::{Edit, Output};
 use crate::key::{Key, SHARDS};
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;
-use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::Page;
 use crate::{Error, Shared};

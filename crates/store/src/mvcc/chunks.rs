@@ -7,10 +7,10 @@
 //! and after it, and a [`pair`] of key and value. The first four have fixed sizes, and are changed in place.
 
 use abreast_log::Position;
+use abreast_view::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 use crate::mvcc::index::VALUE_BITS;
 use crate::mvcc::pair;
-use crate::mvcc::prefetch::{Intent, prefetch, prefetch_for_writing};
 
 const OFFSET_BITS: u32 = 16;
 /// The bounds on the size of a chunk that versions share. One that would take much of such a chunk

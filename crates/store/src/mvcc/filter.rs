@@ -6,8 +6,9 @@
 //! so it asks the engine instead. Its filter is small, and only tells `WATCH` which collections
 //! have been evicted.
 
+use abreast_view::prefetch::prefetch;
+
 use crate::key::Tag;
-use crate::mvcc::prefetch::prefetch;
 
 /// A Bloom filter that keeps each key's bits in one word. When overfull it says "maybe" too often,
 /// which costs time and nothing else.

@@ -9,11 +9,11 @@
 
 use abreast_log::Position;
 use abreast_view::HashSecret;
+use abreast_view::prefetch::Intent;
 
 use crate::key::Key;
 use crate::mvcc::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
 use crate::mvcc::index::{Index, Place};
-use crate::mvcc::prefetch::Intent;
 
 #[cfg(test)]
 mod tests;

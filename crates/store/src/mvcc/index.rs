@@ -6,8 +6,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use abreast_view::prefetch::Intent;
+
 use crate::key::Tag;
-use crate::mvcc::prefetch::Intent;
 
 /// A slot is 24 bits of the tag, which are never all zero, one bit for "used", and the value.
 pub(crate) const VALUE_BITS: u32 = 39;

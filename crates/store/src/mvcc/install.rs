@@ -7,12 +7,12 @@
 
 use abreast_log::{BatchHeader, Position, Write};
 use abreast_view::HashSecret;
+use abreast_view::prefetch::Intent;
 use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::key::{Key, SHARDS, Tag};
 use crate::mvcc::memory::{Memory, ShardGuard};
-use crate::mvcc::prefetch::Intent;
 use crate::mvcc::rows::{Context, Row};
 use crate::mvcc::shard::Shard;
 use crate::mvcc::trail::{self, Goal};

@@ -20,5 +20,3 @@ pub(crate) mod shard;
 pub(crate) mod trail;
 pub(crate) mod tree;
 pub(crate) mod upcoming;
-
-pub(crate) use abreast_view::prefetch;

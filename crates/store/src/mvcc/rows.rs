@@ -8,9 +8,9 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use abreast_log::Position;
+use abreast_view::prefetch::Intent;
 
 use crate::mvcc::pair;
-use crate::mvcc::prefetch::Intent;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::head;
 

@@ -5,12 +5,12 @@
 //! many objects in advance, as does a connection that has read a pipeline. So they take a group
 //! down their *trails* together, a step at a time, before working on any.
 
+use abreast_view::prefetch::{Intent, prefetch};
 use smallvec::SmallVec;
 
 use crate::key::Tag;
 use crate::mvcc::chunks::Address;
 use crate::mvcc::collection::Collection;
-use crate::mvcc::prefetch::{Intent, prefetch};
 use crate::mvcc::shard::Shard;
 use crate::mvcc::tree::{Branch, Node};
 

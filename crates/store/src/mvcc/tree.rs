@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use abreast_log::Position;
 use abreast_view::Direction;
+use abreast_view::prefetch::prefetch;
 
-use crate::mvcc::prefetch::prefetch;
 use crate::mvcc::rows::Rows;
 
 /// The most children in a branch. Their heads then take eight cache lines.
