@@ -2,7 +2,7 @@
 
 Decision, in force: the log is stamped from a cluster clock. It runs by the monotonic clock, slews by 5% towards the majority's wall clocks, and steps
 forward only to a time that a majority have reached. A write that sets a deadline is refused while the clock may have to step, and a time of day also while
-the clock may be ahead. The log's time never goes back: `abreast reset-clock` raises an offset in the log instead, which only commands that speak of times of day use.
+the clock may be ahead. So is any command that meets a deadline which that step would pass. The log's time never goes back: `abreast reset-clock` raises an offset in the log instead, which only commands that speak of times of day use.
 
 **The problem.** 0.1 stamped each record with the later of the log's time and the primary's wall clock. One write while that clock was a day
 ahead stopped expiry on every node for a day, through failover, `FLUSHALL` and restarts, and nothing reported it.
@@ -49,7 +49,7 @@ which a slow network can explain. Slewing went from 10% to 5%, the most that a t
 | trust the running clock, with an error bound that grows by 5% | A clock that is 5 s out becomes plausible after a minute, and then locks are refused all the same. |
 | put the late step into the offset | Locks would be safe, but every older deadline would be late by the outage for good. |
 | rule out a clock that is behind the log's time | The log's time may have followed the other clock's drift. |
-| also refuse reads of keys that may be due | With one clock a day ahead, no session could be read. Such keys last too long instead. |
+| also refuse reads of keys that may be due | With one clock a day ahead, no session could be read. Such keys last too long instead. (Reversed [below](#an-expired-key-could-be-read-after-a-restart).) |
 
 A seeded simulation checks the property at every step, and 5,000 schedules pass. It found these in the new rules, before they landed:
 
@@ -86,3 +86,22 @@ So a new primary still steps by whatever lag its predecessor had. Such a lag now
 
 *The wrong guess* was again that a late reading is harmless. A second simulation now holds messages, delivers them after their sender's death, and elects as soon as
 one reading is fresh. The old rules fail its third seed. The new rules pass 60,000 seeds of it, and 5,000 of the first simulation.
+
+## An expired key could be read after a restart
+
+Two nodes that start after an outage and disagree take the earlier time. A key that fell due between their two clocks stayed readable, and `PERSIST` could keep it for good.
+We had chosen that, to keep sessions readable. But a restart may cost time and never a right answer, so the choice is reversed.
+
+A view already notes the earliest deadline that it took to lie in the future. The clock now also publishes the latest that the true time can be. While the time
+is unknown, a command whose deadline is no later than that is refused, on a backup too, by the backup's own readings. `TTL` and `PTTL` of any key with a deadline are refused,
+since their answer would be out by the whole disagreement. The price is the one that was feared: with one of two clocks a day ahead at a restart, no key with under a day to live can be used until it is set right.
+
+| option | why not |
+| --- | --- |
+| treat such a key as gone | If the earlier clock is right, the key comes back, and a position has meant two states. |
+| step to the later clock | If that clock is a year ahead, every key with a deadline is deleted for good. |
+| refuse every key that has a deadline | Simpler by one number, but clocks 3 s apart would stop every session. |
+| wait rather than refuse | The wait is for an operator, and would hold up the rest of the connection. |
+
+The neighbouring windows were sound. After a restart or a failover the log's time lags until the first commit. The primary runs a read that meets a passed deadline again as a
+transaction, and a backup, or a listing of keys, is refused once a key is 2 s overdue by the clock. The clock has been set by then, by the message that brought the lease or the freshness.

@@ -73,7 +73,7 @@ mod writing;
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use backup::{Backup, BackupError, Manifest, restore};
-pub use clock::{ClusterClock, wall_ms};
+pub use clock::{ClockTrust, ClusterClock, wall_ms};
 pub use coordination::init;
 pub use digests::{DigestCheck, Pass, ScrubProgress};
 pub use error::{Error, RequestError};

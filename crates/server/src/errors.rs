@@ -17,8 +17,7 @@ pub(crate) const UNCERTAIN: &str =
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
 pub(crate) const NO_ROOM_TO_DELETE: &str =
     "TRYAGAIN a disk is nearly full: delete less at a time, or whole keys";
-pub(crate) const CLOCKS_DISAGREE: &str =
-    "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept: see `abreast status`";
+pub(crate) const CLOCKS_DISAGREE: &str = "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept or judged: see `abreast status`";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 

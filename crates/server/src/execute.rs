@@ -6,11 +6,11 @@
 //! client. What meets the locks of such a request [backs off](crate::backoff).
 
 use abreast_budget::OverBudget;
-use abreast_cluster::{Service, Unavailable};
+use abreast_cluster::{ClockTrust, Service, Unavailable};
 use abreast_log::{Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
-use abreast_view::{ClockAccuracy, Interrupted};
+use abreast_view::Interrupted;
 
 use crate::errors;
 
@@ -85,8 +85,8 @@ pub(crate) enum Outcome<E> {
 pub(crate) struct Limits<'a> {
     /// A service whose disk is nearly full. The record has to fit in the room left for deletions.
     full: Option<&'a Service>,
-    /// Which deadlines it may set.
-    clock: ClockAccuracy,
+    /// Which deadlines it may set, and which it may rely on.
+    clock: ClockTrust,
 }
 
 /// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
@@ -106,20 +106,13 @@ pub(crate) fn execute<J: Job>(
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
+        let (store, clock) = (&*service.store, service.clock.trust());
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
-                let (full, clock) = (is_disk_full.then_some(service), service.clock.accuracy());
-                transact(
-                    job,
-                    &service.store,
-                    sequencer,
-                    now_ms,
-                    pace,
-                    Limits { full, clock },
-                    reply,
-                )
+                let limits = Limits { full: is_disk_full.then_some(service), clock };
+                transact(job, store, sequencer, now_ms, pace, limits, reply)
             }
-            sequencer => read(job, &service.store, sequencer.as_deref(), now_ms, pace, reply),
+            sequencer => read(job, store, sequencer.as_deref(), now_ms, pace, clock, reply),
         };
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
@@ -156,6 +149,7 @@ pub(crate) fn read<J: Job>(
     sequencer: Option<&Sequencer>,
     now_ms: impl Fn() -> u64 + Copy,
     pace: Pace,
+    clock: ClockTrust,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&now_ms));
@@ -171,7 +165,10 @@ pub(crate) fn read<J: Job>(
     {
         drop(snapshot);
         reply.rewind(start);
-        return transact(job, store, sequencer, now_ms, pace, Limits::default(), reply);
+        return transact(job, store, sequencer, now_ms, pace, Limits { full: None, clock }, reply);
+    }
+    if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
+        return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
@@ -209,7 +206,7 @@ pub(crate) fn transact<J: Job>(
             }
             ran => ran?,
         };
-        if transaction.required_clock() > clock {
+        if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
             return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
         }
         if full.is_some_and(|service| !service.take_room(transaction.record_bytes())) {
@@ -267,7 +264,8 @@ mod tests {
         let get = |key: &[u8], sequencer| {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-            match read(&single(&args), &store, sequencer, || then + 3001, Pace::Patient, reply)
+            let (now_ms, clock) = (|| then + 3001, ClockTrust::default());
+            match read(&single(&args), &store, sequencer, now_ms, Pace::Patient, clock, reply)
                 .unwrap()
             {
                 Outcome::Refused(error) => error.to_owned(),

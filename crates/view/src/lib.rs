@@ -109,7 +109,7 @@ pub trait View {
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
     fn clock_offset_ms(&self) -> u64;
 
-    /// Notes that a deadline is being set, which only a clock of this accuracy can keep.
+    /// Notes that a deadline is being set, or a time to live told, which takes a clock of this accuracy.
     fn require_clock(&mut self, _accuracy: ClockAccuracy) {}
 
     /// Whether the log has reached `deadline_ms`. Judge a key's expiry only by this: a transaction

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::Value as Json;
 
 use crate::after;
-use crate::common::{Cluster, eventually, run, wait_until};
+use crate::common::{Cluster, Value, eventually, run, wait_until};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -229,6 +229,40 @@ fn no_lock_ends_early_when_a_third_node_settles_the_time() {
     wait_until("the lock is granted", || primary.ask(&lock) == "OK");
     cluster.await_skews(&[0, -HOUR, 0]);
     assert_eq!(primary.ask("EXISTS lock"), "1");
+}
+
+#[test]
+fn no_node_shows_a_key_that_may_have_expired_while_two_restarted_nodes_disagree() {
+    let mut cluster = Skewed::start(&[0, 0]);
+    let mut primary = cluster.0.connect_primary();
+    crate::write(&mut primary, &["SET", "plain", "v"]);
+    crate::write(&mut primary, &["SET", "week", "v", "EX", &(7 * DAY).to_string()]);
+    crate::write(&mut primary, &["SET", "due", "1", "EX", &SLACK.to_string()]);
+    // An outage of an hour, which the second node's clock misses.
+    (0..2).for_each(|node| cluster.0.kill(node));
+    cluster.set(0, HOUR);
+    (0..2).for_each(|node| cluster.start_node(node));
+
+    let check_refused = |node: usize, request: &str| {
+        let mut node = cluster.0.connect(node);
+        let is_serving = |reply: &Value| !["LOADING", "MASTERDOWN"].contains(&reply.code());
+        let reply = eventually("it serves", || Some(node.ask(request)).filter(is_serving));
+        assert!(reply.to_string().contains("the nodes' clocks disagree"), "{request}: {reply}");
+    };
+    for read in ["GET due", "MGET plain due", "WATCH due", "KEYS *", "SCAN 0", "TTL week"] {
+        (0..2).for_each(|node| check_refused(node, read));
+    }
+    for write in ["INCR due", "PERSIST due", "SETNX due 2", "RENAME due other"] {
+        check_refused(cluster.0.primary(), write);
+    }
+    assert_eq!(cluster.on_every_node("EXISTS plain week"), [2, 2]);
+    assert_eq!(cluster.on_every_node("TTL plain"), [-1, -1]);
+    assert_eq!(cluster.0.connect_primary().ask("APPEND week v"), "2");
+
+    // Whenever a node answers again, the key is gone.
+    cluster.set(1, HOUR);
+    assert_eq!(cluster.on_every_node("EXISTS due"), [0, 0]);
+    cluster.on_every_node("TTL week").into_iter().for_each(|ttl| assert_near(ttl, 7 * DAY - HOUR));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! **The property.** Whatever one node's clocks say, a deadline given as a time of day follows the
 //! majority's clocks, and a time to live lasts that long, within the 5% that clocks may drift.
-//! Where that cannot be known, the write is refused.
+//! Where that cannot be known, the command is refused.
 //!
 //! The technique is fault-tolerant clock synchronization. With one wrong clock, the true time lies
 //! between the latest time that a majority of wall clocks have reached and the earliest that a
@@ -13,14 +13,16 @@
 //! monotonic clock and never goes back. It slews towards the *latest* time of the range, because a
 //! clock that lags has to step forward one day, and a step ends every time to live early. It steps
 //! only to the *earliest* time, and only if that is over [`MAX_SKEW`] ahead or no primary serves.
-//! Hence the two refusals:
+//! Hence the refusals:
 //!
-//! - every deadline, while the latest time is over [`MAX_SKEW`] ahead, since a step may be due;
-//! - a time of day, while the earliest time is over [`MAX_SKEW`] behind.
+//! - While the latest time is over [`MAX_SKEW`] ahead, a step may be due. No deadline may be set, no
+//!   time to live is told, and a key whose deadline lies within that step may not be used.
+//! - While the earliest time is over [`MAX_SKEW`] behind, no deadline may be set to a time of day.
 //!
 //! For example, two nodes start after an outage, and their clocks say 9:00 and 12:00. The cluster
-//! clock steps to 9:00 and refuses deadlines. A third node says 12:00, so the clock steps again and
-//! takes them. No lock was taken in between, so none ends early.
+//! clock steps to 9:00 and refuses deadlines. A key that was due at 8:00 is gone, one that is due at
+//! 13:00 is served, and one that is due at 10:00 is refused. A third node says 12:00, so the clock
+//! steps again. No lock was taken in between, so none ends early, and no expired key was shown.
 //!
 //! A message can be held for any time, and its reading then makes the sender seem behind. A primary
 //! that began from such readings would lag, and its successor would step. But a lease comes with
@@ -35,7 +37,6 @@
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock counts for up to [`MAX_STRIDE`].
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
-//! - A key that expired during the outage in the example can be read until the clocks agree.
 
 use std::collections::HashMap;
 
@@ -145,6 +146,8 @@ pub(crate) struct Agreement {
     time: Micros,
     /// As of the last update at which a peer had a vote.
     accuracy: ClockAccuracy,
+    /// How far `time` may be behind the true time, as of the same update. None before the first.
+    max_lag: Option<Micros>,
     offset: Option<Micros>,
     log: LogState,
     /// After a pause: the time less the monotonic clock if the pause was real, and when it ended.
@@ -162,6 +165,7 @@ impl Agreement {
             holdover: Holdover::new(local.wall),
             time: log.time,
             accuracy: ClockAccuracy::Unknown,
+            max_lag: None,
             offset: None,
             log,
             pause: None,
@@ -177,6 +181,11 @@ impl Agreement {
     /// Which deadlines can be kept if they are set now.
     pub(crate) fn accuracy(&self) -> ClockAccuracy {
         self.accuracy
+    }
+
+    /// The latest that the true time can be, in the log's time. It is never before [`Self::time`].
+    pub(crate) fn latest(&self) -> Micros {
+        self.max_lag.map_or(Micros::MAX, |lag| self.time + lag)
     }
 
     pub(crate) fn reading(&self) -> Reading {
@@ -225,12 +234,15 @@ impl Agreement {
             self.steer(range, elapsed / DRIFT_DIVISOR);
         }
         self.time = self.time.max(self.log.time);
-        self.accuracy = match range {
-            Some(range) if range.latest > self.time + MAX_SKEW => ClockAccuracy::Unknown,
-            Some(range) if range.earliest < self.time - MAX_SKEW => ClockAccuracy::Durations,
-            Some(_) => ClockAccuracy::TimeOfDay,
-            // A node that hears nobody has no lease, and so takes no writes.
-            None => self.accuracy,
+        // A node that hears nobody has no lease, and so takes no writes.
+        let Some(range) = range else { return };
+        self.max_lag = Some((range.latest - self.time).max(0));
+        self.accuracy = if range.latest > self.time + MAX_SKEW {
+            ClockAccuracy::Unknown
+        } else if range.earliest < self.time - MAX_SKEW {
+            ClockAccuracy::Durations
+        } else {
+            ClockAccuracy::TimeOfDay
         };
     }
 

@@ -23,13 +23,35 @@ pub struct ClusterClock {
     limit: AtomicI64,
     /// A [`ClockAccuracy`].
     accuracy: AtomicU8,
+    /// The latest that the true time can be before the next update.
+    latest: AtomicI64,
+}
+
+/// How far the cluster clock can be trusted, at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClockTrust {
+    accuracy: ClockAccuracy,
+    /// A deadline up to this may have passed though the clock has not reached it. It is 0 unless
+    /// the accuracy is unknown.
+    doubtful_until_ms: u64,
+}
+
+impl ClockTrust {
+    /// Whether a command's result can stand, given the accuracy that it `required`, and the earliest
+    /// deadline that it took to lie in the future.
+    #[inline]
+    pub fn permits(self, required: ClockAccuracy, valid_before_ms: Option<u64>) -> bool {
+        required <= self.accuracy
+            && valid_before_ms.is_none_or(|deadline| deadline > self.doubtful_until_ms)
+    }
 }
 
 impl ClusterClock {
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
-        let clock = Self { agreement, origin: 0.into(), limit: 0.into(), accuracy: 0.into() };
+        let (origin, limit, accuracy, latest) = Default::default();
+        let clock = Self { agreement, origin, limit, accuracy, latest };
         clock.change(Agreement::update);
         clock
     }
@@ -41,11 +63,14 @@ impl ClusterClock {
         (time.min(self.limit.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
     }
 
-    /// Which deadlines can be kept. It holds for times that are read afterwards, so ask this first.
+    /// What the clock is good for. That holds for times that are read afterwards, so ask this first.
     #[inline]
-    pub fn accuracy(&self) -> ClockAccuracy {
+    pub fn trust(&self) -> ClockTrust {
         use ClockAccuracy::{Durations, TimeOfDay, Unknown};
-        [Unknown, Durations, TimeOfDay][usize::from(self.accuracy.load(Ordering::Acquire))]
+        let accuracy =
+            [Unknown, Durations, TimeOfDay][usize::from(self.accuracy.load(Ordering::Acquire))];
+        let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
+        ClockTrust { accuracy, doubtful_until_ms: (latest / MILLISECOND) as u64 }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -86,6 +111,7 @@ impl ClusterClock {
         change(&mut agreement, local);
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
         self.limit.store(agreement.time() + MAX_STRIDE, Ordering::Release);
+        self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);
         agreement.reading()
     }

@@ -10,8 +10,8 @@ use abreast_replication::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) use self::agreement::Reading;
-pub use self::cluster_clock::ClusterClock;
 pub(crate) use self::cluster_clock::troubles;
+pub use self::cluster_clock::{ClockTrust, ClusterClock};
 
 /// For leases, freshness and timeouts. It counts suspension, so a machine that sleeps loses its lease.
 pub(crate) fn now() -> Time {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
+use abreast_cluster::ClockTrust;
 use abreast_engine::InMemory;
 use abreast_log::{Epoch, Point};
 use abreast_store::{Answers, Options, Scope};
@@ -99,7 +100,9 @@ impl Primary {
                     Default::default(),
                     reply,
                 ),
-                false => execute::read(job, store, None, || 0, Pace::Quick, reply),
+                false => {
+                    execute::read(job, store, None, || 0, Pace::Quick, ClockTrust::default(), reply)
+                }
             }
         });
         match outcome.expect("it needs no thread") {
@@ -193,7 +196,8 @@ fn a_watched_key_is_cached_at_once_so_that_a_checkpoint_does_not_count_as_a_chan
     let mut primary = Primary::cold(&["SET k v".to_owned()]);
     let (watch, mut out) = (Watch { keys: &[b"k"] }, Vec::new());
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-    execute::read(&watch, &primary.store, None, || 0, Pace::Patient, reply).unwrap();
+    execute::read(&watch, &primary.store, None, || 0, Pace::Patient, ClockTrust::default(), reply)
+        .unwrap();
     assert_eq!(primary.pipeline(&["GET k".to_owned()]), ["$1\r\nv\r\n"]);
     assert_eq!(primary.store.stats().fills, 1);
 }

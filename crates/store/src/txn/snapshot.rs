@@ -3,7 +3,9 @@
 use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
-use abreast_view::{Direction, Expiry, FieldRange, HashSecret, Interrupted, View, Visitor};
+use abreast_view::{
+    ClockAccuracy, Direction, Expiry, FieldRange, HashSecret, Interrupted, View, Visitor,
+};
 
 use crate::cache::reader::Reader;
 use crate::key::Cursor;
@@ -16,11 +18,17 @@ pub struct Snapshot<'a> {
     clock: &'a dyn Fn() -> u64,
     /// What the clock said when it was first asked. Most reads never ask.
     clock_ms: OnceCell<u64>,
+    required_clock: ClockAccuracy,
 }
 
 impl<'a> Snapshot<'a> {
     pub(crate) fn new(reader: Reader<'a>) -> Self {
-        Self { reader, clock: &|| 0, clock_ms: OnceCell::new() }
+        Self {
+            reader,
+            clock: &|| 0,
+            clock_ms: OnceCell::new(),
+            required_clock: ClockAccuracy::Unknown,
+        }
     }
 
     /// Has times to live count from `clock`, since the log's time stands still in an idle cluster.
@@ -28,6 +36,11 @@ impl<'a> Snapshot<'a> {
     #[must_use]
     pub fn with_clock(self, clock: &'a dyn Fn() -> u64) -> Self {
         Self { clock, ..self }
+    }
+
+    /// How accurate the clock must be for the times to live that it has told.
+    pub fn required_clock(&self) -> ClockAccuracy {
+        self.required_clock
     }
 
     /// The earliest deadline that it was asked about and took to lie in the future.
@@ -69,6 +82,10 @@ impl View for Snapshot<'_> {
 
     fn clock_offset_ms(&self) -> u64 {
         self.end().clock_offset_ms
+    }
+
+    fn require_clock(&mut self, accuracy: ClockAccuracy) {
+        self.required_clock = self.required_clock.max(accuracy);
     }
 
     fn has_passed(&mut self, deadline_ms: u64) -> bool {

@@ -170,6 +170,10 @@ impl Simulation {
         assert!(time <= allowed.latest, "seed {seed}: a key ends {} early", time - allowed.latest);
         if accuracy == ClockAccuracy::Unknown {
             assert!(self.present().count() == 2, "seed {seed}: a majority's clocks are right");
+            for node in self.present() {
+                let short = self.world.now - self.world.node(node).latest();
+                assert!(short <= MAX_SKEW + slack, "seed {seed}: expired keys show for {short}");
+            }
             return;
         }
         let late = allowed.earliest - time;
