@@ -1,12 +1,13 @@
 //! What becomes of each answer: it is checked, timed, and perhaps followed up.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::check::{self, Found, Wrong};
 use super::clock::Nanos;
 use super::connection::{Answer, Broken, Pending, Request};
 use super::ledger::{Ledger, Owed};
-use super::links::{Listener, PoolId};
+use super::links::{Listener, PoolId, TIMEOUT};
 use super::probes::{Lag, Probes, Sighting};
 use super::stats::Stats;
 use super::wire::Scanner;
@@ -24,6 +25,8 @@ const REFUSALS: [&str; 9] = [
     "MISCONF",
     "OOM",
 ];
+/// The refusals that promise that a write did not run, and that another try may get past.
+const RETRIABLE: [&str; 5] = ["READONLY", "MASTERDOWN", "LOADING", "TRYAGAIN", "NOREPLICAS"];
 /// How much of a wrong answer is shown.
 const QUOTED: usize = 300;
 
@@ -42,6 +45,8 @@ pub(super) struct Judge<'a> {
     pub(super) in_flight: usize,
     /// Comments that have just been acknowledged, to be looked for on the primary.
     pub(super) to_read_back: Vec<(u64, Receipt)>,
+    /// With `--retry`, the writes to send again. They count as in flight.
+    pub(super) retries: Option<VecDeque<Pending>>,
     fetch_texts: bool,
 }
 
@@ -57,7 +62,26 @@ impl<'a> Judge<'a> {
             backups: Vec::new(),
             in_flight: 0,
             to_read_back: Vec::new(),
+            retries: None,
             fetch_texts,
+        }
+    }
+
+    /// Takes a request that certainly did not run. It is a miss, unless it is to be sent again.
+    pub(super) fn retry_or_miss(
+        &mut self,
+        pool: PoolId,
+        pending: Pending,
+        why: &'static str,
+        now: Nanos,
+    ) {
+        let is_write = matches!(pending.request, Request::Write { .. });
+        match &mut self.retries {
+            Some(retries) if is_write && now < pending.due + TIMEOUT => {
+                self.in_flight += 1;
+                retries.push_back(pending);
+            }
+            _ => self.miss(pool, &pending.request, why, now),
         }
     }
 
@@ -180,6 +204,9 @@ impl Listener for Judge<'_> {
         let verdict = match replies.error {
             None => self.accept(pool, &pending, answer, now),
             Some(error) => match refusal(error) {
+                Some(kind) if RETRIABLE.contains(&kind) => {
+                    return self.retry_or_miss(pool, pending, kind, now);
+                }
                 Some(kind) => return self.miss(pool, &pending.request, kind, now),
                 None => Err("an error that is not a refusal"),
             },

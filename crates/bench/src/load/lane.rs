@@ -4,6 +4,7 @@
 //! truly. A busy one wakes once a tick, which adds up to a tick at either end of every latency
 //! and makes a request several times cheaper.
 
+use std::collections::VecDeque;
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -84,9 +85,11 @@ impl<'a> Lane<'a> {
         let rate = plan.rate().map(|rate| rate as f64 * requests_per_write / f64::from(lanes));
         let window = args.in_flight.div_ceil(lanes) as usize;
         let busy = rate.map_or(window > args.pipeline as usize, |rate| rate > BUSY_RATE);
+        let mut judge = Judge::new(workload, topology.abreast, !args.ids_only);
+        judge.retries = args.retry.then(VecDeque::new);
         Ok(Self {
             links: Links::new(args, topology, args.connections.div_ceil(lanes) as usize)?,
-            judge: Judge::new(workload, topology.abreast, !args.ids_only),
+            judge,
             arrivals: rate.map(|rate| Arrivals::new(rate, args.burst, rng.random())),
             rng,
             window,
@@ -140,6 +143,7 @@ impl<'a> Lane<'a> {
                 next_upkeep = now + UPKEEP;
             }
             self.send_follow_ups(clock, now);
+            self.send_retries(clock, now);
             let caught_up = self.send_new(clock, now);
             self.links.flush(now, &mut self.judge);
             while next_report <= now.min(self.end) {
@@ -195,6 +199,17 @@ impl<'a> Lane<'a> {
         while let Some((id, pool)) = self.judge.probes.take_due(now) {
             let at = self.judge.probes.position(id).filter(|_| self.lag_by_at);
             self.send(pool, pending(Request::Probe { id, at }), clock, now);
+        }
+    }
+
+    /// Sends writes again, oldest first, to whichever node is now thought to be the primary.
+    fn send_retries(&mut self, clock: &Clock, now: Nanos) {
+        for _ in 0..MAX_PER_TURN {
+            let Some(pending) = self.judge.retries.as_mut().and_then(VecDeque::pop_front) else {
+                return;
+            };
+            self.judge.in_flight -= 1;
+            self.send(self.links.routes.writes, pending, clock, now);
         }
     }
 
@@ -270,11 +285,12 @@ impl<'a> Lane<'a> {
     /// Says whether a connection took it.
     fn send(&mut self, pool: PoolId, pending: Pending, clock: &Clock, now: Nanos) -> bool {
         let sent = self.links.send(pool, pending, self.judge.workload.data(), clock.unix_ms(now));
-        match &sent {
+        let is_sent = sent.is_ok();
+        match sent {
             Ok(()) => self.judge.in_flight += 1,
-            Err(pending) => self.judge.miss(pool, &pending.request, "unreachable", now),
+            Err(pending) => self.judge.retry_or_miss(pool, pending, "unreachable", now),
         }
-        sent.is_ok()
+        is_sent
     }
 }
 

@@ -265,3 +265,19 @@ fn a_comment_that_is_read_back_is_owed_from_its_position_on() {
         });
     }
 }
+
+#[test]
+fn a_write_is_sent_again_only_if_it_certainly_did_not_run_and_is_not_too_old() {
+    let cases = [("-READONLY x|", 0, 1), ("-UNCERTAIN x|", 0, 0), ("-READONLY x|", TIMEOUT, 0)];
+    for (refusal, age, retries) in cases {
+        play(|play| {
+            play.lane.judge.retries = Some(VecDeque::new());
+            let (pool, pending) = play.send(COMMENT);
+            play.now += age;
+            assert!(!play.answer(pool, pending, refusal, 1, "slave"));
+            let judge = &play.lane.judge;
+            assert_eq!(judge.retries.as_ref().map(VecDeque::len), Some(retries), "{refusal}");
+            assert_eq!((judge.in_flight, judge.stats.acks.missed), (retries, 1 - retries as u64));
+        });
+    }
+}
