@@ -6,8 +6,11 @@
 //! that was its slowest 1% of requests. So a thread of its own touches memory before it is needed.
 
 use std::collections::HashSet;
+use std::ffi::c_long;
 use std::hint::black_box;
 use std::time::Duration;
+
+use libmimalloc_sys::mi_option_t;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,27 +28,32 @@ const HUGE_PAGE: usize = 2 << 20;
 const MAX_TOUCHERS: usize = 4;
 const POLL: Duration = Duration::from_millis(10);
 
+/// `mi_option_purge_delay`: how long freed memory is kept before it goes back to the system.
+const PURGE_DELAY_MS: mi_option_t = 15;
+const NEVER: c_long = -1;
+/// `mi_option_arena_reserve`: how much address space the allocator maps at a time, up to 16 GiB.
+const ARENA_KIB: mi_option_t = 23;
+
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
 pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
     if memory < PLENTY {
         // A kernel that refuses has none to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        set_purge_delay(Some(Duration::from_millis(10)));
+        set_option(PURGE_DELAY_MS, 10);
         return Ok(());
     }
-    set_purge_delay(None);
+    set_option(PURGE_DELAY_MS, NEVER);
+    // No block of the reserve fits beside an arena's own records, so clients are the first to touch
+    // that part of each arena. With the default of a gibibyte, that stalled them every half minute.
+    set_option(ARENA_KIB, (2 * memory / 1024) as c_long);
     let blocks = (memory / 32).min(MAX_RESERVE) as usize / BLOCK;
     std::thread::Builder::new().name("reserve".into()).spawn(move || keep_reserve(blocks)).map(drop)
 }
 
-/// Sets how long freed memory is kept before it goes back to the system. With none it is for ever.
 #[expect(unsafe_code, reason = "the allocator has no safe way to set its options")]
-fn set_purge_delay(delay: Option<Duration>) {
-    /// `mi_option_purge_delay`, which the bindings do not name.
-    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
-    let delay_ms = delay.map_or(-1, |delay| delay.as_millis() as _);
+fn set_option(option: mi_option_t, value: c_long) {
     // SAFETY: it stores one integer, and no other thread exists to read it meanwhile.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, delay_ms) };
+    unsafe { libmimalloc_sys::mi_option_set(option, value) };
 }
 
 /// The allocator uses addresses that it has used before in preference to new ones. So these blocks
