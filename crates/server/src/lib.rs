@@ -144,9 +144,16 @@ fn spawn(
     std::thread::Builder::new().name(name.into()).spawn(move || work(&server)).map(drop)
 }
 
-/// Deals connections out to the workers in turn.
+/// Which of `workers` gets each new connection. It is round robin, with each round starting one worker
+/// later: applications that open a connection for writes and then one for reads would otherwise leave
+/// all their writes to half of the workers.
+fn turns(workers: usize) -> impl Iterator<Item = usize> {
+    (0..workers).cycle().flat_map(move |first| (first..workers).chain(0..first))
+}
+
+/// Deals connections out to the workers.
 fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::Sender<Arrival>]) {
-    for worker in to.iter().cycle() {
+    for worker in turns(to.len()).map(|turn| &to[turn]) {
         let admitted = listener.accept().and_then(|(mut socket, address)| {
             socket.set_nonblocking(true)?;
             if server.clients.count() >= server.max_clients {
@@ -159,6 +166,20 @@ fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::
             // Most likely the process is out of descriptors, and trying at once would only spin.
             tracing::warn!(%error, "a client could not be accepted");
             std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_second_or_fourth_connection_is_spread_over_all_the_workers() {
+        for (workers, period) in [(8, 1), (8, 2), (8, 4), (12, 2), (12, 3)] {
+            let mut busy: Vec<_> = turns(workers).step_by(period).take(workers).collect();
+            busy.sort_unstable();
+            assert!(busy.into_iter().eq(0..workers), "one in {period}, on {workers} workers");
         }
     }
 }
