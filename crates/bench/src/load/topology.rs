@@ -172,11 +172,13 @@ impl Claim {
                     .filter_map(|replica| address(replica.field("ip"), replica.field("port")))
                     .collect()
             }
-            (Some(_), false) => {
-                let primary =
-                    control.call(&[b"SENTINEL", b"get-master-addr-by-name", b"abreast"])?;
-                host_and_port(primary.list()).into_iter().collect()
-            }
+            // Not by `SENTINEL`, which waits out an election: the node would seem to hang, and be
+            // left alone just as it became the primary.
+            (Some(_), false) => (field("master_host:").zip(field("master_port:")))
+                .filter(|(host, _)| *host != "?")
+                .and_then(|(host, port)| address(host, port))
+                .into_iter()
+                .collect(),
             (None, _) => match control.call(&[b"ROLE"])?.list() {
                 [_, _, replicas] => {
                     replicas.list().iter().filter_map(|one| host_and_port(one.list())).collect()
