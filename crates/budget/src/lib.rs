@@ -1,41 +1,56 @@
 //! Memory accounting: one bound on all the memory that clients can make a node use.
 //!
-//! A node has one [`Budget`]. Whatever keeps memory for a client, such as a connection's input or
-//! its unsent replies, has an [`Account`] that draws on the budget. The first [`FREE_BYTES`] of an
-//! account are not drawn, so a small request touches no shared memory and is never refused.
+//! A node has one [`Budget`], and each client an [`Account`] that draws on it. The rule is:
+//!
+//! 1. A client's *fair share* is as much of the budget's *shared pool* as it leaves free for others.
+//!    This is a dynamic threshold, as in a switch's packet buffer, so small holders nearly always fit.
+//! 2. A client that needs more waits in a *queue*, and the first in the queue draws on the *reserve*.
+//!    That holds any one request, so clients that each hold a part of what they need cannot deadlock.
+//! 3. Once a client has waited for a second, the largest holder that is over its share and
+//!    keeps the node waiting is [evicted](Tenure).
+//!
+//! So 200 clients that each send 4 MB at once fill the shared pool, and then take turns at the
+//! reserve. None is refused. One that stops halfway through its turn is evicted.
+//!
+//! The first [`FREE_BYTES`] of an account, and of a request, are not drawn. So a small request
+//! touches no shared memory and never waits.
 //!
 //! A request runs inside [`Account::track`]. Meanwhile, code on that thread announces what it is
 //! about to allocate, through a [`Charge`], [`reserve`] or [`admit`]. The first refusal is final for
-//! the request: [`check`] reports it from then on, so code that cannot fail may skip its work, and
-//! leave it to its caller to abandon the request. Outside `track` nothing is counted or refused.
+//! the attempt: [`check`] reports it from then on, so code that cannot fail may skip its work, and
+//! leave it to its caller to abandon the attempt. Outside `track` nothing is counted or refused.
 //!
 //! A request's CPU time can be [limited](limit_cpu) too. Long loops call [`step`], and running out
 //! of time is a refusal like any other.
 
 mod account;
 mod cpu;
+mod eviction;
+mod queue;
 mod tracker;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use parking_lot::Mutex;
+
 pub use account::Account;
 pub use cpu::{limit_cpu, step, thread_cpu_time};
+pub use eviction::{Tenure, Verdict};
 pub use tracker::{Charge, admit, check, reserve};
+
+use crate::eviction::Overdue;
+use crate::queue::{Queue, Ticket};
 
 /// What an account, or a running request, may use without drawing on the budget.
 pub const FREE_BYTES: usize = 32 << 10;
-
-/// The last eighth of the budget is only for those that use no more than this, so that a few
-/// large holders cannot starve everyone else.
-const MODEST_BYTES: usize = 1 << 20;
 
 /// Why a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OverBudget {
     /// It is more than one request may have. Trying again will not help.
     Request,
-    /// Other clients hold too much at present.
+    /// Other clients hold too much at present. The account is now in the queue.
     Node,
     /// It has used more CPU time than one request may.
     Cpu,
@@ -44,31 +59,60 @@ pub enum OverBudget {
 /// The memory that all of a node's clients may use together.
 #[derive(Debug)]
 pub struct Budget {
-    limit: usize,
-    used: AtomicUsize,
+    shared: Pool,
+    reserve: Pool,
     shortages: AtomicU64,
+    queue: Mutex<Queue>,
+    overdue: Mutex<Overdue>,
+}
+
+/// What one account has drawn from each pool, and its place in the queue.
+#[derive(Clone, Copy, Debug)]
+struct Holding {
+    shared: usize,
+    reserved: usize,
+    ticket: Option<Ticket>,
+}
+
+impl Holding {
+    const NOTHING: Self = Self { shared: 0, reserved: 0, ticket: None };
+
+    #[inline]
+    fn total(&self) -> usize {
+        self.shared + self.reserved
+    }
 }
 
 impl Budget {
-    /// A budget of `limit` bytes, none of them used.
+    /// A budget of `limit` bytes, none of them used. A quarter is shared, and the rest is the reserve.
     pub const fn new(limit: usize) -> Self {
-        Self { limit, used: AtomicUsize::new(0), shortages: AtomicU64::new(0) }
+        Self {
+            shared: Pool::new(limit / 4),
+            reserve: Pool::new(limit - limit / 4),
+            shortages: AtomicU64::new(0),
+            queue: Mutex::new(Queue::new()),
+            overdue: Mutex::new(Overdue::new()),
+        }
     }
 
     /// The most that may be drawn.
     pub fn limit(&self) -> usize {
-        self.limit
+        self.shared.size + self.reserve.size
     }
 
-    /// The most that one request may use. It leaves room for others, so a request that is too
-    /// large usually learns so, rather than that the node is busy.
+    /// The most that one request may use, which is the size of the reserve.
     pub fn request_limit(&self) -> usize {
-        self.limit / 4 * 3
+        self.reserve.size
     }
 
     /// What is drawn now.
     pub fn used(&self) -> usize {
-        self.used.load(Relaxed)
+        self.shared.used.load(Relaxed) + self.reserve.used.load(Relaxed)
+    }
+
+    /// What is free in the shared pool. A client that holds no more than this is within its share.
+    pub fn fair_share(&self) -> usize {
+        self.shared.free()
     }
 
     /// How often anything has been refused with [`OverBudget::Node`].
@@ -76,20 +120,68 @@ impl Budget {
         self.shortages.load(Relaxed)
     }
 
-    /// Raises what a holder has `drawn` until it covers `bytes`, if there is room.
-    fn draw(&self, drawn: &mut usize, bytes: usize) -> Result<(), OverBudget> {
-        let more = to_draw(bytes).saturating_sub(*drawn);
-        if more == 0 {
+    /// Adds `more` to a holding: within its fair share, or else from the reserve if its turn has come.
+    fn draw(&self, holding: &mut Holding, more: usize) -> Result<(), OverBudget> {
+        let wanted = holding.total() + more;
+        if self.shared.try_take(more, wanted) {
+            holding.shared += more;
             return Ok(());
         }
-        let limit = if bytes <= MODEST_BYTES { self.limit } else { self.limit / 8 * 7 };
-        let add = |used: usize| Some(used + more).filter(|&used| used <= limit);
-        if self.used.fetch_update(Relaxed, Relaxed, add).is_err() {
-            self.shortages.fetch_add(1, Relaxed);
-            return Err(OverBudget::Node);
+        if holding.reserved + more > self.reserve.size {
+            return Err(OverBudget::Request);
         }
-        *drawn += more;
-        Ok(())
+        let mut queue = self.queue.lock();
+        let ticket = *holding.ticket.get_or_insert_with(|| queue.join());
+        if queue.is_first(ticket) && self.reserve.try_take(more, 0) {
+            holding.reserved += more;
+            return Ok(());
+        }
+        queue.note_refusal(ticket, wanted);
+        self.shortages.fetch_add(1, Relaxed);
+        Err(OverBudget::Node)
+    }
+
+    /// Whether [`draw`](Self::draw) would now raise a holding to `wanted`.
+    fn has_room(&self, holding: &Holding, wanted: usize, is_first: bool) -> bool {
+        let more = wanted.saturating_sub(holding.total());
+        more + wanted <= self.shared.free() || is_first && more <= self.reserve.free()
+    }
+
+    /// Makes a holding `total`, whether or not there is room. The reserve is repaid first.
+    fn resize(&self, holding: &mut Holding, total: usize) {
+        let reserved = holding.reserved.saturating_sub(holding.total().saturating_sub(total));
+        self.reserve.replace(&mut holding.reserved, reserved);
+        self.shared.replace(&mut holding.shared, total - reserved);
+    }
+}
+
+#[derive(Debug)]
+struct Pool {
+    size: usize,
+    used: AtomicUsize,
+}
+
+impl Pool {
+    const fn new(size: usize) -> Self {
+        Self { size, used: AtomicUsize::new(0) }
+    }
+
+    fn free(&self) -> usize {
+        self.size.saturating_sub(self.used.load(Relaxed))
+    }
+
+    /// Takes `bytes`, if at least `leaving` are then still free.
+    fn try_take(&self, bytes: usize, leaving: usize) -> bool {
+        let take = |used: usize| Some(used + bytes).filter(|used| used + leaving <= self.size);
+        self.used.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    /// Changes what one holder has `taken`.
+    fn replace(&self, taken: &mut usize, bytes: usize) {
+        if bytes != *taken {
+            self.used.fetch_add(bytes.wrapping_sub(*taken), Relaxed);
+            *taken = bytes;
+        }
     }
 }
 

@@ -6,11 +6,13 @@
 use std::cell::Cell;
 use std::marker::PhantomData;
 
-use crate::{Budget, FREE_BYTES, OverBudget};
+use crate::{Budget, FREE_BYTES, Holding, OverBudget, to_draw};
 
 struct Tracker {
     /// None between requests.
     budget: Cell<Option<&'static Budget>>,
+    /// That of the request's account, with all that the request has drawn.
+    holding: Cell<Holding>,
     limit: Cell<usize>,
     used: Cell<usize>,
     /// It never falls while the request runs, so memory that is freed can be used again for free.
@@ -24,6 +26,7 @@ thread_local! {
     static TRACKER: Tracker = const {
         Tracker {
             budget: Cell::new(None),
+            holding: Cell::new(Holding::NOTHING),
             limit: Cell::new(0),
             used: Cell::new(0),
             drawn: Cell::new(0),
@@ -34,24 +37,26 @@ thread_local! {
 }
 
 #[inline]
-pub(crate) fn begin(budget: &'static Budget, limit: usize) {
+pub(crate) fn begin(budget: &'static Budget, holding: Holding, limit: usize) {
     TRACKER.with(|tracker| {
         assert!(tracker.budget.replace(Some(budget)).is_none(), "requests do not nest");
+        tracker.holding.set(holding);
         tracker.limit.set(limit);
         tracker.used.set(0);
         tracker.covered.set(FREE_BYTES.min(limit));
     });
 }
 
-/// Returns what the request drew.
+/// Returns the account's holding, with what the request drew.
 #[inline]
-pub(crate) fn end() -> usize {
+pub(crate) fn end() -> Holding {
     crate::limit_cpu(None);
     TRACKER.with(|tracker| {
         tracker.budget.set(None);
         tracker.covered.set(usize::MAX);
         tracker.verdict.set(Ok(()));
-        tracker.drawn.take()
+        tracker.drawn.set(0);
+        tracker.holding.get()
     })
 }
 
@@ -60,11 +65,16 @@ impl Tracker {
     fn cover(&self, bytes: usize) -> Result<(), OverBudget> {
         self.verdict.get()?;
         let budget = self.budget.get().expect("everything is covered between requests");
-        let (limit, mut drawn) = (self.limit.get(), self.drawn.get());
-        let verdict =
-            if bytes > limit { Err(OverBudget::Request) } else { budget.draw(&mut drawn, bytes) };
-        self.drawn.set(drawn);
-        self.covered.set(if verdict.is_ok() { (FREE_BYTES + drawn).min(limit) } else { 0 });
+        let (limit, mut holding) = (self.limit.get(), self.holding.get());
+        let verdict = if bytes > limit {
+            Err(OverBudget::Request)
+        } else {
+            let drawn = to_draw(bytes);
+            budget.draw(&mut holding, drawn - self.drawn.get()).map(|()| self.drawn.set(drawn))
+        };
+        self.holding.set(holding);
+        let covered = (FREE_BYTES + self.drawn.get()).min(limit);
+        self.covered.set(if verdict.is_ok() { covered } else { 0 });
         self.verdict.set(verdict);
         verdict
     }

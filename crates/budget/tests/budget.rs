@@ -1,28 +1,132 @@
 //! Who gets memory, and that all of it comes back.
 
-use abreast_budget::{Account, Budget, Charge, FREE_BYTES, OverBudget, admit, check, reserve};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use abreast_budget::{
+    Account, Budget, Charge, FREE_BYTES, OverBudget, Tenure, Verdict, admit, check, reserve,
+};
 
 const MIB: usize = 1 << 20;
+
+/// An account that has asked for `bytes`, and the answer.
+fn ask(budget: &'static Budget, bytes: usize) -> (Account, Result<(), OverBudget>) {
+    let mut account = Account::new(budget);
+    let answer = account.try_set(bytes);
+    (account, answer)
+}
+
+/// An account that holds `bytes`, and whose request is over.
+fn holder(budget: &'static Budget, bytes: usize) -> Account {
+    let (mut account, answer) = ask(budget, bytes);
+    assert_eq!(answer, Ok(()));
+    account.leave_queue();
+    account
+}
 
 #[test]
 fn large_holders_leave_room_for_modest_ones_and_small_ones_need_none() {
     static BUDGET: Budget = Budget::new(64 * MIB);
-    let hold = |bytes| {
-        let mut account = Account::new(&BUDGET);
-        account.try_set(bytes).map(|()| account)
+    let hold_all = |bytes| -> Vec<_> {
+        let hold = || Some(ask(&BUDGET, bytes)).filter(|(_, answer)| answer.is_ok());
+        std::iter::from_fn(hold).collect()
     };
-    assert_eq!(hold(49 * MIB).err(), Some(OverBudget::Request));
-    let large: Vec<_> = std::iter::from_fn(|| hold(2 * MIB).ok()).collect();
-    let modest: Vec<_> = std::iter::from_fn(|| hold(2 * FREE_BYTES).ok()).collect();
-    assert_eq!(large.len(), 28);
-    assert!(modest.len() >= 8 * MIB / FREE_BYTES);
-    assert_eq!((BUDGET.used(), BUDGET.shortages()), (BUDGET.limit(), 2));
+    assert_eq!(ask(&BUDGET, 49 * MIB).1, Err(OverBudget::Request));
+    // Seven fit in the shared pool of 16 MiB, and one has the turn at the reserve.
+    let large = hold_all(2 * MIB);
+    let modest = hold_all(2 * FREE_BYTES);
+    assert_eq!(large.len(), 8);
+    assert!(modest.len() >= 2 * MIB / FREE_BYTES);
+    assert_eq!((BUDGET.fair_share(), BUDGET.shortages()), (FREE_BYTES, 2));
 
-    let mut small = hold(FREE_BYTES).unwrap();
+    let mut small = holder(&BUDGET, FREE_BYTES);
     assert_eq!(small.track(MIB, || admit(FREE_BYTES)), Ok(()));
     assert_eq!(small.track(MIB, || admit(FREE_BYTES + 1)), Err(OverBudget::Node));
     drop((large, modest));
     assert_eq!(BUDGET.used(), 0);
+}
+
+struct Flag(AtomicBool);
+
+impl Wake for Flag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn clients_that_need_more_than_their_share_take_turns_in_order() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let [(mut first, granted), (mut second, refused), (mut third, _)] =
+        [(); 3].map(|()| ask(&BUDGET, 20 * MIB));
+    assert_eq!((granted, refused), (Ok(()), Err(OverBudget::Node)));
+    let woken = Arc::new(Flag(false.into()));
+    let waker = Waker::from(woken.clone());
+    assert!(second.poll_room(&Context::from_waker(&waker)).is_pending());
+
+    // The first keeps its turn for as long as it grows, and the turn holds a whole request.
+    first.end_wait();
+    assert_eq!(first.track(28 * MIB, || admit(28 * MIB)), Ok(()));
+    first.set(30 * MIB);
+    assert!(!woken.0.load(Relaxed) && second.must_wait() && second.may_wait());
+    first.leave_queue();
+    assert!(woken.0.load(Relaxed) && second.must_wait(), "the reserve has yet to be repaid");
+    first.set(MIB);
+    assert!(third.must_wait() && !second.must_wait());
+    assert_eq!(third.try_set(20 * MIB), Err(OverBudget::Node));
+    assert_eq!(second.try_set(20 * MIB), Ok(()));
+    drop((first, second));
+    assert_eq!(third.try_set(20 * MIB), Ok(()));
+}
+
+/// A holder under review, by a clock that the test moves.
+struct Reviewed(Account, Tenure);
+
+impl Reviewed {
+    fn new(budget: &'static Budget, bytes: usize) -> Self {
+        Self(holder(budget, bytes), Tenure::new(budget))
+    }
+
+    fn is_evicted(&mut self, start: Instant, millis: u64) -> bool {
+        let now = || start + Duration::from_millis(millis);
+        self.1.review(&self.0, self.0.drawn(), now) == Verdict::Evicted
+    }
+}
+
+#[test]
+fn the_largest_stalled_holder_gives_way_once_another_has_waited_a_second() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let [mut modest, mut large, mut largest] = [1, 20, 25].map(|n| Reviewed::new(&BUDGET, n * MIB));
+    let long_ago = Instant::now() - Duration::from_secs(20);
+    for millis in [0, 19_000] {
+        for holder in [&mut modest, &mut large, &mut largest] {
+            assert!(!holder.is_evicted(long_ago, millis), "nobody is short");
+        }
+    }
+    let before = Instant::now();
+    let (waiter, _) = ask(&BUDGET, 40 * MIB);
+    let start = Instant::now();
+    assert!(!largest.is_evicted(before, 900));
+    assert!(!large.is_evicted(start, 1000) && largest.is_evicted(start, 1000));
+    drop(largest);
+    assert!(!large.is_evicted(start, 1010) && large.is_evicted(start, 1100));
+    drop(large);
+    assert!(!modest.is_evicted(start, 20_000), "it is within its share");
+    drop(waiter);
+}
+
+#[test]
+fn a_busy_holder_has_ten_seconds() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut busy = Reviewed::new(&BUDGET, 32 * MIB);
+    let (_waiter, start) = (ask(&BUDGET, 40 * MIB), Instant::now());
+    let evicted_at = (0..100).map(|half_seconds| 500 * half_seconds).find(|&millis| {
+        busy.1.note_traffic(MIB);
+        busy.is_evicted(start, millis)
+    });
+    assert_eq!(evicted_at, Some(10_000));
 }
 
 #[test]

@@ -1,25 +1,29 @@
 //! One client's socket: reads requests, has the session answer them, and writes replies.
 //!
 //! The three go on side by side, so a client may pipeline as deeply as it likes. What it cannot do
-//! is use memory without bound: while its replies pile up, its requests are not read, and all that
-//! it holds is drawn from the node's [memory budget](crate::memory).
+//! is use memory without bound: while its replies pile up, its requests wait, and all that it holds
+//! is drawn from the node's [memory budget](abreast_budget).
+//!
+//! Requests that wait are normally left in the socket, so that TCP slows the client down. But a
+//! client that sends a whole pipeline before it reads would then deadlock with the node. So while
+//! the client takes no replies, the connection *reads ahead*.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{Account, FREE_BYTES};
+use abreast_budget::{FREE_BYTES, OverBudget, Tenure, Verdict};
 use abreast_log::Position;
 use abreast_store::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::client::Client;
 use crate::input::Input;
-use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS, Stall};
+use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS};
 use crate::misses;
 use crate::naps::Visitor;
 use crate::relay::Listener;
-use crate::runner::Pause;
+use crate::runner::{Pause, wait_or_refuse};
 use crate::session::Session;
 use crate::worker::Worker;
 use crate::{REQUEST_LIMITS, admin, errors};
@@ -29,8 +33,12 @@ const LINGER: Duration = Duration::from_secs(2);
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
-const MEMORY_POLL: Duration = Duration::from_millis(100);
+const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
+/// How long a client takes none of its piled-up replies before the connection reads ahead.
+const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
+/// And before the connection fails, if it has read ahead as far as it may.
+const DEADLOCKED_AFTER: Duration = Duration::from_secs(10);
 /// A write to the socket costs far more than giving way, so a deep pipeline's first replies wait for
 /// this many of its turns.
 const TURNS_A_SEND: usize = 4;
@@ -49,8 +57,9 @@ pub(crate) async fn serve(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let budget = client.server.budget;
-    let (mut input_account, mut stall) = (Account::new(budget), Stall::default());
+    let mut tenure = Tenure::new(client.server.budget);
+    // When the client last took a reply, if replies have been piled up since.
+    let mut unread_since = None;
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
     let mut listener = None;
@@ -68,16 +77,20 @@ pub(crate) async fn serve(
             pause = state.session.work(&mut state.input, Pace::Quick);
             if matches!(pause, Pause::Thread) {
                 send_at_once(&mut writer, &mut state.session).await?;
-                (state, pause) = work_patiently(state).await;
+                if review(&mut tenure, &mut state, &mut pause)? != Verdict::Evicted {
+                    (state, pause) = work_patiently(state).await;
+                }
             }
         }
         let State { input, session } = &mut *state;
         session.publish_activity(input.backlog(), matches!(pause, Pause::Position(..)));
         session.output.waits.begin(&pause);
         session.output.set_aside();
-        let pause = account_for_input(input, &mut input_account, pause, session);
-        session.settle();
+        let unread_for = time_unread(&mut unread_since, &pause, session);
+        let has_room = account_for_input(input, session, &mut pause, unread_for);
         let (mut wanted, mut deadline) = (None, None);
+        let verdict = review(&mut tenure, &mut state, &mut pause)?;
+        let State { input, session } = &mut *state;
         match pause {
             Pause::Turn => {
                 unsent_turns += 1;
@@ -88,20 +101,9 @@ pub(crate) async fn serve(
                 tokio::task::yield_now().await;
                 continue;
             }
-            Pause::Disk(lookups) => {
+            Pause::Disk(_) | Pause::Errand(_) | Pause::Election => {
                 send_at_once(&mut writer, session).await?;
-                let service = session.service.as_ref().expect("the request has just run on it");
-                misses::read(&service.store, lookups, budget).await;
-                continue;
-            }
-            Pause::Errand(errand) => {
-                send_at_once(&mut writer, session).await?;
-                admin::reply(errand.await, &mut session.reply());
-                continue;
-            }
-            Pause::Election => {
-                send_at_once(&mut writer, session).await?;
-                session.client.server.primary_watch.settled().await;
+                wait_without_socket(session, pause).await;
                 continue;
             }
             Pause::Input => closing = input_ended || session.has_lost_primary(),
@@ -114,64 +116,135 @@ pub(crate) async fn serve(
         }
         if closing && session.output.backlog() == 0 {
             // The client counts towards `--max-clients` for as long as it has a descriptor.
-            let _client = free_buffers(state, input_account);
+            let _client = free_buffers(state, tenure);
             return close(reader, writer).await;
+        }
+        if let Verdict::StayUntil(review) = verdict {
+            deadline = deadline.into_iter().chain([review]).min();
         }
 
         trim_if_crowded(worker, input, session);
         unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         // A request that waits still listens a little, so as to notice when the client goes.
-        let listening = matches!(pause, Pause::Input) || input.backlog() < FREE_BYTES;
+        let listening = has_room || input.backlog() < FREE_BYTES;
         let ready = session.output.ready();
-        let (held, mut moved) = (input_account.drawn() + session.account.drawn(), 0);
-        if held > 0 && waits_for_client(&pause, session) {
-            deadline = deadline.into_iter().chain([stall.begin_wait(budget)]).min();
-        }
         tokio::select! {
             biased;
             sent = send(&mut writer, ready) => {
-                moved = sent?;
-                session.output.advance(moved);
+                let sent = sent?;
+                session.output.advance(sent);
+                tenure.note_traffic(sent);
+                unread_since = None;
             }
             () = wake(listener.as_mut(), wanted, session.used_primary && !input_ended) => {}
-            read = input.read_from(&mut reader), if listening && !input_ended && !closing => {
-                moved = read?;
-                input_ended = moved == 0;
+            read = input.read_from(&mut reader), if listening && !input_ended => {
+                let read = read?;
+                input_ended = read == 0;
+                tenure.note_traffic(read);
                 visitor.note_read();
                 if input.grow_if_full() {
                     // There is more where that came from, and other clients are waiting.
                     tokio::task::yield_now().await;
                 }
             }
+            () = poll_fn(|context| session.account.poll_room(context)),
+                if matches!(pause, Pause::Memory) => {}
             () = sleep_until(deadline) => {}
             Ok(message) = announcements.recv(), if session.client.is_subscribed() => {
                 let reply = &mut session.output.reply(session.client.protocol);
                 session.client.subscriptions.deliver(&message, reply);
             }
         }
-        stall.end_wait(budget, held, moved)?;
     }
 }
 
-/// Brings the input's account up to date. If more input is needed and there is no memory for it,
-/// the connection has to close, since the rest of the request could not be told from the next.
+/// Sees out a pause during which the connection neither reads nor writes.
+async fn wait_without_socket(session: &mut Session, pause: Pause) {
+    let server = &session.client.server;
+    match pause {
+        Pause::Disk(lookups) => {
+            let service = session.service.as_ref().expect("the request has just run on it");
+            misses::read(&service.store, lookups, server.budget).await;
+        }
+        Pause::Errand(errand) => admin::reply(errand.await, &mut session.reply()),
+        Pause::Election => server.primary_watch.settled().await,
+        _ => unreachable!("other pauses go on serving the socket"),
+    }
+}
+
+/// For how long the session has been paused by replies that its client does not take.
+#[inline]
+fn time_unread(since: &mut Option<Instant>, pause: &Pause, session: &Session) -> Duration {
+    if !matches!(pause, Pause::Output) || session.output.ready().is_empty() {
+        *since = None;
+        return Duration::ZERO;
+    }
+    since.get_or_insert_with(Instant::now).elapsed()
+}
+
+/// Brings the account up to date, and makes room for more input if that is wanted. Says whether it
+/// has. If there will never be room, the connection has to close, since the rest of the request
+/// could not be told from the next.
 #[inline]
 fn account_for_input(
     input: &mut Input,
-    account: &mut Account,
-    pause: Pause,
     session: &mut Session,
-) -> Pause {
-    if !matches!(pause, Pause::Input) {
-        account.set(input.footprint());
-    } else if let Err(why) = input.make_room(account) {
-        session.reply().error(errors::over_budget(why));
-        *input = Input::new(REQUEST_LIMITS);
-        account.set(0);
-        return Pause::Close;
+    pause: &mut Pause,
+    unread_for: Duration,
+) -> bool {
+    let reads_ahead = unread_for >= READ_AHEAD_AFTER;
+    if !reads_ahead && !matches!(pause, Pause::Input) {
+        if matches!(pause, Pause::Close) {
+            // The rest is read and dropped, so that the client can get as far as its replies.
+            *input = Input::new(REQUEST_LIMITS);
+            session.account.leave_queue();
+        }
+        input.shrink();
+        session.set_input(input.footprint());
+        return false;
     }
-    pause
+    // Reading ahead leaves half of the reserve for the requests to run in.
+    let most = if reads_ahead { session.account.budget().request_limit() / 2 } else { usize::MAX };
+    let made = input.make_room(|footprint| {
+        if footprint > most { Err(OverBudget::Request) } else { session.try_set_input(footprint) }
+    });
+    let Err(why) = made else { return true };
+    match wait_or_refuse(&session.account, why) {
+        _ if reads_ahead && unread_for < DEADLOCKED_AFTER => session.settle(),
+        Err(_) if reads_ahead => {}
+        Err(wait) => *pause = wait,
+        Ok(error) => abandon(input, session, pause, error),
+    }
+    false
+}
+
+/// Evicts the client if it must give way. It is told so, unless that would have to wait behind
+/// replies that it does not read: then the connection fails.
+#[inline]
+fn review(tenure: &mut Tenure, state: &mut State, pause: &mut Pause) -> io::Result<Verdict> {
+    let State { input, session } = state;
+    let kept = session.kept(pause);
+    let verdict = tenure.review(&session.account, kept, Instant::now);
+    if verdict == Verdict::Evicted {
+        let address = session.client.entry.address;
+        tracing::warn!(%address, kept, "evicting a client, whose memory others are waiting for");
+        // An errand's reply is still owed, and the error would be taken for it.
+        if session.output.backlog() > FREE_BYTES || matches!(pause, Pause::Close | Pause::Errand(_))
+        {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        abandon(input, session, pause, errors::EVICTED);
+    }
+    Ok(verdict)
+}
+
+/// Drops the requests that have not been answered, and closes after sending `error`.
+#[cold]
+fn abandon(input: &mut Input, session: &mut Session, pause: &mut Pause, error: &str) {
+    *input = Input::new(REQUEST_LIMITS);
+    session.abandon(error);
+    *pause = Pause::Close;
 }
 
 /// On a thread with many connections, a connection that is about to wait keeps only small buffers.
@@ -182,15 +255,8 @@ fn trim_if_crowded(worker: &Worker, input: &mut Input, session: &mut Session) {
     }
 }
 
-/// Whether it is the client that keeps the connection from going on, and not the node.
-fn waits_for_client(pause: &Pause, session: &Session) -> bool {
-    let waits_for_node = matches!(pause, Pause::Overload | Pause::Memory | Pause::Lock(_))
-        || session.output.waiting_for().is_some();
-    !waits_for_node || !session.output.ready().is_empty()
-}
-
 /// Gives back all that a connection holds but its client.
-fn free_buffers(state: Box<State>, _input_account: Account) -> Client {
+fn free_buffers(state: Box<State>, _tenure: Tenure) -> Client {
     state.session.client
 }
 

@@ -18,6 +18,8 @@ pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at mo
 pub(crate) const NO_ROOM_TO_DELETE: &str =
     "TRYAGAIN a disk is nearly full: delete less at a time, or whole keys";
 pub(crate) const CLOCKS_DISAGREE: &str = "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept or judged: see `abreast status`";
+pub(crate) const EVICTED: &str =
+    "TRYAGAIN this connection is closed, since it kept memory that other clients were waiting for";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{Account, OverBudget};
+use abreast_budget::OverBudget;
 use abreast_commands::Command;
 use abreast_resp::{Limits, Parser, ProtocolError};
 use arrayvec::ArrayVec;
@@ -216,19 +216,22 @@ impl Input {
         footprint(&self.bytes) + self.parser.arg_count() * ARG_BYTES
     }
 
-    /// Makes room for more of an unfinished request, if `account` can have it.
+    /// Makes room for more, if `ask` grants the footprint that it will then have.
     #[inline]
-    pub(crate) fn make_room(&mut self, account: &mut Account) -> Result<(), OverBudget> {
+    pub(crate) fn make_room(
+        &mut self,
+        ask: impl FnOnce(usize) -> Result<(), OverBudget>,
+    ) -> Result<(), OverBudget> {
         self.drop_answered();
         let (len, capacity) = (self.bytes.len(), self.bytes.capacity());
         if len + READ_BYTES <= capacity.max(KEEP_BYTES) {
-            return account.try_set(self.footprint());
+            return ask(self.footprint());
         }
         // Growing straight to the declared length spares copies. But declaring costs a client
         // nothing, so it must have sent a quarter.
         let declared = self.parsed_to + self.parser.declared_len() + READ_BYTES;
         let wanted = declared.clamp(capacity + capacity / 2, 4 * capacity);
-        account.try_set(wanted + self.parser.arg_count() * ARG_BYTES)?;
+        ask(wanted + self.parser.arg_count() * ARG_BYTES)?;
         self.bytes.reserve_exact(wanted - len);
         Ok(())
     }
@@ -240,8 +243,17 @@ impl Input {
         }
     }
 
+    /// Frees the room of large requests that have been answered.
+    #[inline]
+    pub(crate) fn shrink(&mut self) {
+        if self.bytes.capacity() > KEEP_BYTES {
+            self.drop_answered();
+        }
+    }
+
     fn drop_answered(&mut self) {
-        if self.start > 0 {
+        // Moving the rest down costs no more than answering this much did.
+        if self.start > 0 && self.backlog() <= self.start.max(KEEP_BYTES) {
             self.parsed_to -= self.start;
             self.bytes.drain(..std::mem::take(&mut self.start));
             trim(&mut self.bytes, KEEP_BYTES);

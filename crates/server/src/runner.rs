@@ -15,9 +15,8 @@ use crate::execute::{Job, Outcome, execute};
 use crate::memory::QUICK_LIMIT;
 use crate::output::Output;
 
-/// How long an overloaded primary holds a client's writes back before it refuses them, and a node
-/// that is short of memory holds back large requests. A bulk load retries nothing, so it has to be
-/// slowed down instead.
+/// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
+/// retries nothing, so it has to be slowed down instead.
 const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
 /// The CPU time that a request may use on a thread that has other clients.
@@ -86,13 +85,20 @@ pub(crate) struct Manner {
 #[derive(Default)]
 pub(crate) struct HeldBack {
     overload: Option<Instant>,
-    memory: Option<Instant>,
     lock: Option<Backoff>,
 }
 
 /// Notes that a request is held back, and says whether it may be any longer.
 fn may_wait(since: &mut Option<Instant>) -> bool {
     since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
+}
+
+/// Has a request that was refused memory wait for it, or else returns the error to answer with.
+pub(crate) fn wait_or_refuse(account: &Account, why: OverBudget) -> Result<&'static str, Pause> {
+    if why == OverBudget::Node && account.may_wait() {
+        return Err(Pause::Memory);
+    }
+    Ok(errors::over_budget(why))
 }
 
 /// What a job brings with it.
@@ -129,6 +135,9 @@ impl Runner<'_> {
         if how.late {
             reply.error(errors::LATE);
             return Ok(None);
+        }
+        if self.account.must_wait() {
+            return Err(Pause::Memory);
         }
         let mut attempt = |pace| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
@@ -193,10 +202,7 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::OverBudget(why), _) => {
-                if why == OverBudget::Node && may_wait(&mut self.held_back.memory) {
-                    return Err(Pause::Memory);
-                }
-                reply.error(errors::over_budget(why));
+                reply.error(wait_or_refuse(self.account, why)?);
                 return Ok(None);
             }
             (Outcome::WouldBlock(misses), _) => return Err(Pause::Disk(misses)),
@@ -206,7 +212,6 @@ impl Runner<'_> {
             (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
         };
         self.output.waits.add_lock_waits();
-        self.held_back.memory = None;
         if writes {
             self.held_back.overload = None;
         }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{Account, OverBudget};
+use abreast_budget::{Account, FREE_BYTES, OverBudget};
 use abreast_cluster::Service;
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
@@ -19,13 +19,15 @@ use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::misses::{DryRuns, MAX_PARKS};
 use crate::output::Output;
 use crate::registry::Activity;
-use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner};
+use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner, wait_or_refuse};
 use crate::{auth, client_command, errors, memory, sentinel, warming};
 
 /// A request with more arguments or more bytes is too much work for a thread that
 /// has other clients.
 const QUICK_ARGS: usize = 512;
 const QUICK_BYTES: usize = 256 << 10;
+/// So is a block that takes more memory than this, with its watched keys.
+const QUICK_BLOCK_BYTES: usize = QUICK_BYTES / 4;
 /// How long a connection with a deep pipeline may keep the thread that it shares with others.
 const QUICK_TURN: Duration = Duration::from_micros(400);
 /// How long a connection may keep the thread that it was given for one slow request.
@@ -75,8 +77,10 @@ pub(crate) struct Session {
     parks: u8,
     max_wait: Duration,
     held_back: HeldBack,
-    /// For `output`, `queue` and `watched`, and for the request that is running.
+    /// For all that the connection [holds](Self::held), and for the request that is running.
     pub(crate) account: Account,
+    /// What the connection's input counts as.
+    input_bytes: usize,
     last_active: Option<Instant>,
     last_command: Option<&'static str>,
 }
@@ -88,6 +92,7 @@ impl Session {
         let (output, multi, queue, watched) = Default::default();
         Self {
             account: Account::new(client.server.budget),
+            input_bytes: 0,
             client,
             output,
             service: None,
@@ -149,6 +154,9 @@ impl Session {
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
                 (self.deadline, self.parks, manner.may_park) = (None, 0, true);
+                if self.account.is_queued() {
+                    self.end_turn_at_reserve();
+                }
             }
             match handled {
                 Ok(()) => {}
@@ -163,6 +171,17 @@ impl Session {
             if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
+        }
+    }
+
+    /// A large block keeps its turn until it ends. Blocks that grew by turns could fill the reserve,
+    /// and then none could run.
+    #[cold]
+    fn end_turn_at_reserve(&mut self) {
+        if self.block_size() > FREE_BYTES {
+            self.account.end_wait();
+        } else {
+            self.account.leave_queue();
         }
     }
 
@@ -200,7 +219,10 @@ impl Session {
                 _ => {}
             }
         }
-        dry_runs.add_keys(self.watched.keys());
+        // With more, `EXEC` gets a thread and is never parked.
+        if self.watched.size() <= QUICK_BLOCK_BYTES {
+            dry_runs.add_keys(self.watched.keys());
+        }
         dry_runs.misses
     }
 
@@ -233,7 +255,59 @@ impl Session {
     #[inline]
     pub(crate) fn settle(&mut self) {
         self.output.trim(memory::KEEP_BYTES);
-        self.account.set(self.output.footprint() + self.block_size());
+        self.account.set(self.held());
+    }
+
+    /// All the memory that the connection holds between requests.
+    #[inline]
+    fn held(&self) -> usize {
+        self.input_bytes + self.output.footprint() + self.block_size()
+    }
+
+    /// The part of that which only the client can free, while the session has paused for `pause`.
+    #[inline]
+    pub(crate) fn kept(&self, pause: &Pause) -> usize {
+        if self.account.drawn() == 0 {
+            return 0;
+        }
+        let has_unread = !self.output.ready().is_empty();
+        let waits_for_client = match pause {
+            Pause::Input | Pause::Position(_, Some(_)) => true,
+            Pause::Output | Pause::Turn => has_unread,
+            _ => false,
+        };
+        let is_block_waiting = matches!(pause, Pause::Memory)
+            || pause.repeats_request() && self.last_command == Some("exec");
+        let replies = self.output.footprint() - self.output.write_bytes();
+        usize::from(waits_for_client) * (self.input_bytes + FREE_BYTES)
+            + usize::from(has_unread) * replies
+            + usize::from(!is_block_waiting) * self.block_size()
+    }
+
+    /// Records the input's footprint. Like the output, it has its first bytes free.
+    #[inline]
+    pub(crate) fn set_input(&mut self, footprint: usize) {
+        self.input_bytes = footprint.saturating_sub(FREE_BYTES);
+        self.settle();
+    }
+
+    /// Asks for the input to have this footprint.
+    #[inline]
+    pub(crate) fn try_set_input(&mut self, footprint: usize) -> Result<(), OverBudget> {
+        let more = footprint.saturating_sub(FREE_BYTES + self.input_bytes);
+        self.set_input(footprint - more);
+        self.account.try_set(self.held() + more)?;
+        self.account.end_wait();
+        self.input_bytes += more;
+        Ok(())
+    }
+
+    /// Makes `error` the last reply, and frees the block and the turn at the reserve.
+    pub(crate) fn abandon(&mut self, error: &str) {
+        self.end_block();
+        self.reply().error(error);
+        self.set_input(0);
+        self.account.leave_queue();
     }
 
     /// Frees the room that its buffers are not using.
@@ -250,7 +324,7 @@ impl Session {
     /// Asks to keep `bytes` more for the next `EXEC`.
     #[inline]
     fn grow_block(&mut self, bytes: usize) -> Result<(), OverBudget> {
-        self.account.try_set(self.output.footprint() + self.block_size() + bytes)
+        self.account.try_set(self.held() + bytes)
     }
 
     /// Brings this connection's line of `CLIENT LIST` up to date.
@@ -374,6 +448,9 @@ impl Session {
         manner: Manner,
     ) -> Handled {
         let load = load_of(request);
+        if self.account.must_wait() {
+            return Err(Pause::Memory);
+        }
         if load.large && manner.patience == Pace::Quick {
             return Err(Pause::Thread);
         }
@@ -387,7 +464,11 @@ impl Session {
         });
         if let Err(why) = answered {
             reply.rewind(start);
-            return self.error(errors::over_budget(why));
+            // It has changed the subscriptions, so a second attempt would count them wrongly.
+            if command.name.ends_with("subscribe") {
+                return self.error(errors::over_budget(why));
+            }
+            return self.error(wait_or_refuse(&self.account, why)?);
         }
         // These speak of the last data command, so they share its fate.
         let speaks_of_it = matches!(command.name, "position" | "wait" | "waitaof");
@@ -400,9 +481,10 @@ impl Session {
     fn enqueue(&mut self, command: &'static Command, request: &Request<'_>) -> Handled {
         if self.multi == Multi::Open {
             if let Err(why) = self.grow_block(request.size()) {
+                let error = wait_or_refuse(&self.account, why)?;
                 self.multi = Multi::Spoiled;
                 self.queue.clear();
-                return self.error(errors::over_budget(why));
+                return self.error(error);
             }
             self.queue.push(command, request);
         }
@@ -482,7 +564,7 @@ impl Session {
             return self.error("EXECABORT Transaction discarded because of previous errors.");
         }
         let bytes = self.block_size();
-        let load = Load { bytes, large: bytes > QUICK_BYTES / 4 };
+        let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
         let job = Block { queue: &self.queue, watched: &self.watched, client: &self.client };
@@ -500,7 +582,7 @@ impl Session {
 
     fn watch(&mut self, request: &Request<'_>, keys: &[&[u8]], manner: Manner) -> Handled {
         if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
-            return self.error(errors::over_budget(why));
+            return self.error(wait_or_refuse(&self.account, why)?);
         }
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG);

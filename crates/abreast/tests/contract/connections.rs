@@ -104,17 +104,18 @@ fn clients_that_do_not_read_hold_up_nobody_and_lose_nothing() {
 }
 
 #[test]
-fn large_requests_beyond_the_nodes_memory_are_refused_once() {
+fn an_unfinished_request_gives_way_to_one_that_needs_its_memory() {
     let cluster = Cluster::start(2);
     let part = vec![b'x'; 150 << 20];
     let mut clients = [(); 2].map(|()| cluster.connect_primary());
     for client in &mut clients {
-        // The second may be cut off before it has finished.
-        let _ = client.queue_raw("*2\r\n$4\r\nECHO\r\n$200000000\r\n").queue_raw(&part).flush();
+        client.queue_raw("*2\r\n$3\r\nGET\r\n$200000000\r\n").queue_raw(&part).flush().unwrap();
     }
-    assert_eq!(clients[1].receive().code(), "TRYAGAIN");
-    assert!(clients[1].try_receive().is_err());
+    assert_eq!(clients[0].receive().code(), "TRYAGAIN");
+    assert!(clients[0].try_receive().is_err());
     assert_eq!(cluster.connect_primary().ask("SET a 1"), "OK");
+    let reply = clients[1].queue_raw(&part[..200_000_000 - part.len()]).queue_raw("\r\n").receive();
+    assert_eq!(reply, "-ERR a key may have 64 KiB at most");
 }
 
 #[test]

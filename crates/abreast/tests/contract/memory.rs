@@ -185,3 +185,90 @@ fn clients_that_hog_the_budget_starve_nobody() {
     }
     assert_bounded(&cluster);
 }
+
+/// A client that has queued so many MiB in a block, and not ended it.
+fn open_block(cluster: &Cluster, mebibytes: usize) -> Connection {
+    let (mut client, part) = (cluster.connect_primary(), vec![b'x'; MIB]);
+    assert_eq!(client.ask("MULTI"), "OK");
+    for _ in 0..mebibytes {
+        assert_eq!(client.queue_words(&[b"ECHO", &part[..]]).receive(), "QUEUED");
+    }
+    client
+}
+
+/// It is sent whole before any reply is read, as by redis-py.
+#[test]
+fn a_pipeline_is_answered_though_its_replies_would_not_fit_and_a_hog_is_idle() {
+    const COUNT: usize = 100_000;
+    let cluster = Cluster::start(2);
+    let mut hog = open_block(&cluster, 100);
+    let (mut client, key, value) = (cluster.connect_primary(), "k".repeat(500), noise(1, 4000));
+    write(&mut client, &[b"SET", key.as_bytes(), &value]);
+    client.queue_raw(format!("GET {key}\r\n").repeat(COUNT)).flush().unwrap();
+    (0..COUNT).for_each(|_| assert!(client.receive().bytes() == value));
+    assert_eq!(hog.receive().code(), "TRYAGAIN");
+    assert_bounded(&cluster);
+}
+
+#[test]
+fn a_pipeline_too_deep_to_hold_ends_with_an_error() {
+    let cluster = Cluster::start(2);
+    let (mut client, text) = (cluster.connect_primary(), vec![b'x'; MIB]);
+    for _ in 0..300 {
+        client.queue_words(&[b"ECHO", &text[..]]).flush().unwrap();
+    }
+    let last = std::iter::repeat_with(|| client.receive()).find(|reply| !reply.code().is_empty());
+    assert_eq!(last.unwrap(), TOO_MUCH);
+    assert!(client.try_receive().is_err());
+}
+
+#[test]
+fn a_hog_gives_way_with_an_error_however_busy_it_is() {
+    let cluster = Cluster::start(2);
+    let (mut hog, large) = (open_block(&cluster, 100), noise(1, 60 * MIB));
+    let noise = format!("WATCH {}", "x".repeat(4 * MIB));
+    std::thread::scope(|scope| {
+        let other = scope.spawn(|| write(&mut cluster.connect_primary(), &[b"ECHO", &large[..]]));
+        let last = std::iter::repeat_with(|| hog.ask(&noise))
+            .find(|reply| reply.code() != "ERR" || other.is_finished());
+        assert_eq!(last.unwrap().code(), "TRYAGAIN");
+        assert!(other.join().unwrap().bytes() == large);
+    });
+}
+
+#[test]
+fn equal_clients_that_together_exceed_the_budget_only_wait() {
+    let cluster = Cluster::start(2);
+    let text = vec![b'x'; 4 * MIB];
+    let echo = |client: &mut Connection| {
+        assert!(client.queue_words(&[b"ECHO", &text[..]]).receive().bytes() == text);
+    };
+    let block = |client: &mut Connection| {
+        client.queue("MULTI");
+        (0..15).for_each(|_| _ = client.queue_words(&[b"ECHO", &text[..]]));
+        client.queue("EXEC");
+        (0..16).for_each(|_| assert_eq!(client.receive().code(), ""));
+        assert_eq!(client.receive().list().len(), 15);
+    };
+    let at_once = |count, request: &(dyn Fn(&mut Connection) + Sync)| {
+        let mut clients: Vec<_> = (0..count).map(|_| cluster.connect_primary()).collect();
+        std::thread::scope(|scope| {
+            clients.iter_mut().for_each(|client| _ = scope.spawn(move || request(client)));
+        });
+    };
+    at_once(120, &echo);
+    at_once(8, &block);
+    assert!(figure(&mut cluster.connect_primary(), "client_memory_shortages") > 0);
+    assert_bounded(&cluster);
+}
+
+#[test]
+fn a_node_of_one_gibibyte_takes_a_block_of_a_million_writes() {
+    const COUNT: usize = 1_000_000;
+    let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
+    let mut primary = cluster.connect_primary();
+    let sets: String = (0..COUNT).map(|n| format!("SET k{n:09} 0123456789\r\n")).collect();
+    primary.queue("MULTI").queue_raw(sets).queue("EXEC");
+    (0..=COUNT).for_each(|_| assert_eq!(primary.receive().code(), ""));
+    assert_eq!(primary.receive().list().len(), COUNT);
+}

@@ -1,0 +1,155 @@
+//! Client eviction, like that of Redis's `maxmemory-clients`: who gives way when others wait.
+//!
+//! Only memory that a client *keeps* is held against it: what the node cannot free until the client
+//! acts, such as half a request, a queued block or unread replies. A request that is running, or
+//! is waiting for the node, will free its memory in any case.
+//!
+//! A client is *overdue* if it has kept more than its share for a second while stalled, or for ten
+//! whatever it is doing. While any client has waited for a second, the overdue are evicted one at a
+//! time, the largest first. Each client judges itself, so no thread touches another's connection.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use crate::{Account, Budget, FREE_BYTES};
+
+/// How long a client waits for memory before another is evicted, and how long a holder may stall.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a holder may keep more than its share if it is not stalled.
+const LONGEST_TURN: Duration = Duration::from_secs(10);
+/// A holder is stalled until it has sent or read one part in this many of what it keeps.
+const PROGRESS_SHARE: usize = 32;
+/// A client that is being held to its fair share hovers around it, so it is allowed this multiple.
+const SHARE_MARGIN: usize = 2;
+/// The time between evictions, in which those that wait can find that they now have room.
+const EVICTION_GAP: Duration = Duration::from_millis(50);
+/// How often a holder is reviewed while nobody has waited for long.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The holders that may be evicted.
+#[derive(Debug)]
+pub(crate) struct Overdue {
+    /// What each keeps, and a number that tells equals apart.
+    holders: BTreeSet<(usize, u64)>,
+    last_number: u64,
+    last_eviction: Option<Instant>,
+}
+
+impl Overdue {
+    pub(crate) const fn new() -> Self {
+        Self { holders: BTreeSet::new(), last_number: 0, last_eviction: None }
+    }
+}
+
+/// What a [review](Tenure::review) has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The client keeps too little to matter.
+    Small,
+    /// It may stay, and must be reviewed again by this time.
+    StayUntil(Instant),
+    /// It must free all that it keeps.
+    Evicted,
+}
+
+/// For how long one client has kept more than its share.
+#[derive(Debug)]
+pub struct Tenure {
+    budget: &'static Budget,
+    /// None while the client is within its share.
+    excess: Option<Excess>,
+    /// Its entry among the [`Overdue`].
+    listed: Option<(usize, u64)>,
+}
+
+#[derive(Debug)]
+struct Excess {
+    since: Instant,
+    last_progress: Instant,
+    /// The bytes that the client has sent and read since `last_progress`.
+    moved: usize,
+}
+
+impl Tenure {
+    /// For a client that keeps nothing yet.
+    pub fn new(budget: &'static Budget) -> Self {
+        Self { budget, excess: None, listed: None }
+    }
+
+    /// Notes that the client has sent or read `bytes`.
+    #[inline]
+    pub fn note_traffic(&mut self, bytes: usize) {
+        if let Some(excess) = &mut self.excess {
+            excess.moved += bytes;
+        }
+    }
+
+    /// Judges a client that now keeps `kept` bytes of what `account` holds.
+    #[inline]
+    pub fn review(
+        &mut self,
+        account: &Account,
+        kept: usize,
+        now: impl FnOnce() -> Instant,
+    ) -> Verdict {
+        if kept <= FREE_BYTES {
+            self.clear();
+            return Verdict::Small;
+        }
+        self.review_large(account, kept, now())
+    }
+
+    fn review_large(&mut self, account: &Account, kept: usize, now: Instant) -> Verdict {
+        let stay = Verdict::StayUntil(now + REVIEW_INTERVAL);
+        if kept <= SHARE_MARGIN * self.budget.fair_share() && !account.occupies_reserve() {
+            self.clear();
+            return stay;
+        }
+        let excess = self.excess.get_or_insert(Excess { since: now, last_progress: now, moved: 0 });
+        if excess.moved >= kept / PROGRESS_SHARE {
+            (excess.last_progress, excess.moved) = (now, 0);
+        }
+        let is_overdue =
+            now >= excess.last_progress + PATIENCE || now >= excess.since + LONGEST_TURN;
+        if !is_overdue {
+            self.unlist();
+            return stay;
+        }
+        let short_since = self.budget.queue.lock().short_since();
+        let mut overdue = self.budget.overdue.lock();
+        overdue.last_number += 1;
+        let entry = (kept, self.listed.map_or(overdue.last_number, |(_, number)| number));
+        if let Some(old) = self.listed.replace(entry) {
+            overdue.holders.remove(&old);
+        }
+        overdue.holders.insert(entry);
+        if short_since.is_none_or(|since| now < since + PATIENCE) {
+            return stay;
+        }
+        let is_too_soon = overdue.last_eviction.is_some_and(|last| now < last + EVICTION_GAP);
+        if is_too_soon || overdue.holders.last() != Some(&entry) {
+            return Verdict::StayUntil(now + EVICTION_GAP);
+        }
+        overdue.last_eviction = Some(now);
+        Verdict::Evicted
+    }
+
+    #[inline]
+    fn clear(&mut self) {
+        if self.excess.take().is_some() {
+            self.unlist();
+        }
+    }
+
+    fn unlist(&mut self) {
+        if let Some(entry) = self.listed.take() {
+            self.budget.overdue.lock().holders.remove(&entry);
+        }
+    }
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        self.unlist();
+    }
+}
