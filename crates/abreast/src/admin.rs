@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use abreast_cluster::{MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms};
 use abreast_server::Report;
+use anstream::println;
 use anyhow::bail;
 use bytesize::ByteSize;
 use clap::Subcommand;

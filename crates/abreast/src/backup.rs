@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{Manifest, Storage};
+use anstream::println;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use redis::Connection;

@@ -15,6 +15,7 @@ mod up;
 
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Context;
 use clap::{Parser, Subcommand};
 

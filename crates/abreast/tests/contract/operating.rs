@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::scope;
 
-use crate::common::{Cluster, Connection, RaiseOnDrop, cli, run, wait_until};
+use crate::common::{Cluster, Connection, RaiseOnDrop, abreast, cli, run, wait_until};
 
 #[track_caller]
 fn assert_says(output: &str, phrase: &str) {
@@ -24,6 +24,15 @@ fn init_creates_a_cluster_once() {
     init("zookeeper://h:1/c", "a=h:1,b=h:2").failure();
     cluster.start_all();
     assert_eq!(cluster.primary(), 0);
+}
+
+#[test]
+fn a_closed_stdout_changes_no_exit_code() {
+    let cluster = Cluster::start(2);
+    for command in ["status", "verify"] {
+        let (_, no_reader) = std::io::pipe().unwrap();
+        run(abreast().arg(command).arg(cluster.address(0)).stdout(no_reader)).success();
+    }
 }
 
 #[test]

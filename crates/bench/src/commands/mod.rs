@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use abreast_security::{Credentials, SignIn};
+use anstream::println;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use rand::Rng;

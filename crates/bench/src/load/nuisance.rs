@@ -42,7 +42,7 @@ impl Running {
 }
 
 impl Nuisance {
-    /// Makes the set, and starts a client for each node.
+    /// Makes the set, and starts a client for each node. After a failure it can be called again.
     pub(super) fn start(
         self,
         primary: SocketAddr,

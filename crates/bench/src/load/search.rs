@@ -1,5 +1,6 @@
 //! The search for the fresh write rate: double the rate until it fails, then bisect.
 
+use anstream::println;
 use anyhow::Result;
 use serde::Serialize;
 

@@ -87,11 +87,20 @@ impl Scout {
 
     /// Waits until the primary takes a write and every backup shows it.
     pub(super) fn wait_until_serving(&mut self, args: &Args) -> Result<Topology> {
+        self.retry_when_serving(args, Ok)
+    }
+
+    /// The same, and then runs `step`. If that fails, as when the primary changes, it starts again.
+    pub(super) fn retry_when_serving<T>(
+        &mut self,
+        args: &Args,
+        step: impl Fn(Topology) -> Result<T>,
+    ) -> Result<T> {
         let start = Instant::now();
         let mut told = false;
         loop {
-            match self.try_a_write(args, start + PATIENCE) {
-                Ok(topology) => return Ok(topology),
+            match self.try_a_write(args, start + PATIENCE).and_then(&step) {
+                Ok(done) => return Ok(done),
                 Err(error) if start.elapsed() > PATIENCE || is_lasting(&error) => {
                     return Err(error.context("the cluster is not serving"));
                 }

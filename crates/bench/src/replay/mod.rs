@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Point, Position};
 use abreast_replay::Hook;
+use anstream::println;
 
 pub use args::Args;
 
