@@ -56,17 +56,26 @@ pub struct Lookup {
     /// The most bytes of values, and of a scan's fields, that the answer may hold. The caller has
     /// budgeted for no more, so an engine must not read a larger value, even to learn its size.
     pub most_bytes: usize,
+    /// Where the caller's interest in a scan ends. An engine may return what it has read beyond
+    /// that anyway, but should read no more. It may be a heap of tombstones.
+    pub far_end: Option<Box<[u8]>>,
 }
 
 impl Lookup {
     /// Copies `key`. The answer may have any size.
     pub fn new(key: Key<'_>, target: Target) -> Self {
-        Self { hash: key.hash, key: Bytes::from_slice(key.bytes), target, most_bytes: usize::MAX }
+        let (hash, key) = (key.hash, Bytes::from_slice(key.bytes));
+        Self { hash, key, target, most_bytes: usize::MAX, far_end: None }
     }
 
     /// Sets [`most_bytes`](Self::most_bytes).
     pub fn at_most(self, most_bytes: usize) -> Self {
         Self { most_bytes, ..self }
+    }
+
+    /// Sets [`far_end`](Self::far_end).
+    pub fn as_far_as(self, far_end: Option<&[u8]>) -> Self {
+        Self { far_end: far_end.map(Box::from), ..self }
     }
 
     /// The key that it is about.
@@ -80,7 +89,7 @@ impl Lookup {
 pub enum Target {
     /// The object with this field.
     Object(Bytes),
-    /// Some members. The scan has no far end, since finding its start is most of its cost.
+    /// Some members. The scan may go past the [far end](Lookup::far_end), since finding its start is most of its cost.
     Members {
         /// Going forward, the lowest field to return. Going backward, the field below which to
         /// start. `None` starts at the first member, or at the last.

@@ -67,6 +67,15 @@ fn a_scan_over_a_heap_of_tombstones_reads_a_bounded_number_of_blocks() {
         };
         assert_eq!(survivor, (MEMBERS / 2).to_be_bytes());
         assert!((10..100).contains(&scans), "{scans} scans");
+
+        // A scan that wants only the survivor does not go on through the tombstones beyond it.
+        let [at, after] = [MEMBERS / 2, MEMBERS / 2 + 1].map(u32::to_be_bytes);
+        let (from, far_end) =
+            if direction == Direction::Forward { (at, after) } else { (after, at) };
+        let target = Target::Members { from: Some(from[..].into()), direction, limit: 32 };
+        let lookup = Lookup::new(borrowed(&key_in(0)), target).as_far_as(Some(&far_end));
+        let found = within(8, &disk, || engine.read(&lookup));
+        assert!(matches!(found, Found::Members(found) if found.iter().count() == 1));
     }
 }
 
