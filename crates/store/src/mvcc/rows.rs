@@ -266,14 +266,13 @@ impl Rows {
     }
 }
 
-/// Orders byte strings. Fields mostly differ within eight bytes, and this then spares a call.
+/// Orders byte strings. Fields mostly differ within eight bytes, or have fewer, and this then spares a call.
 #[inline]
 pub(crate) fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
     match (a.first_chunk(), b.first_chunk()) {
         (Some(x), Some(y)) if x != y => u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y)),
-        _ if a.is_empty() || b.is_empty() => a.len().cmp(&b.len()),
-        _ if a[0] != b[0] => a[0].cmp(&b[0]),
-        _ => a.cmp(b),
+        (Some(_), Some(_)) => a.cmp(b),
+        _ => a.iter().cmp(b),
     }
 }
 

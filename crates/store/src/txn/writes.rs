@@ -22,8 +22,10 @@ const KEEP_BYTES: usize = 16 << 10;
 
 /// The memory that a key takes in the table of keys, and then in the order of installing.
 const KEY_BYTES: usize = 40;
+/// How many members a node of a `BTreeMap` holds.
+const NODE_MEMBERS: usize = 11;
 /// The memory of the node in which a key's first member is put.
-const NODE_BYTES: usize = 11 * size_of::<(Field, Value)>();
+const NODE_BYTES: usize = NODE_MEMBERS * size_of::<(Field, Value)>();
 
 /// A member's final value; `None` is a deletion.
 pub(crate) type Value = Option<SmallVec<[u8; 16]>>;
@@ -110,6 +112,9 @@ impl KeyWrites {
     fn reset(&mut self, key: Key<'_>) {
         key.bytes.clone_into(&mut self.key);
         (self.hash, self.has_header, self.cleared) = (key.hash, None, false);
+        if self.members.len() > NODE_MEMBERS {
+            self.members.clear();
+        }
         // Unlike `clear`, this keeps the tree's one node.
         while self.members.pop_first().is_some() {}
     }
