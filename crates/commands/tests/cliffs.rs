@@ -3,6 +3,8 @@
 
 mod common;
 
+use std::collections::HashSet;
+
 use common::{Local, Target};
 
 /// Runs `request` for each number, which takes the place of every `#`.
@@ -172,6 +174,34 @@ fn a_map_does_not_step_over_the_members_that_have_passed_through_it() {
             local.audit();
         }
     }
+}
+
+/// Deleting what a scan returns leaves a range of hashes with only tombstones in it.
+#[test]
+fn draws_stay_cheap_and_fair_in_a_set_that_a_scan_has_partly_drained() {
+    let mut local = Local::default();
+    repeat(&mut local, "sadd s #", 0..40_000);
+    let page = local.line("sscan s 0 count 30000");
+    page.split(' ').skip(1).for_each(|member| _ = local.call(&["srem", "s", member]));
+    let (mut drawn, mut touched) = (HashSet::new(), 0);
+    for _ in 0..1000 {
+        drawn.insert(local.line("srandmember s"));
+        touched += objects_touched(&local);
+    }
+    assert!(drawn.len() > 850, "only {} different members", drawn.len());
+    assert!(touched < 1000 * 1500, "{touched} objects");
+}
+
+#[test]
+fn a_difference_costs_the_sum_of_its_sets_and_not_their_product() {
+    let mut local = Local::default();
+    repeat(&mut local, "sadd large #", 0..5000);
+    for member in 0..10 {
+        repeat(&mut local, &format!("sadd small# #{member}"), 1..100);
+    }
+    let small: String = (1..100).map(|number| format!(" small{number}")).collect();
+    check(&mut local, (12_000, usize::MAX), &[(&format!("sdiffstore out large{small}"), "4010")]);
+    assert_eq!(local.line("smismember out 9 10 999 1000"), "1 0 0 1");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Unions, intersections and differences. Sets take part as sorted sets whose scores are all 1.
 //! `OP` says which operation a command is.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use abreast_budget::Charge;
@@ -22,6 +22,10 @@ const STEP: RangeInclusive<usize> = 16..=256;
 
 /// What a member of a result takes besides its row: a score, and a place in a table or an order.
 const BYTES_A_MEMBER: usize = 80;
+
+/// A difference reads a source once, rather than look each member up in it, if the first source is
+/// this many times larger. Otherwise many small sources would each cost as much as the first.
+const MUCH_LARGER: usize = 32;
 
 struct Source<'k> {
     map: Map<'k>,
@@ -167,7 +171,11 @@ impl<'k> Query<'k> {
     /// The first source's members that are in all the others, or for a difference in none.
     fn filter_first(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
+        let excluded = self.take_small_subtrahends(view)?;
         self.sources[0].each(view, |view, member, mut score| {
+            if excluded.contains(member) {
+                return Ok(true);
+            }
             for other in &self.sources[1..] {
                 // A packed source is searched without the view, which would otherwise do this.
                 abreast_budget::step()?;
@@ -183,6 +191,22 @@ impl<'k> Query<'k> {
             Ok(scores.len() != self.limit)
         })?;
         Ok((members, scores))
+    }
+
+    /// Takes a difference's small sources out of the query, and returns all their members.
+    fn take_small_subtrahends(&mut self, view: &mut dyn View) -> Outcome<HashSet<Box<[u8]>>> {
+        let (mut members, first_len) = (HashSet::new(), self.sources[0].map.len());
+        let is_small = |source: &mut Source| {
+            self.operation == DIFF && source.map.len() * MUCH_LARGER < first_len
+        };
+        for source in self.sources.extract_if(1.., is_small) {
+            source.each(view, |_, member, _| {
+                self.charge.add(BYTES_A_MEMBER + member.len())?;
+                members.insert(member.into());
+                Ok(true)
+            })?;
+        }
+        Ok(members)
     }
 
     /// The result as the rows of a sorted set, in its order.

@@ -19,6 +19,7 @@
 
 use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
 
 use abreast_view::{Direction, HashSecret, Interrupted, View};
 
@@ -53,18 +54,18 @@ impl Hashed {
         hashed_field(self.generation + u64::from(hash < self.moved_below), hash, member)
     }
 
-    /// Visits the hash, the member and the value of each row whose hash is at least `from`.
+    /// Visits the hash, the member and the value of each row whose hash is among `hashes`.
     pub(super) fn scan(
         &self,
         view: &mut dyn View,
         key: &[u8],
-        from: u32,
+        hashes: Range<u32>,
         mut visit: impl FnMut(u32, &[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), Interrupted> {
         let mut flow = Continue(());
         for (generation, hashes) in [
-            (self.generation + 1, from..self.moved_below),
-            (self.generation, from.max(self.moved_below)..HASH_END),
+            (self.generation + 1, hashes.start..hashes.end.min(self.moved_below)),
+            (self.generation, hashes.start.max(self.moved_below)..hashes.end),
         ] {
             if hashes.is_empty() || flow.is_break() {
                 continue;
@@ -102,7 +103,7 @@ impl Hashed {
     fn rehash(&mut self, view: &mut dyn View, key: &[u8], count: usize) -> Outcome {
         let (mut rows, mut bytes, mut last, mut end) = (Rows::default(), 0, None, HASH_END);
         let mut pushed = Ok(());
-        self.scan(view, key, self.moved_below, |hash, member, value| {
+        self.scan(view, key, self.moved_below..HASH_END, |hash, member, value| {
             bytes += member.len() + value.len();
             if bytes > MOST_MOVED_BYTES || rows.len() >= count && last != Some(hash) {
                 end = hash;

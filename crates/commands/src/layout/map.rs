@@ -165,14 +165,19 @@ impl<'k> Map<'k> {
         }
         let (mut seen, mut last, mut next) = (0, 0, 0);
         let from = cursor.min(HASH_END.into()) as u32;
-        self.hashed.scan(view, &self.collection.entry.key, from, |hash, member, value| {
-            if seen >= count && hash != last {
-                next = hash;
-                return Break(());
-            }
-            (seen, last) = (seen + 1, hash);
-            visit(member, value)
-        })?;
+        self.hashed.scan(
+            view,
+            &self.collection.entry.key,
+            from..HASH_END,
+            |hash, member, value| {
+                if seen >= count && hash != last {
+                    next = hash;
+                    return Break(());
+                }
+                (seen, last) = (seen + 1, hash);
+                visit(member, value)
+            },
+        )?;
         Ok(next.into())
     }
 

@@ -3,12 +3,16 @@
 //! A seek to a random hash favours members that follow a wide gap. Stepping on a random distance
 //! from there evens that out, to about the fairness of Redis's own sampling. A small map, or a
 //! large share of a map, is sampled exactly.
+//!
+//! Deleting what a scan returns empties a whole range of hashes. A seek that lands there gives up
+//! soon, and another is tried (rejection sampling). Going on to the far side would step over all
+//! the tombstones, and always find the same few members.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_budget::Charge;
-use abreast_view::View;
+use abreast_view::{Interrupted, View, Visitor};
 use rand::seq::index;
 use rand::{Rng, rng};
 
@@ -19,8 +23,18 @@ use crate::failure::Outcome;
 /// A draw takes one of this many members after its seek.
 const WINDOW: usize = 16;
 
+/// A seek gives up after a range of hashes that would on average hold this many members.
+const REACH: usize = 4 * WINDOW;
+/// After this many seeks have given up, the next goes as far as it must.
+const SEEKS: usize = 64;
+
 /// A map is always sampled exactly if a walk over it meets no more members and tombstones than this.
 const SMALL: usize = 128;
+
+const ENOUGH_MEMBERS: &str = "the map has more members than steps";
+
+/// A member and its value.
+type Row = (Vec<u8>, Vec<u8>);
 
 impl Map<'_> {
     /// `count` random rows, or all if there are fewer, each at most once.
@@ -42,7 +56,8 @@ impl Map<'_> {
             }
         }
         if count == 1 && self.len() > 1 {
-            let (member, value) = self.nth_from(view, [0], rng().random_range(0..self.len()))?;
+            let row = nth(rng().random_range(0..self.len()), |visit| self.each(view, visit))?;
+            let (member, value) = row.expect(ENOUGH_MEMBERS);
             let mut rows = Rows::default();
             return rows.push(&member, &value).map(|()| rows);
         }
@@ -83,32 +98,48 @@ impl Map<'_> {
         Ok(rows)
     }
 
-    fn draw(&self, view: &mut dyn View) -> Outcome<(Vec<u8>, Vec<u8>)> {
-        let cursors = [rng().random_range(0..HASH_END).into(), 0];
-        self.nth_from(view, cursors, rng().random_range(0..WINDOW))
-    }
-
-    /// The row that is `steps` on from the first cursor. At the end it goes on from the next.
-    fn nth_from(
-        &self,
-        view: &mut dyn View,
-        cursors: impl IntoIterator<Item = u64>,
-        mut steps: usize,
-    ) -> Outcome<(Vec<u8>, Vec<u8>)> {
-        let mut found = None;
-        for cursor in cursors {
-            self.scan(view, cursor, usize::MAX, &mut |member, value| {
-                if steps > 0 {
-                    steps -= 1;
-                    return Continue(());
-                }
-                found = Some((member.to_vec(), value.to_vec()));
-                Break(())
-            })?;
-            if found.is_some() {
-                break;
+    fn draw(&self, view: &mut dyn View) -> Outcome<Row> {
+        let reach = (HASH_END as usize * REACH / self.len()).min(HASH_END as usize) as u32;
+        for _ in 0..SEEKS {
+            if let Some(row) = self.seek(view, reach)? {
+                return Ok(row);
             }
         }
-        Ok(found.expect("the map has more members than steps"))
+        Ok(self.seek(view, HASH_END)?.expect(ENOUGH_MEMBERS))
     }
+
+    /// One of the first rows within `reach` of a random hash. The hashes wrap around at their end.
+    fn seek(&self, view: &mut dyn View, reach: u32) -> Outcome<Option<Row>> {
+        let (key, start) = (&self.collection.entry.key, rng().random_range(0..HASH_END));
+        let end = start + reach;
+        nth(rng().random_range(0..WINDOW), |visit| {
+            let mut flow = Continue(());
+            for hashes in [start..end.min(HASH_END), 0..end.saturating_sub(HASH_END)] {
+                if flow.is_continue() {
+                    self.hashed.scan(view, key, hashes, |_, member, value| {
+                        flow = visit(member, value);
+                        flow
+                    })?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The row that `scan` visits after `steps` others, if it gets that far.
+fn nth(
+    mut steps: usize,
+    scan: impl FnOnce(&mut Visitor) -> Result<(), Interrupted>,
+) -> Outcome<Option<Row>> {
+    let mut found = None;
+    scan(&mut |member, value| {
+        if steps > 0 {
+            steps -= 1;
+            return Continue(());
+        }
+        found = Some((member.to_vec(), value.to_vec()));
+        Break(())
+    })?;
+    Ok(found)
 }
