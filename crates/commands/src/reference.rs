@@ -41,6 +41,11 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
   The exception is a string within 128 KiB of the limit that was written at once: any command reads all of it, and any change logs all of it.
 - Now and then a deletion also moves a few dozen members away from deleted ones, which scans would have to step over. Members of more than
   {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
+- The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
+  If over 95% of a collection was drained in that way, random draws from the rest favour a few members.
+- Ranks and counts walk those members of a sorted set that share a score and their first kilobyte.
+- A hash's field is stored with its value. So a command that wants only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
+- Setting or moving a deadline also writes an entry of the expiry index, which takes two to three times the CPU of a small write without one.
 - A key may have 64 KiB at most.
 - A command, or a `MULTI` block, writes one record of at most {record} MiB. Its arguments, what it loads, its writes and its
   reply must together fit [the memory budget](operations.md#clients-memory). Beyond these it gets an error and writes nothing.

@@ -45,6 +45,8 @@ const CONSTANT: &str = "The same for a collection of any size.";
 const MEETS_DELETED: &str =
     "The first call after a mass deletion also steps over the deleted keys.";
 const COPIES: &str = "Writes every member again, and must fit in one record.";
+const RENAMES: &str = "Not constant: it copies every member, at about 2 s for a million, and must fit in one \
+    record and in the memory budget. To swap in a large key, keep its name in a small one.";
 const STORES: &str = "The result must fit in one record.";
 const LEX_ORDER: &str = "Walks the whole set if its scores differ.";
 const WHOLE_VALUE: &str = "Reads the field's whole value.";
@@ -193,8 +195,8 @@ const KEYS: &[Command] = &[
     read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
     read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
     read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random.").costs(MEETS_DELETED),
-    write("rename", 3, TWO, keys::rename, "Renames a key.").costs(COPIES),
-    write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(COPIES),
+    write("rename", 3, TWO, keys::rename, "Renames a key.").costs(RENAMES),
+    write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(RENAMES),
     read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor.").costs(MEETS_DELETED),
     read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
     read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
