@@ -2,7 +2,7 @@
 //!
 //! It has two purposes. Merging runs of about one size keeps their number logarithmic, since a scan
 //! reads a block of each. Merging runs that are a third [garbage](super::garbage) gives that space
-//! back. Data that is only added to is therefore rewritten about once for each eightfold growth of
+//! back. Data that is only added to is therefore rewritten about once for each elevenfold growth of
 //! the store.
 //!
 //! Partitions are all alike, so each has slightly other thresholds. Otherwise they would all want
@@ -23,7 +23,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::merge::Merge;
 use super::partition::Partition;
 use super::run::Run;
-use super::writer::{Purpose, RunWriter};
+use super::writer::{Purpose, RunWriter, Value};
 use super::{PARTITIONS, Tree};
 use crate::{Error, Pacer, Result};
 
@@ -33,9 +33,12 @@ const STEP_BYTES: u64 = 64 << 10;
 const STEPS_A_TURN: u64 = 16;
 /// Those must be this many times smaller than what it has left.
 const PREEMPTION_RATIO: u64 = 8;
-/// With this many runs, the newest half are merged whatever their sizes. Runs that get steadily
-/// smaller fill no tier, and would otherwise pile up until checkpoints stalled for ever.
-const CROWDED_RUNS: usize = super::STALL_AT_RUNS / 2;
+/// The partitions' fanouts lie between this and twice as much.
+const LEAST_FANOUT: f64 = 8.0;
+/// With this many runs, which three full tiers do not reach, the newest third are merged whatever
+/// their sizes. Runs that get steadily smaller fill no tier, and would otherwise pile up until
+/// checkpoints stalled for ever.
+const CROWDED_RUNS: usize = super::STALL_AT_RUNS * 3 / 4;
 /// A merge that makes a transfer send data again must free this many times as much.
 const FREED_PER_RESENT: u64 = 8;
 
@@ -61,7 +64,8 @@ impl Plan {
         most_bytes: u64,
     ) -> Option<Self> {
         let stagger = number as f64 / PARTITIONS as f64;
-        let (fanout, garbage_share) = (6.0 + 4.0 * stagger, 0.28 + 0.12 * (stagger * 5.0).fract());
+        let fanout = LEAST_FANOUT * stagger.exp2();
+        let garbage_share = 0.28 + 0.12 * (stagger * 5.0).fract();
         let runs = &partition.runs;
         let total: u64 = runs.iter().map(|run| run.about.size).sum();
         let (mut bytes, mut freed_bytes, mut weight, mut plan) = (0, 0, 0, None);
@@ -81,7 +85,7 @@ impl Plan {
             let is_wasteful = freed_bytes as f64 > share * bytes as f64;
             let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
             let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
-            let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 2).contains(&count);
+            let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 3).contains(&count);
             let is_worthwhile = (is_wasteful || fills_a_tier) && spares_transfers;
             if bytes <= most_bytes && (is_worthwhile || frees_room || is_crowded) {
                 plan = Some(Self { partition: number, count, bytes, freed_bytes });
@@ -162,7 +166,7 @@ impl<'a> Job<'a> {
                 writer.clear_members(merge.key())?;
             }
             while let Some((key, field, value)) = merge.next_object()? {
-                writer.put(key, field, value)?;
+                writer.put(key, field, value.map(Value::Stored))?;
                 // Blocks that it passed over, as those of a cleared collection, were no work.
                 let work = merge.bytes_read() - charged;
                 if work < STEP_BYTES {

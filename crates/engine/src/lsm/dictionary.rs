@@ -1,7 +1,8 @@
 //! The dictionaries that blocks are compressed with, and their training.
 //!
-//! A dictionary is a [symbol table](super::symbols) that was trained on a sample of earlier blocks.
-//! Each run names the one that it was written with, and compaction moves its data to the newest.
+//! A dictionary is two [symbol tables](super::symbols) that were trained on a sample of earlier blocks:
+//! one for their entries, and one for their long values, which have little in common with those.
+//! Each run names the dictionary that it was written with, and compaction moves its data to the newest.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,40 +13,57 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::codec::Encoder;
 use super::symbols::{self, Symbol, SymbolTable};
 
-/// One sampled block in this many is not trained on, but judges the result.
+/// One sampled piece in this many is not trained on, but judges the result.
 const HOLD_OUT_EVERY: usize = 5;
 /// A new dictionary must make blocks this many percent smaller. Each one in use takes a share of the
 /// processor's cache.
 const LEAST_GAIN_PERCENT: usize = 3;
 
+/// The parts of a block, each of which has a table of its own.
+#[derive(Clone, Copy)]
+pub(super) enum Part {
+    Entries,
+    LongValues,
+}
+
+/// The symbols of each [`Part`].
+pub(super) type Symbols = [Vec<Symbol>; 2];
+
 pub(super) struct Dictionary {
     /// The hash of its symbols.
     pub(super) id: u64,
-    pub(super) table: Box<SymbolTable>,
+    tables: [Box<SymbolTable>; 2],
 }
 
 impl Dictionary {
-    pub(super) fn new(symbols: Vec<Symbol>) -> Arc<Self> {
+    pub(super) fn new(symbols: Symbols) -> Arc<Self> {
         let id = xxh3_64(&postcard::to_stdvec(&symbols).expect("it is plain data"));
-        Arc::new(Self { id, table: SymbolTable::new(symbols) })
+        Arc::new(Self { id, tables: symbols.map(SymbolTable::new) })
     }
 
-    pub(super) fn symbols(&self) -> Vec<Symbol> {
-        self.table.symbols().collect()
+    pub(super) fn symbols(&self) -> Symbols {
+        self.tables.each_ref().map(|table| table.symbols().collect())
     }
 }
 
-/// Samples the blocks that checkpoints write, and makes a dictionary whenever it has enough.
+/// The table for `part`, if there is a dictionary.
+#[inline]
+pub(super) fn table(dictionary: Option<&Dictionary>, part: Part) -> Option<&SymbolTable> {
+    dictionary.map(|dictionary| &*dictionary.tables[part as usize])
+}
+
+/// Samples what checkpoints compress, and makes a dictionary whenever it has enough.
 pub(super) struct Trainer {
     sample_bytes: usize,
-    /// One block in this many is sampled.
+    /// One piece in this many is sampled.
     stride: AtomicU64,
     sample: Mutex<Sample>,
 }
 
 #[derive(Default)]
-struct Sample {
-    blocks: Vec<Vec<u8>>,
+pub(super) struct Sample {
+    /// For each [`Part`]: the entries of some blocks, or some long values.
+    pieces: [Vec<Vec<u8>>; 2],
     bytes: usize,
 }
 
@@ -63,33 +81,37 @@ impl Trainer {
         *self.sample.lock() = Sample::default();
     }
 
-    /// `random` decides whether the block is taken.
-    pub(super) fn offer(&self, block: &[u8], random: u64) {
-        if random.is_multiple_of(self.stride.load(Relaxed)) && block.len() <= symbols::MOST_BYTES {
+    /// `random` decides whether the piece is taken.
+    pub(super) fn offer(&self, part: Part, piece: &[u8], random: u64) {
+        if random.is_multiple_of(self.stride.load(Relaxed)) && piece.len() <= symbols::MOST_BYTES {
             let mut sample = self.sample.lock();
             if sample.bytes < self.sample_bytes {
-                sample.blocks.push(block.to_vec());
-                sample.bytes += block.len();
+                sample.pieces[part as usize].push(piece.to_vec());
+                sample.bytes += piece.len();
             }
         }
     }
 
     /// The sample, once it is full.
-    pub(super) fn take_sample(&self) -> Option<Vec<Vec<u8>>> {
+    pub(super) fn take_sample(&self) -> Option<Sample> {
         let mut sample = self.sample.lock();
-        (sample.bytes >= self.sample_bytes).then(|| std::mem::take(&mut *sample).blocks)
+        (sample.bytes >= self.sample_bytes).then(|| std::mem::take(&mut *sample))
     }
 }
 
-/// A dictionary for data like `sample`, if that does clearly better than `current` on blocks that it
+/// A dictionary for data like `sample`, if that does clearly better than `current` on pieces that it
 /// was not trained on.
-pub(super) fn train(sample: &[Vec<u8>], current: Option<&Dictionary>) -> Option<Arc<Dictionary>> {
-    let training = sample.chunks(HOLD_OUT_EVERY).flat_map(|chunk| &chunk[1..]).map(Vec::as_slice);
-    let new = Dictionary::new(SymbolTable::train(&Vec::from_iter(training)).symbols().collect());
+pub(super) fn train(sample: &Sample, current: Option<&Dictionary>) -> Option<Arc<Dictionary>> {
+    let new = Dictionary::new(sample.pieces.each_ref().map(|pieces| {
+        let training = pieces.chunks(HOLD_OUT_EVERY).flat_map(|chunk| &chunk[1..]);
+        SymbolTable::train(&Vec::from_iter(training.map(Vec::as_slice))).symbols().collect()
+    }));
     let size_with = |dictionary| {
         let (mut encoder, mut out) = (Encoder::default(), Vec::new());
-        for block in sample.iter().step_by(HOLD_OUT_EVERY) {
-            encoder.encode(block, dictionary, 0, &mut out);
+        for part in [Part::Entries, Part::LongValues] {
+            for piece in sample.pieces[part as usize].iter().step_by(HOLD_OUT_EVERY) {
+                encoder.compress(piece, table(dictionary, part), &mut out);
+            }
         }
         out.len()
     };

@@ -10,23 +10,22 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PARTITIONS;
-use super::dictionary::Dictionary;
+use super::dictionary::{Dictionary, Symbols};
 use super::partition::Partition;
 use super::pool::{Extent, ranges_of};
 use super::run::{Descriptor, Run};
-use super::symbols::Symbol;
 use crate::{Error, Result};
 
 pub(super) const FILE: &str = "manifest";
 /// The file starts with this, and then the checksum of the rest. The number is the format's version.
-const MAGIC: &[u8; 8] = b"abrlsm-2";
+const MAGIC: &[u8; 8] = b"abrlsm-3";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) metadata: Option<Vec<u8>>,
     pub(super) extent_bytes: u64,
     /// Those that the runs use, and the newest.
-    pub(super) dictionaries: Vec<Vec<Symbol>>,
+    pub(super) dictionaries: Vec<Symbols>,
     /// The id of the one for new runs.
     pub(super) newest_dictionary: Option<u64>,
     /// Each partition's runs, newest first.

@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use super::block::{self, Entry};
+use super::block::{Block, Entry, Offsets, ValuePlace};
+use super::codec::Compressed;
+use super::dictionary::Part;
 use super::pool::OnMiss;
 use super::run::Run;
-use super::writer::Value;
 use crate::{Hasher, Key, Result};
 
 /// A cursor reads little at first, since most scans are short, and twice as much each time.
@@ -35,15 +36,15 @@ struct Cursor<'a> {
     stored_from: u64,
     ahead: Range<usize>,
     readahead_bytes: u64,
-    block: Vec<u8>,
+    block: Block,
     /// Where in `block` the next entry starts.
-    next: usize,
+    next: Offsets,
     at: At,
     hash: u64,
     key: Vec<u8>,
     is_cleared: bool,
     field: Vec<u8>,
-    value: Option<Range<usize>>,
+    value: Option<ValuePlace>,
 }
 
 impl<'a> Cursor<'a> {
@@ -60,7 +61,7 @@ impl<'a> Cursor<'a> {
             ahead: first..first,
             readahead_bytes: READ_BYTES.start,
             block,
-            next: 0,
+            next: Offsets::default(),
             at: At::End,
             hash: 0,
             key,
@@ -86,12 +87,12 @@ impl<'a> Cursor<'a> {
         }
         // The buffers of a huge field are not kept.
         self.block.clear();
-        self.block.shrink_to(READ_BYTES.end as usize);
-        (self.next, self.ahead.start) = (0, number + 1);
+        self.block.bytes.shrink_to(READ_BYTES.end as usize);
+        (self.next, self.ahead.start) = (Offsets::default(), number + 1);
         let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
         if index.has_value_out_of_line(number) || size > READ_BYTES.end {
             self.run.read(number, OnMiss::Wait, &mut self.block)?;
-            self.bytes_read.update(|bytes| bytes + self.block.len() as u64);
+            self.bytes_read.update(|bytes| bytes + self.block.bytes.len() as u64);
             return Ok(true);
         }
         if self.ahead.end <= number {
@@ -105,23 +106,24 @@ impl<'a> Cursor<'a> {
         }
         self.bytes_read.update(|bytes| bytes + size);
         let stored = &self.stored[(offset - self.stored_from) as usize..][..size as usize];
-        self.run.verify(stored, offset)?.decode(self.run.dictionary.as_deref(), &mut self.block)?;
+        self.block.load(self.run.verify(stored, offset)?, self.run.table(Part::Entries))?;
         Ok(true)
     }
 
     /// Moves to the next object of its key, or else to the next key.
     fn advance(&mut self) -> Result<()> {
         loop {
-            let starts_block = self.next == 0;
-            match block::take(&self.block, &mut self.next)? {
+            let starts_block = self.next == Offsets::default();
+            match self.block.take(&mut self.next)? {
                 None if self.next_block()? => continue,
                 None => self.at = At::End,
                 Some(Entry::Object { shared, suffix, value }) => {
-                    block::next_field(&mut self.field, shared, &self.block[suffix]);
+                    self.field.truncate(shared);
+                    self.field.extend_from_slice(&self.block.bytes[suffix]);
                     (self.at, self.value) = (At::Object, value);
                 }
                 Some(Entry::Key { bytes, is_cleared }) => {
-                    let bytes = &self.block[bytes];
+                    let bytes = &self.block.bytes[bytes];
                     if starts_block && self.at != At::End && *bytes == *self.key {
                         continue;
                     }
@@ -140,7 +142,8 @@ impl<'a> Cursor<'a> {
         if self.at == At::Object && !index.has_collision(self.hash) {
             let last = index.blocks_of(self.hash).end - 1;
             if last > self.ahead.start {
-                (self.ahead, self.next) = (last..last, self.block.len());
+                self.block.clear();
+                (self.ahead, self.next) = (last..last, Offsets::default());
             }
         }
         while self.at == At::Object {
@@ -226,10 +229,11 @@ impl<'a> Merge<'a> {
         let number = newest.ahead.start - 1;
         let value = if newest.run.index.has_value_out_of_line(number) {
             self.bytes_read.update(|bytes| bytes + newest.run.index.bytes_in(number..number + 1));
-            Some(Value::Framed(newest.run.value_frame(number, &mut self.large_value)?))
+            Some(newest.run.read_compressed_value(number, &mut self.large_value)?)
         } else {
-            newest.value.clone().map(|at| Value::Plain(&newest.block[at]))
+            newest.value.map(|place| newest.block.value(place))
         };
+        let value = value.map(|compressed| StoredValue { compressed, run: newest.run });
         Ok(Some((Key { hash: self.hash, bytes: &self.key }, &newest.field, value)))
     }
 
@@ -246,7 +250,22 @@ impl<'a> Merge<'a> {
     }
 }
 
-pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<Value<'a>>);
+pub(super) type Object<'a> = (Key<'a>, &'a [u8], Option<StoredValue<'a>>);
+
+/// A value as it lies in a run.
+#[derive(Clone, Copy)]
+pub(super) struct StoredValue<'a> {
+    pub(super) compressed: Compressed<'a>,
+    pub(super) run: &'a Run,
+}
+
+impl<'a> StoredValue<'a> {
+    /// See [`Compressed::decode`].
+    #[inline]
+    pub(super) fn decode(self, buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+        self.compressed.decode(self.run.table(Part::LongValues), buffer)
+    }
+}
 
 /// Puts all of `places` that have the least `rank` in `least`, in order. There are too few runs for a
 /// heap to be quicker.

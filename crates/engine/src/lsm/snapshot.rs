@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use super::merge::Merge;
 use super::partition::Partition;
-use super::writer::Value;
 use super::{PARTITIONS, Tree};
 use crate::{Hasher, KeyVisitor, ObjectVisitor, Result, Snapshot, hashes_of};
 
@@ -52,15 +51,8 @@ impl Snapshot for TreeSnapshot<'_> {
         let mut decoded = Vec::new();
         self.each_key(hashes, |merge| {
             while let Some((key, field, value)) = merge.next_object()? {
-                let value = match value {
-                    None => continue,
-                    Some(Value::Plain(value)) => value,
-                    Some(Value::Framed(frame)) => {
-                        frame.decode(None, &mut decoded)?;
-                        &decoded
-                    }
-                };
-                if visit(key, field, value).is_break() {
+                let Some(value) = value else { continue };
+                if visit(key, field, value.decode(&mut decoded)?).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }

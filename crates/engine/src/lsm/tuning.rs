@@ -10,7 +10,7 @@ pub struct Tuning {
     /// The unit in which a new store's runs take space, a multiple of 4 KiB. A run wastes half of
     /// one, and in a fragmented pool each is a write of its own.
     pub extent_bytes: u64,
-    /// A block ends once it has this much. A lookup decodes all of it, and a smaller block would
+    /// A block ends once it has this much. A lookup decodes all its entries, and a smaller block would
     /// spend more on its checksum and its fence.
     pub block_bytes: usize,
     /// A value of this size or more is stored out of line.
@@ -29,7 +29,7 @@ impl Default for Tuning {
             extent_bytes: 128 << 10,
             block_bytes: 1 << 10,
             large_value_bytes: 16 << 10,
-            training_bytes: 512 << 10,
+            training_bytes: 1 << 20,
             scan_blocks: 64,
             shrink_delay: Duration::from_secs(10),
         }

@@ -202,7 +202,7 @@ fn an_intact_block_of_an_extents_last_run_is_damage() {
 fn damage_that_a_compaction_meets_is_reported_as_damage() {
     let vfs = SimDisk::new(1).vfs();
     let engine = Lsm::new(vfs.clone()).open(DIR.as_ref(), hasher()).unwrap();
-    for round in 0..10 {
+    for round in 0..20 {
         let objects = vec![(vec![round], Some(vec![round]))];
         let change = Change { key: key_numbered(4), clears: false, objects };
         ingest(&*engine, &[change], round, false, true).unwrap();
