@@ -30,19 +30,25 @@ const POLL: Duration = Duration::from_millis(10);
 
 /// `mi_option_purge_delay`: how long freed memory is kept before it goes back to the system.
 const PURGE_DELAY_MS: mi_option_t = 15;
+/// A century. With purging turned off, the allocator would not note what [`purge`] may give back.
+const UNTIL_ASKED: c_long = 100 * 365 * 24 * 3600 * 1000;
+/// `mi_option_page_reclaim_on_free`: whether a thread that frees an object takes over its page.
+const PAGE_RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
 /// `mi_option_arena_reserve`: how much address space the allocator maps at a time, up to 16 GiB.
 const ARENA_KIB: mi_option_t = 23;
 
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
 pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
+    // Otherwise the evictor collects half-empty pages, whose room no other thread can use.
+    set_option(PAGE_RECLAIM_ON_FREE, NEVER);
     if memory < PLENTY {
         // A kernel that refuses has none to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         set_option(PURGE_DELAY_MS, 10);
         return Ok(());
     }
-    set_option(PURGE_DELAY_MS, NEVER);
+    set_option(PURGE_DELAY_MS, UNTIL_ASKED);
     // No block of the reserve fits beside an arena's own records, so clients are the first to touch
     // that part of each arena. With the default of a gibibyte, that stalled them every half minute.
     set_option(ARENA_KIB, (2 * memory / 1024) as c_long);
@@ -54,6 +60,13 @@ pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
 fn set_option(option: mi_option_t, value: c_long) {
     // SAFETY: it stores one integer, and no other thread exists to read it meanwhile.
     unsafe { libmimalloc_sys::mi_option_set(option, value) };
+}
+
+/// Gives all the allocator's free pages back to the system.
+#[expect(unsafe_code, reason = "the allocator has no safe way to ask for that")]
+pub(crate) fn purge() {
+    // SAFETY: it has no preconditions, and other threads may allocate meanwhile.
+    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 /// The allocator uses addresses that it has used before in preference to new ones. So these blocks

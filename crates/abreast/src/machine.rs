@@ -24,6 +24,13 @@ pub(crate) fn memory() -> u64 {
     container.and_then(|limit| limit.trim().parse().ok()).unwrap_or(installed).min(installed)
 }
 
+/// The bytes of memory that this process holds now.
+pub(crate) fn resident_memory() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
 /// Whether only this machine can reach `address`.
 pub(crate) fn is_loopback(address: &str) -> anyhow::Result<bool> {
     let resolved = address.to_socket_addrs();

@@ -9,6 +9,7 @@ mod logging;
 mod machine;
 mod node;
 mod repair;
+mod resident;
 mod security;
 mod target;
 mod up;

@@ -14,7 +14,7 @@ use rustix::net::sockopt;
 
 use crate::logging::Logging;
 use crate::security::{Coordinator, Ports, Security};
-use crate::{allocator, machine, repair};
+use crate::{allocator, machine, repair, resident};
 
 /// Less would not hold the log's buffers and one checkpoint.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -150,6 +150,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
             ..Tuning::default()
         },
     })?;
+    resident::start(node.clone(), memory.as_u64())?;
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,

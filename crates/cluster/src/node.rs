@@ -144,6 +144,12 @@ impl Node {
         self.shared.outlets.services.current.load_full()
     }
 
+    /// As [`Store::note_memory_pressure`](abreast_store::Store::note_memory_pressure), for the
+    /// store that the node has at present.
+    pub fn note_memory_pressure(&self, pressure: f64) {
+        self.shared.driver.lock().store.note_memory_pressure(pressure);
+    }
+
     /// Fires when [`Self::service`] changes.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.shared.outlets.services.changes.subscribe()

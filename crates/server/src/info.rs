@@ -34,6 +34,7 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
         lines!(connected_clients = server.clients.count(), maxclients = server.max_clients,);
     let memory = lines!(
         used_memory = stats.memory_bytes,
+        index_bytes = stats.index_bytes,
         maxmemory = server.memory,
         mem_clients_normal = server.budget.used(),
         maxmemory_clients = server.budget.limit(),
@@ -44,6 +45,7 @@ pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
         aof_enabled = 1,
         log_bytes = status.log_bytes,
         disk_bytes = stats.disk_bytes,
+        live_bytes = stats.live_bytes,
         compaction_debt_bytes = stats.compaction_debt_bytes,
         checkpoints_due = stats.checkpoints_due,
     );

@@ -101,10 +101,14 @@ impl Counter {
 pub struct Stats {
     /// What the memory layer holds.
     pub memory_bytes: u64,
-    /// What it may hold.
+    /// What it may hold at present.
     pub memory_budget: u64,
     /// The size of the engine's files.
     pub disk_bytes: u64,
+    /// An estimate of the part of those files that is not garbage.
+    pub live_bytes: u64,
+    /// The engine's indexes and filters, which stay in memory.
+    pub index_bytes: u64,
     /// The size of the checkpoints that the engine has yet to merge.
     pub compaction_debt_bytes: u64,
     /// Checkpoints that are under way or waiting.

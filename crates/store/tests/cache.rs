@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Options, Pace, Store};
+use abreast_store::{Options, Pace, Stats, Store};
 use abreast_view::{Direction, HEADER, View};
 
 const MEMORY: u64 = 32 << 20;
@@ -62,6 +62,24 @@ fn a_pass_over_everything_does_not_push_out_what_is_read_often() {
     read(&store, popular.end..KEYS, get);
     let misses = read(&store, popular.clone(), get);
     assert!(misses < u64::from(popular.end) / 2, "{misses}");
+}
+
+#[test]
+fn the_cache_shrinks_under_memory_pressure_and_grows_again_after() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = filled(&dir, HEADER);
+    let usual = store.stats().memory_budget;
+    let wait_until = |holds: &dyn Fn(Stats) -> bool| {
+        let started = Instant::now();
+        while !holds(store.stats()) {
+            assert!(started.elapsed() < Duration::from_secs(120), "{:?}", store.stats());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    store.note_memory_pressure(1.0);
+    wait_until(&|stats| stats.memory_bytes < usual / 2);
+    store.note_memory_pressure(0.0);
+    wait_until(&|stats| stats.memory_budget > usual * 9 / 10);
 }
 
 #[test]

@@ -121,8 +121,9 @@ struct Job<'a> {
 impl<'a> Job<'a> {
     /// Claims the best compaction that reads at most `most_bytes`, and notes the size of the others.
     fn claim(tree: &'a Tree, is_short: bool, most_bytes: u64) -> Option<Self> {
-        // So that the lock is not held for that.
-        tree.current().iter().for_each(|partition| _ = partition.garbage());
+        // This works out each partition's garbage, so that the lock is not held for that.
+        let live_bytes = tree.current().iter().map(|partition| partition.live_bytes()).sum();
+        tree.live_bytes.store(live_bytes, Relaxed);
         let (state, current) = (tree.state.lock(), tree.current());
         let plan = |at, most| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, most);
         let due = |most| (0..PARTITIONS).filter_map(move |at| plan(at, most));

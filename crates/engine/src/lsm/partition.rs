@@ -21,4 +21,10 @@ impl Partition {
     pub(super) fn garbage(&self) -> &[u64] {
         self.garbage.get_or_init(|| garbage::estimate(&self.runs))
     }
+
+    /// An estimate of what would be left if all its runs were merged.
+    pub(super) fn live_bytes(&self) -> u64 {
+        let bytes: u64 = self.runs.iter().map(|run| run.about.size).sum();
+        bytes.saturating_sub(self.garbage().iter().sum())
+    }
 }
