@@ -46,12 +46,21 @@ impl Request {
 pub(super) enum Manner {
     /// It sends them, and reads every reply.
     Reads,
+    /// The same, but it reads nothing until it has sent them all, as redis-py does.
+    SendsFirst,
     /// It sends them, reads nothing, and stays connected until the round ends.
     NeverReads,
-    /// The same, but it also holds back the end of the last request.
+    /// As that, but it also holds back the end of the last request.
     NeverFinishes,
     /// It sends them, and resets the connection.
     HangsUp,
+}
+
+impl Manner {
+    /// Whether the client waits for its replies.
+    pub(super) fn reads(self) -> bool {
+        matches!(self, Self::Reads | Self::SendsFirst)
+    }
 }
 
 /// Requests that each of some connections sends in one go.
@@ -111,7 +120,7 @@ impl Burst {
         self.requests.iter().for_each(|request| encode(&request.words, &mut bytes));
         match self.manner {
             // It is answered in any state, so the end of the replies needs no counting.
-            Manner::Reads => encode(&["QUIT"], &mut bytes),
+            Manner::Reads | Manner::SendsFirst => encode(&["QUIT"], &mut bytes),
             Manner::NeverFinishes => bytes.truncate(bytes.len() - 3),
             Manner::NeverReads | Manner::HangsUp => {}
         }
@@ -124,13 +133,16 @@ impl Burst {
         let stream = TcpStream::connect(to)?;
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
         let mut tally = Tally::new();
-        if self.manner != Manner::Reads {
+        if !self.manner.reads() {
             stream.set_write_timeout(Some(STALLED))?;
             _ = (&stream).write_all(bytes);
             return Ok((tally, (self.manner != Manner::HangsUp).then_some(stream)));
         }
         let drained = std::thread::scope(|scope| {
-            scope.spawn(|| (&stream).write_all(bytes));
+            let sender = scope.spawn(|| (&stream).write_all(bytes));
+            if self.manner == Manner::SendsFirst {
+                _ = sender.join();
+            }
             let drained = drain(&stream, &mut tally);
             _ = stream.shutdown(std::net::Shutdown::Both);
             drained

@@ -1,6 +1,6 @@
 //! A fuzzer of requests. It sends hostile but well-formed requests to a small cluster of real
 //! processes, and fails when a node dies, cannot restart or disagrees with the others, when a key
-//! cannot be deleted, or when a node breaks one of the [`bounds`] on memory, disk and time.
+//! cannot be deleted, when [`ordinary`] work is refused, or when a node breaks one of the [`bounds`] on memory, disk and time.
 //!
 //! A run is a series of *rounds*, each drawn from the seed and its own number alone, so one can be
 //! played again by itself. A round builds some data, attacks it in a few *steps* of concurrent
@@ -9,6 +9,7 @@
 
 mod bounds;
 mod burst;
+mod ordinary;
 mod plan;
 mod syntax;
 mod watch;
@@ -29,7 +30,7 @@ use tempfile::TempDir;
 use crate::stage::{Cluster, Coordinator, Setup};
 use crate::wire::Reply;
 use bounds::Allowance;
-use burst::{Burst, Manner, Tally, password};
+use burst::{Burst, Tally, password};
 use plan::Planner;
 use syntax::Command;
 use watch::{Peaks, Step, Watch};
@@ -40,6 +41,8 @@ const NODES: usize = 3;
 const ROUNDS_A_CLUSTER: u64 = 16;
 /// Or once a node's folder is this large, so that a long run needs no more disk than a short one.
 const MAX_FOLDER: u64 = 1 << 30;
+/// One round in this many does large, ordinary work beside a client that hogs memory.
+const ROUNDS_A_HOG: u64 = 4;
 /// Writes of up to this size may be repeated over many checkpoints.
 const MAX_REPEATED_SIZE: u64 = 1 << 20;
 
@@ -80,7 +83,7 @@ pub fn fuzz(options: &Fuzzing) -> Result<u64> {
     for number in first.. {
         let mut target = kept.take().map_or_else(|| Target::start(options, number), Ok)?;
         let (mut transcript, began) = (Vec::new(), Instant::now());
-        let outcome = target.play(rng(seed, number), short_pipelines, &mut transcript, &mut tally);
+        let outcome = target.play((seed, number), short_pipelines, &mut transcript, &mut tally);
         let Peaks { memory, cpu, disk, starvation } = target.watch.peaks;
         println!(
             "round {number} took {:.1?}: memory {memory:.2}, CPU {cpu:.2}, disk {disk:.2}, \
@@ -149,7 +152,7 @@ impl Target {
 
     fn play(
         &mut self,
-        mut rng: StdRng,
+        (seed, number): (u64, u64),
         short_pipelines: bool,
         transcript: &mut Vec<String>,
         tally: &mut Tally,
@@ -159,7 +162,9 @@ impl Target {
             await_service(step)?;
             Command::all(&step.until(|| step.ask(0, &["COMMAND"]))?)
         })?;
+        let mut rng = rng(seed, number);
         let mut round = Round {
+            has_hog: number % ROUNDS_A_HOG == ROUNDS_A_HOG - 1,
             planner: Planner::new(StdRng::from_rng(&mut rng), &commands, short_pipelines),
             password_file: self.folder.path().join("password"),
             watch: &mut self.watch,
@@ -202,6 +207,7 @@ struct Round<'a> {
     planner: Planner<'a>,
     watch: &'a mut Watch,
     password_file: PathBuf,
+    has_hog: bool,
     /// What the requests since the last checkpoint were allowed. A start replays their writes.
     owed: Allowance,
     /// What the requests whose end nobody waited for were allowed. They may still be running.
@@ -218,7 +224,12 @@ impl Round<'_> {
             self.send(&[pipeline])?;
         }
         let build = self.planner.build();
-        self.send(slice::from_ref(&build))?;
+        if self.planner.data <= ordinary::MAX_DATA {
+            self.send_ordinary(slice::from_ref(&build))?;
+            self.send_ordinary(&[ordinary::read_back(self.planner.keys())])?;
+        } else {
+            self.send(slice::from_ref(&build))?;
+        }
         // Some costs add up over checkpoints, as each leaves files that a compaction must merge.
         if build.size() < MAX_REPEATED_SIZE && self.rng.random_ratio(1, 8) {
             for _ in 0..words::extent(&mut self.rng, 24) {
@@ -236,6 +247,10 @@ impl Round<'_> {
             let count = words::magnitude(&mut self.rng, 4);
             let bursts: Vec<_> = (0..count).map(|_| self.planner.attack()).collect();
             self.send(&bursts)?;
+        }
+        for work in self.has_hog.then(ordinary::large_work).into_iter().flatten() {
+            self.send(&[ordinary::hog()])?;
+            self.send_ordinary(&[work])?;
         }
         self.hang_up()?;
         if self.rng.random_ratio(1, 6) {
@@ -256,15 +271,20 @@ impl Round<'_> {
         self.background() + Allowance { cpu: self.owed.cpu, ..Allowance::default() }
     }
 
-    /// Sends these bursts at the same time.
-    fn send(&mut self, bursts: &[Burst]) -> Result<()> {
+    /// Sends bursts that have to be answered in full.
+    fn send_ordinary(&mut self, bursts: &[Burst]) -> Result<()> {
+        ordinary::judge(bursts, &self.send(bursts)?)
+    }
+
+    /// Sends these bursts at the same time, and returns the tally of their replies.
+    fn send(&mut self, bursts: &[Burst]) -> Result<Tally> {
         let mut allowance = self.background();
         self.transcript.push("send:".into());
         for burst in bursts {
             self.transcript.push(format!("  {burst}"));
             for each in (0..burst.connections).map(|_| burst.allowance(self.planner.data)) {
                 (allowance, self.owed) = (allowance + each, self.owed + each);
-                if burst.manner != Manner::Reads {
+                if !burst.manner.reads() {
                     self.unfinished = self.unfinished + each;
                 }
             }
@@ -284,13 +304,15 @@ impl Round<'_> {
                 outcomes.collect::<Result<Vec<_>>>()
             })
         })?;
+        let mut replies = Tally::new();
         for (tally, stream) in outcomes {
             self.left_open.extend(stream);
             for (reply, count) in tally {
+                *replies.entry(reply.clone()).or_default() += count;
                 *self.tally.entry(reply).or_default() += count;
             }
         }
-        Ok(())
+        Ok(replies)
     }
 
     /// Resets the connections that were left open. The nodes must let go of them.

@@ -23,6 +23,10 @@ const POLLS_A_WALK: u32 = 20;
 /// `/proc` counts CPU time in these, on every architecture.
 const TICK: Duration = Duration::from_millis(10);
 
+/// How often a bystander makes a request that needs some of the clients' memory, and how large.
+const LARGE_REQUEST_GAP: Duration = Duration::from_millis(250);
+const LARGE_REQUEST_BYTES: usize = 2 << 20;
+
 /// What a step's work has to go by.
 pub(super) struct Step {
     pub(super) addresses: Vec<SocketAddr>,
@@ -226,9 +230,14 @@ fn note(peak: &mut f64, fraction: f64) -> bool {
 }
 
 /// Reads from `node` or, after the last node, writes. Each request is on a new connection, so it
-/// meets every one of the node's client threads in turn.
+/// meets every one of the node's client threads in turn. Now and then a reader needs memory too.
 fn stand_by(step: &Step, node: usize, served: &Mutex<Instant>) {
+    let (large, mut large_due) = (["ECHO".into(), "x".repeat(LARGE_REQUEST_BYTES)], Instant::now());
     _ = step.until(|| {
+        if node < NODES && Instant::now() >= large_due {
+            step.serves(node, &large).then_some(())?;
+            large_due = Instant::now() + LARGE_REQUEST_GAP;
+        }
         if if node < NODES { step.reads(node) } else { step.primary().is_some() } {
             *served.lock() = Instant::now();
         }
