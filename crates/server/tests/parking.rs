@@ -88,3 +88,25 @@ fn keys_are_swept_although_their_part_of_the_expiry_index_is_not_at_hand() {
     }
     eventually(|| store.readable().totals.expiring == 0);
 }
+
+/// Gathering them all, each time that the client was parked, held up its thread's other clients.
+#[test]
+fn a_parked_request_does_not_look_up_a_great_many_watched_keys() {
+    const WATCHED: usize = 2000;
+    let (dir, free) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1 << 40)));
+    let engine = Arc::new(InMemory::new(abreast_vfs::real()));
+    let (nodes, mut client) =
+        start(dir.path(), &free, 0, &Storage { engine, ..Storage::default() });
+    let keys: Vec<_> = (0..WATCHED + KEYS).map(|key| format!("key{key}")).collect();
+    client.ask_until(&format!("MSET {} v", keys.join(" v ")), "+OK");
+    assert_eq!(client.ask(&[&format!("WATCH {}", keys[..WATCHED].join(" "))]), "+OK");
+    let store = nodes[0].service().unwrap().store.clone();
+    evict_what_was_written(&store, &mut client);
+
+    let fills = store.stats().fills;
+    for key in &keys[WATCHED..] {
+        assert_eq!(client.ask(&[&format!("STRLEN {key}")]), ":1");
+    }
+    let fills = store.stats().fills - fills;
+    assert!((1..=3 * KEYS as u64).contains(&fills), "{fills}");
+}
