@@ -30,6 +30,9 @@ pub struct Sizes {
     pub piece: usize,
     /// The bytes in a piece of a string that is written in parts. This one is a stored format.
     pub block: usize,
+    /// The longest member of a map that is stored whole, and the bytes in a piece of a longer one.
+    /// This too is a stored format.
+    pub member_piece: usize,
     /// The members at which a chunk of a sorted set is split.
     pub chunk: usize,
     /// The children at which a node of a sorted set's index is split.
@@ -40,11 +43,18 @@ pub struct Sizes {
 
 impl Sizes {
     /// What nodes run with.
-    pub const USUAL: Self =
-        Self { piece: 16 << 10, block: 512, chunk: 96, fan_out: 64, rehash_step: 16 };
+    pub const USUAL: Self = Self {
+        piece: 16 << 10,
+        block: 512,
+        member_piece: 64 << 10,
+        chunk: 96,
+        fan_out: 64,
+        rehash_step: 16,
+    };
 
     /// For tests. With these a few dozen members or bytes reach every case of every layout.
-    pub const TINY: Self = Self { piece: 16, block: 4, chunk: 6, fan_out: 4, rehash_step: 1 };
+    pub const TINY: Self =
+        Self { piece: 16, block: 4, member_piece: 2, chunk: 6, fan_out: 4, rehash_step: 1 };
 
     /// For tests: has the commands that this thread runs use these sizes.
     pub fn use_on_this_thread(self) {

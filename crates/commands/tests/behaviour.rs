@@ -5,7 +5,8 @@ mod common;
 use std::collections::{HashMap, HashSet};
 
 use abreast_budget::{Account, Budget, OverBudget};
-use abreast_commands::{deadline, stored_key};
+use abreast_commands::{Command, deadline, stored_key};
+use abreast_resp::{Protocol, Reply};
 use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
 use common::{Cost, Local, Target};
 
@@ -246,7 +247,7 @@ fn a_command_that_needs_more_than_its_memory_budget_is_abandoned() {
         "rename z new",
         "smembers s",
         "sunionstore new s",
-        "zintercard 1 z",
+        "zinter 1 z",
         "zrangestore new z 0 -1",
         "lpop l 20000",
         &mget,
@@ -258,4 +259,48 @@ fn a_command_that_needs_more_than_its_memory_budget_is_abandoned() {
             .track(128 << 10, || (local.try_call(&args, usize::MAX), abreast_budget::check()));
         assert_eq!(outcome, (None, Err(OverBudget::Request)), "{line:.40}");
     }
+}
+
+#[test]
+fn a_command_that_only_counts_or_trims_needs_no_copy_of_what_it_passes() {
+    static BUDGET: Budget = Budget::new(1 << 30);
+    let mut local = collections(40_000);
+    local.line("expire z 100");
+    let frugal = [
+        ("sintercard 2 s s", "40000"),
+        ("zintercard 2 z s", "40000"),
+        ("zremrangebyscore z 2 (39990", "39988"),
+        ("zrange z 0 3", "0 1 39990 39991"),
+        ("zcard z", "12"),
+        ("ttl z", "100"),
+    ];
+    for step in frugal {
+        let reply = Account::new(&BUDGET).track(512 << 10, || local.line(step.0));
+        assert_eq!(reply, step.1, "{}", step.0);
+        assert!(local.cost.puts < 50, "{}", step.0);
+    }
+    local.audit();
+}
+
+#[test]
+fn a_long_member_is_stored_in_pieces_and_not_confused_with_its_stand_in() {
+    let mut local = Local::default();
+    let long = "m".repeat(200_000);
+    check(&mut local, &[(&format!("hset h {long} 1 {long}x 2 short 3"), "3")]);
+    let objects = &local.map.objects[&b"h"[..]];
+    assert!(objects.iter().all(|(field, value)| field.len() < 50 && value.len() <= 64 << 10));
+
+    let (field, _) = objects.iter().find(|(_, value)| *value == b"1").unwrap();
+    let stand_in = field[4..].to_vec();
+    let mut run = |args: &[&[u8]]| {
+        let mut out = Vec::new();
+        let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+        Command::find(args[0]).unwrap().run(&mut local.map, args, reply).unwrap();
+        out
+    };
+    assert_eq!(run(&[b"hset", b"h", &stand_in, b"4"]), b":1\r\n");
+    assert!(run(&[b"hkeys", b"h"]).windows(stand_in.len()).any(|name| name == stand_in));
+    assert_eq!(run(&[b"hdel", b"h", &stand_in]), b":1\r\n");
+    check(&mut local, &[(&format!("hget h {long}"), "1"), (&format!("hdel h {long} short"), "2")]);
+    check(&mut local, &[("hgetall h", &format!("{long}x 2"))]);
 }

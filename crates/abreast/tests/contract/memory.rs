@@ -128,6 +128,18 @@ fn the_largest_record_fits_a_small_node() {
 }
 
 #[test]
+fn setrange_may_fill_a_record_on_a_small_node() {
+    let cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
+    let mut primary = cluster.connect_primary();
+    let [old, new] = [1, 2].map(|seed| noise(seed, 63 * MIB + MIB / 2));
+    for (offset, bytes) in [(b"0", &old), (b"1", &new)] {
+        let reply = write(&mut primary, &[b"SETRANGE", &b"k"[..], offset, bytes]);
+        assert_eq!(reply.code(), "", "{reply}");
+    }
+    assert!(primary.ask("GET k").bytes() == [&old[..1], &new].concat());
+}
+
+#[test]
 fn many_requests_that_each_fit_do_not_add_up_to_more_than_the_budget() {
     let cluster = Cluster::start(2);
     write(&mut cluster.connect_primary(), &[b"SET", &b"pic"[..], &noise(1, MIB)]);

@@ -80,7 +80,7 @@ struct Query<'k> {
     sources: Vec<Source<'k>>,
     aggregate: fn(f64, f64) -> f64,
     with_scores: bool,
-    /// The members to stop at. Zero is no limit.
+    /// The members at which a count stops. Zero is no limit.
     limit: usize,
     /// For the sources, and for all of the result that is not in its rows.
     charge: Charge,
@@ -149,6 +149,23 @@ impl<'k> Query<'k> {
         if self.operation == UNION { self.union(view) } else { self.filter_first(view) }
     }
 
+    /// How many members are in all the sources. It keeps none of them.
+    fn count_intersection(mut self, view: &mut dyn View) -> Outcome<usize> {
+        self.sources.sort_by_key(|source| source.map.len());
+        let mut count = 0;
+        self.sources[0].each(view, |view, member, _| {
+            for other in &self.sources[1..] {
+                abreast_budget::step()?;
+                if other.map.get(view, member)?.is_none() {
+                    return Ok(true);
+                }
+            }
+            count += 1;
+            Ok(count != self.limit)
+        })?;
+        Ok(count)
+    }
+
     fn union(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         let mut places: HashMap<Box<[u8]>, usize> = HashMap::new();
@@ -188,7 +205,7 @@ impl<'k> Query<'k> {
             self.charge.add(BYTES_A_MEMBER)?;
             members.push(member, &[])?;
             scores.push(score);
-            Ok(scores.len() != self.limit)
+            Ok(true)
         })?;
         Ok((members, scores))
     }
@@ -247,8 +264,8 @@ pub(crate) fn sintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> 
         }
         max = limit(&mut rest)?;
     }
-    let mut query = Query { limit: max, ..Query::open(view, INTER, keys, Kind::Set)? };
-    answer(reply, query.run(view)?.0.len())
+    let query = Query { limit: max, ..Query::open(view, INTER, keys, Kind::Set)? };
+    answer(reply, query.count_intersection(view)?)
 }
 
 pub(crate) fn zsets<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
@@ -264,5 +281,5 @@ pub(crate) fn zstore<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut 
 }
 
 pub(crate) fn zintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, Query::parse(view, INTER, args, Use::Count)?.run(view)?.0.len())
+    answer(reply, Query::parse(view, INTER, args, Use::Count)?.count_intersection(view)?)
 }

@@ -135,7 +135,5 @@ pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut 
         reply.integer(set.len() as i64);
         return set.delete(view);
     }
-    let rows = set.load(view, &Selection::new(interval, Forward))?;
-    set.remove_rows(view, &rows)?;
-    answer(reply, rows.len())
+    answer(reply, set.remove_interval(view, interval)?)
 }

@@ -37,6 +37,14 @@ impl<'k> Collection<'k> {
         Ok(Self { entry, len: 0, changed: true })
     }
 
+    /// The same key and deadline, with no members.
+    pub(super) fn cleared(self, view: &mut dyn View) -> Self {
+        let (deadline, mut entry) = (self.entry.deadline, self.entry);
+        entry.reset(view, entry.kind);
+        entry.deadline = deadline;
+        Self { entry, len: 0, changed: true }
+    }
+
     /// The details as they were stored. Ask before any change.
     #[inline]
     pub(super) fn details(&self) -> &[u8] {

@@ -25,6 +25,7 @@ use abreast_view::{Direction, HashSecret, Interrupted, View};
 
 use super::Rows;
 use super::field::{Field, HASH_END, hashed_field, split_hashed_field};
+use super::long_members::{self, Joiner, is_long, is_stand_in, stand_in};
 use crate::failure::Outcome;
 use crate::limits::{MOST_MOVED_BYTES, sizes};
 
@@ -47,11 +48,43 @@ pub(super) struct Hashed {
     pub(super) dead: u64,
 }
 
+/// The field of the object that holds a member's value.
+#[inline(always)]
+fn value_field(generation: u64, hash: u32, member: &[u8]) -> Field {
+    if is_long(member) {
+        return hashed_field(generation, hash, &stand_in(member));
+    }
+    hashed_field(generation, hash, member)
+}
+
+#[inline(always)]
+fn put_row(view: &mut dyn View, key: &[u8], field: &[u8], (member, value): (&[u8], &[u8])) {
+    if is_long(member) {
+        long_members::put_pieces(view, key, field, member);
+    }
+    view.put(key, field, value);
+}
+
+#[inline(always)]
+fn delete_row(view: &mut dyn View, key: &[u8], field: &[u8], member: &[u8]) {
+    if is_long(member) {
+        long_members::delete_pieces(view, key, field, member);
+    }
+    view.delete(key, field);
+}
+
 impl Hashed {
     #[inline(always)]
     pub(super) fn field(&self, secret: &HashSecret, member: &[u8]) -> Field {
         let hash = hash_of(secret, member);
-        hashed_field(self.generation + u64::from(hash < self.moved_below), hash, member)
+        value_field(self.generation + u64::from(hash < self.moved_below), hash, member)
+    }
+
+    /// Sets a member's value.
+    #[inline(always)]
+    pub(super) fn put(&self, view: &mut dyn View, key: &[u8], member: &[u8], value: &[u8]) {
+        let field = self.field(view.hash_secret(), member);
+        put_row(view, key, &field, (member, value));
     }
 
     /// Visits the hash, the member and the value of each row whose hash is among `hashes`.
@@ -62,7 +95,7 @@ impl Hashed {
         hashes: Range<u32>,
         mut visit: impl FnMut(u32, &[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), Interrupted> {
-        let mut flow = Continue(());
+        let (mut flow, mut joiner, mut joined) = (Continue(()), Joiner::default(), Ok(()));
         for (generation, hashes) in [
             (self.generation + 1, hashes.start..hashes.end.min(self.moved_below)),
             (self.generation, hashes.start.max(self.moved_below)..hashes.end),
@@ -73,12 +106,18 @@ impl Hashed {
             let [start, end] = [hashes.start, hashes.end].map(|h| hashed_field(generation, h, &[]));
             let range = (Included(&start[..]), Excluded(&end[..]));
             view.scan(key, range, Direction::Forward, &mut |field, value| {
-                let (hash, member) = split_hashed_field(field, start.len());
-                flow = visit(hash, member, value);
+                let (hash, name) = split_hashed_field(field, start.len());
+                let member =
+                    if is_stand_in(name) { joiner.add(name, value) } else { Ok(Some(name)) };
+                match member {
+                    Ok(Some(member)) => flow = visit(hash, member, value),
+                    Ok(None) => {}
+                    Err(why) => (flow, joined) = (Break(()), Err(why)),
+                }
                 flow
             })?;
         }
-        Ok(())
+        Ok(joined?)
     }
 
     /// Deletes a member that is present, which leaves `len` of them.
@@ -89,7 +128,8 @@ impl Hashed {
         member: &[u8],
         len: usize,
     ) -> Outcome {
-        view.delete(key, &self.field(view.hash_secret(), member));
+        let field = self.field(view.hash_secret(), member);
+        delete_row(view, key, &field, member);
         self.dead += 1;
         let step = sizes().rehash_step;
         let is_due = self.dead >= DEAD_A_MEMBER * len as u64 + 4 * step as u64;
@@ -117,8 +157,13 @@ impl Hashed {
             // Members that share a hash move together or not at all.
             let hash = hash_of(view.hash_secret(), member);
             if hash < end {
-                view.delete(key, &hashed_field(self.generation, hash, member));
-                view.put(key, &hashed_field(self.generation + 1, hash, member), value);
+                delete_row(view, key, &value_field(self.generation, hash, member), member);
+                put_row(
+                    view,
+                    key,
+                    &value_field(self.generation + 1, hash, member),
+                    (member, value),
+                );
             }
         }
         self.moved_below = end;

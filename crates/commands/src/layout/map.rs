@@ -233,7 +233,7 @@ impl<'k> Map<'k> {
 
     fn put_member(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
         let Entry { ref key, kind, .. } = self.collection.entry;
-        view.put(key, &self.hashed.field(view.hash_secret(), member), value);
+        self.hashed.put(view, key, member, value);
         if kind != Kind::SortedSet {
             return Ok(());
         }

@@ -19,7 +19,7 @@
 //!
 //! The hash is 31 bits of the cluster's keyed hash, in four bytes. Members in its order make a
 //! scan's cursor a plain number that means the same on any node, and a random member one seek away.
-//! Scores and indexes are encoded to sort as bytes.
+//! Scores and indexes are encoded to sort as bytes. A very long member goes under its digest: see `long_members`.
 //!
 //! A deleted object leaves a tombstone that the store's scans have to step over for a while. No
 //! layout lets a scan meet more than a few for each live member: a list's lie outside its runs, and
@@ -40,6 +40,7 @@ mod hashed;
 mod header;
 mod hints;
 mod list;
+mod long_members;
 mod map;
 mod number;
 mod order;

@@ -1,6 +1,7 @@
 //! A sorted set in its order: by score, and by member among equal scores.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
 
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{Interrupted, View, Visitor};
@@ -10,6 +11,7 @@ use super::order::Walk;
 use super::{Map, Rows, Score};
 use crate::args::span;
 use crate::failure::Outcome;
+use crate::limits::sizes;
 
 /// A place in the order, just before where this score and member would be.
 type Edge<'a> = (Score, &'a [u8]);
@@ -110,6 +112,51 @@ impl Map<'_> {
             Ok(())
         });
         outcome.and(rows)
+    }
+
+    /// Removes an interval's members, saves the set, and says how many they were.
+    ///
+    /// Each deletion is logged with its member. So where far more go than stay, as in a trim to the
+    /// top hundred, the set is cleared and rebuilt, and those that go are never read.
+    pub(crate) fn remove_interval(self, view: &mut dyn View, interval: Interval) -> Outcome<usize> {
+        let many = sizes().chunk * sizes().fan_out;
+        let mut selection = Selection { limit: many, ..Selection::new(interval, Forward) };
+        let few = match selection.interval {
+            Interval::Ranks(start, stop) if span(start, stop, self.len()).len() >= many => None,
+            _ => Some(self.load(view, &selection)?).filter(|rows| rows.len() < many),
+        };
+        if few.is_none()
+            && let Some(ranks) = self.ranks_of(view, &selection.interval)?
+            && ranks.len() > 2 * (self.len() - ranks.len())
+        {
+            return self.keep_outside(view, ranks.clone()).map(|()| ranks.len());
+        }
+        selection.limit = usize::MAX;
+        let rows = few.map_or_else(|| self.load(view, &selection), Ok)?;
+        self.remove_rows(view, &rows).map(|()| rows.len())
+    }
+
+    /// The ranks of an interval's members, if those lie together.
+    fn ranks_of(&self, view: &mut dyn View, interval: &Interval) -> Outcome<Option<Range<usize>>> {
+        if let Interval::Ranks(start, stop) = interval {
+            return Ok(Some(span(*start, *stop, self.len())));
+        }
+        let Some((from, to)) = self.edges(view, interval)? else { return Ok(None) };
+        Ok(Some(self.count_between(view, (FIRST, from))?..self.count_between(view, (FIRST, to))?))
+    }
+
+    /// Rebuilds the set of the members before and after `ranks`, and saves it.
+    fn keep_outside(self, view: &mut dyn View, ranks: Range<usize>) -> Outcome {
+        let kept = Rows::collect(|visit| {
+            for part in [0..ranks.start, ranks.end..self.len()] {
+                if !part.is_empty() {
+                    let visit = &mut page(0, part.len(), visit);
+                    self.walk(view, (FIRST, LAST), Forward, part.start, visit)?;
+                }
+            }
+            Ok(())
+        })?;
+        Self::new(self.collection.cleared(view)).fill(view, &kept)
     }
 
     /// Whether an interval holds every member, as far as that can be told without reading any.

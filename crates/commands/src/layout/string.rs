@@ -5,7 +5,7 @@
 //! bitmaps. As yet nothing leaves such a hole: `SETRANGE` fills a gap, as it does in Redis.
 //!
 //! A string that is written whole is mostly read whole, so it is cut into large pieces, or not at
-//! all if one would hold it. A write to part of a string cuts the pieces that it touches into
+//! all if one would hold it. A write to part of a piece cuts that piece into
 //! *blocks*, which are small, so the next write there logs little. With pieces of 8 bytes and
 //! blocks of 2:
 //!
@@ -93,28 +93,40 @@ impl Entry<'_> {
         }
         self.spill(view);
 
-        // What is written again: the blocks that change, and the rest of any piece that has one.
+        // Where each piece that is written again starts. Only the first and the last keep any bytes.
         let mut region = offset.min(old_len) / block * block..end.next_multiple_of(block).min(len);
-        let mut pieces = Rows::default();
-        let mut pushed = Ok(());
+        let (mut starts, mut edges, mut charge) = (Vec::new(), Vec::new(), Charge::default());
+        charge.add((old_len.min(bytes.len()) / block) * 2 * size_of::<usize>())?;
         self.each_piece(view, region.start..region.end.min(old_len), |start, piece| {
             region = region.start.min(start)..region.end.max(start + piece.len());
-            pushed = pieces.push(&sortable(start as i64), piece);
+            starts.push(start);
+            if start < offset || end < start + piece.len() {
+                edges.push((start, piece.to_vec()));
+            }
         })?;
-        pushed?;
-        let mut charge = Charge::default();
-        charge.add(region.len())?;
-        let mut patched = vec![0; region.len()];
-        for (field, piece) in pieces.iter() {
-            copy_overlap((offset_of(field), piece), (region.start, &mut patched));
-        }
-        copy_overlap((offset, bytes), (region.start, &mut patched));
+        // The write set will need this much, and it is better refused before the work than after.
+        abreast_budget::admit(region.len())?;
+        let put = |view: &mut dyn View, range: Range<usize>, size| {
+            let mut patched = vec![0; range.len()];
+            for (start, piece) in &edges {
+                copy_overlap((*start, piece), (range.start, &mut patched));
+            }
+            copy_overlap((offset, bytes), (range.start, &mut patched));
+            self.put_pieces(view, range.start, &patched, size);
+        };
 
         // Past the old end there are no fields to take over, so a long addition has large pieces.
         let fresh = old_len.next_multiple_of(block).clamp(region.start, region.end);
-        let (overwritten, added) = patched.split_at(fresh - region.start);
-        self.put_pieces(view, region.start, overwritten, block);
-        self.put_pieces(view, fresh, added, sizes().piece);
+        for start in (fresh..region.end).step_by(sizes().piece) {
+            put(view, start..region.end.min(start + sizes().piece), sizes().piece);
+        }
+        let mut piece_end = fresh;
+        for start in starts {
+            let is_covered = offset <= start && piece_end <= end;
+            put(view, start..piece_end, if is_covered { sizes().piece } else { block });
+            piece_end = start;
+        }
+        assert_eq!(piece_end, region.start, "a string has no holes");
         self.set_spilled_len(len);
         Ok(())
     }

@@ -161,6 +161,12 @@ impl Local {
                 // Left out are a sorted set's nodes, which have an audit of their own, and a list's table.
                 let extra = [("zcard", 0x81), ("llen", 0x89)];
                 let objects = members.filter(|(field, _)| !extra.contains(&(counter, field[0])));
+                // A piece of a long member is no stray if that member's value is there.
+                let objects = objects.filter(|(field, _)| {
+                    let value_field =
+                        [&field[..field.len().saturating_sub(4)], &[0xff; 4]].concat();
+                    field.len() < 41 || **field == value_field || !fields.contains_key(&value_field)
+                });
                 assert!(len > 0, "{key} is empty");
                 let is_packed = fields.len() == 1;
                 assert!(is_packed || objects.count() == len * objects_each, "{key} has strays");
