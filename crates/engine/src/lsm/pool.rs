@@ -31,6 +31,7 @@ use std::time::{Duration, Instant};
 use abreast_vfs::{BLOCK, File, Open, Vfs};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::writeback::Throttle;
 use crate::{Error, Result};
 
 pub(super) const FILE: &str = "pool";
@@ -59,6 +60,7 @@ pub(super) struct Pool {
     dropped: Mutex<Vec<Place>>,
     /// Held during a sync.
     has_sync_failed: Mutex<bool>,
+    writeback: Throttle,
 }
 
 /// Every extent below `end` is in one of these sets, or has an owner.
@@ -104,6 +106,7 @@ impl Pool {
             free: FreeSpace { end, stale: (0..end).collect(), ..FreeSpace::default() }.into(),
             dropped: Mutex::default(),
             has_sync_failed: false.into(),
+            writeback: Throttle::default(),
         }))
     }
 
@@ -323,13 +326,14 @@ impl RunFile {
         let start = list.len() as u64 * size;
         list.extend((0..(bytes.len() as u64).div_ceil(size)).map(|_| free.allocate(may_reuse)));
         drop(free);
-        let mut done = 0;
+        let (mut done, mut written) = (0, Vec::new());
         while done < bytes.len() {
             let (file, place, len) = self.locate(start + done as u64, bytes.len() - done);
             file.write_all_at(&bytes[done..done + len], place)?;
-            file.start_writeback(place, len as u64);
+            written.push(place..place + len as u64);
             done += len;
         }
+        self.pool.writeback.run(bytes.len() as u64, || self.pool.file().write_back(&written));
         Ok(())
     }
 }
