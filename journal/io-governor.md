@@ -12,7 +12,7 @@ so the "late" speeds went too. [The governor](../crates/store/src/governor.rs) h
 | --- | --- |
 | the checkpoint's schedule; the merges' pace; the transfer's pace | the one rule |
 | the right of way | a 50 ms pause after a slow sync, in the governor. That it helps has still not been shown side by side |
-| a sync after each mebibyte | a request to start writeback, which waits for nothing |
+| a sync after each mebibyte | writeback of each half mebibyte. At first that waited for nothing, [which flooded slow disks](saturated-disks.md) |
 | long and short steps for merges; gradual deletion | gone with RocksDB |
 | the wait for a full set of checkpoints; a backup's rest between syncs | gone since, [after a paired run](admission.md#the-two-slow-disk-throttles) |
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use abreast_log::{Batch, BatchHeader, Draft, Epoch, Mark, Point, Position, Sequencer, Slice};
 use abreast_replication::Time;
 
-use crate::admission::{Admission, Backup, Cause, MAX_UNCOMMITTED_BYTES};
+use crate::admission::{Admission, Backup, Cause};
 use crate::{ClusterClock, Service, Tuning, clock};
 
 /// How often an idle primary moves the log's time on, while some key is about to expire.
@@ -31,6 +31,8 @@ pub(crate) struct Leadership {
     uncommitted: VecDeque<BatchHeader>,
     uncommitted_bytes: usize,
     sealed: Position,
+    /// [`Sequencer::filled_bytes`] just before the last seal.
+    filled_at_seal: u64,
     /// Sealed, and not yet in the log. The sealer packs copies of these, without the driver's lock.
     unlogged: VecDeque<Batch>,
     pub(crate) sealed_at: Time,
@@ -45,8 +47,6 @@ pub(crate) struct Leadership {
     /// When the last review was, and the committed position then.
     reviewed: Option<(Time, Position)>,
     admission: Admission,
-    /// What it decided at the last tick.
-    is_admitting: bool,
 }
 
 impl Leadership {
@@ -71,6 +71,7 @@ impl Leadership {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             sealed: end.position,
+            filled_at_seal: 0,
             unlogged: VecDeque::new(),
             sealed_at: clock::now(),
             due: Point::Scrub(Slice::at(end.scrub_cursor, tuning.scrub_bytes, store_bytes)),
@@ -81,7 +82,6 @@ impl Leadership {
             pace: Duration::ZERO,
             reviewed: None,
             admission: Admission::default(),
-            is_admitting: true,
         }
     }
 
@@ -142,6 +142,7 @@ impl Leadership {
                     .expect("it is open");
             }
         }
+        self.filled_at_seal = self.sequencer.filled_bytes();
         let batches = self.sequencer.seal(self.due);
         let Some(last) = batches.last() else { return batches };
         (self.sealed, self.sealed_at) = (last.end().position, now);
@@ -156,6 +157,7 @@ impl Leadership {
         if self.service.is_some() {
             self.uncommitted.extend(batches.iter().map(Batch::header));
             self.uncommitted_bytes += bytes;
+            self.admission.note_seal(bytes);
             self.update_overload();
         }
         batches
@@ -193,6 +195,7 @@ impl Leadership {
         while let Some(header) = self.uncommitted.front().filter(|h| h.end.position <= through) {
             service.store.publish(header);
             self.uncommitted_bytes -= header.batch_size();
+            self.admission.note_commit(header.batch_size());
             self.uncommitted.pop_front();
         }
         self.update_overload();
@@ -212,8 +215,7 @@ impl Leadership {
     /// Opens or closes the gate for writes, until the next tick.
     pub(crate) fn update_admission(&mut self, now: Time) {
         let Some(service) = &self.service else { return };
-        self.is_admitting =
-            self.admission.tick(now, self.uncommitted_bytes, service.store.pressure());
+        self.admission.tick(now, self.queued_bytes(), service.store.pressure());
         self.update_overload();
     }
 
@@ -234,10 +236,15 @@ impl Leadership {
         self.admission.cause().or_else(stall).map(Cause::advice)
     }
 
-    /// The bounds on memory cannot wait for a tick. The service asks the store about its own.
+    /// The uncommitted log behind its first batch. One large record is no overload.
+    fn queued_bytes(&self) -> usize {
+        self.uncommitted_bytes - self.uncommitted.front().map_or(0, BatchHeader::batch_size)
+    }
+
+    /// The bounds on the queues cannot wait for a tick. The service asks the store about its own.
     fn update_overload(&self) {
-        let overloaded = !self.is_admitting || self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES;
-        self.service.iter().for_each(|service| service.set_overloaded(overloaded));
+        let room = self.admission.room(self.queued_bytes());
+        self.service.iter().for_each(|service| service.admit_below(self.filled_at_seal + room));
     }
 }
 

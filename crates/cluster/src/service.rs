@@ -62,7 +62,8 @@ pub struct Service {
     valid_until: AtomicU64,
     ended: AtomicBool,
     read_only: AtomicBool,
-    overloaded: AtomicBool,
+    /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
+    admit_below: AtomicU64,
     /// What is left of the [allowance](crate::room::Room::allowance) on a nearly full disk.
     allowance: AtomicU64,
     progress: watch::Sender<Progress>,
@@ -98,17 +99,27 @@ impl Service {
         self.allowance.fetch_update(SeqCst, SeqCst, take).is_ok()
     }
 
+    /// Gives back what [`Self::take_room`] took for a deletion that was not logged after all.
+    pub fn return_room(&self, bytes: usize) {
+        // The allowance may have been set anew since, and these values are not amounts.
+        let give = |left: u64| (!matches!(left, 0 | 1 | UNLIMITED)).then(|| left + bytes as u64);
+        _ = self.allowance.fetch_update(SeqCst, SeqCst, give);
+    }
+
     fn may_log(&self, needed: u64) -> Result<(), Unavailable> {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
             Err(_) => Err(Unavailable::NoReplicas),
             _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
-            _ if self.overloaded.load(SeqCst) || self.store.is_congested() => {
-                Err(Unavailable::Overloaded)
-            }
+            _ if !self.is_gate_open() || self.store.is_congested() => Err(Unavailable::Overloaded),
             Ok(()) => Ok(()),
         }
+    }
+
+    fn is_gate_open(&self) -> bool {
+        let limit = self.admit_below.load(SeqCst);
+        self.sequencer.as_ref().is_some_and(|sequencer| sequencer.filled_bytes() < limit)
     }
 
     /// Whether the node has moved on to another service, or to none.
@@ -129,11 +140,8 @@ impl Service {
         self.read_only.store(true, SeqCst);
     }
 
-    pub(crate) fn set_overloaded(&self, overloaded: bool) {
-        // Every client thread reads this line of memory, so leave it alone when nothing changes.
-        if self.overloaded.load(SeqCst) != overloaded {
-            self.overloaded.store(overloaded, SeqCst);
-        }
+    pub(crate) fn admit_below(&self, filled_bytes: u64) {
+        self.admit_below.store(filled_bytes, SeqCst);
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -224,7 +232,7 @@ impl Services {
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),
             ended: false.into(),
-            overloaded: false.into(),
+            admit_below: u64::MAX.into(),
             allowance: allowance.into(),
             progress: watch::Sender::new(progress),
         });
@@ -240,5 +248,29 @@ impl Services {
             old.end();
         }
         self.changes.send_replace(());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Mark;
+    use abreast_store::Options;
+
+    use super::*;
+
+    #[test]
+    fn room_that_is_given_back_can_be_taken_again_unless_the_disk_has_changed() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let clock = Arc::new(ClusterClock::new(Mark::default()));
+        let service = Services::default().begin(&store, &clock, None, Time::ZERO, 100);
+        assert!(service.take_room(60) && !service.take_room(60));
+        service.return_room(60);
+        assert!(service.take_room(60));
+        for allowance in [0, 1, UNLIMITED] {
+            service.set_allowance(allowance);
+            service.return_room(60);
+            assert_eq!(service.allowance.load(SeqCst), allowance);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Gives the primary's records their positions, and gathers them into batches.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -105,6 +105,8 @@ pub struct Sequencer {
     has_records: Condvar,
     /// Set only under the head's lock. Every transaction reads it, so it is kept away from that.
     closed: CachePadded<AtomicBool>,
+    /// See [`Self::filled_bytes`]. Every write reads it too.
+    filled_bytes: CachePadded<AtomicU64>,
 }
 
 /// What every record changes lies in the cache line of its lock: the fields through `end.totals`.
@@ -158,6 +160,7 @@ impl Sequencer {
             head: Mutex::new(Head { end: Mark { epoch, ..end }, ..Head::default() }).into(),
             has_records: Condvar::new(),
             closed: CachePadded::default(),
+            filled_bytes: CachePadded::default(),
         }
     }
 
@@ -173,6 +176,9 @@ impl Sequencer {
             return Err(Refusal::Closed);
         }
         let slot = head.advance(&draft)?;
+        if head.is_batch_full() {
+            self.filled_bytes.fetch_add(head.open_bytes.into(), Ordering::Relaxed);
+        }
         let wake_sealer = std::mem::take(&mut head.sealer_waits);
         drop(head);
         tray.push(slot.position, draft.record);
@@ -197,6 +203,13 @@ impl Sequencer {
     /// The state of the log after the last position given out.
     pub fn end(&self) -> Mark {
         lock(&self.head).end
+    }
+
+    /// The size of all batches so far that filled up before they were sealed. Its growth since a seal
+    /// is what has been appended since, to within one batch, and it takes no lock to read.
+    #[inline]
+    pub fn filled_bytes(&self) -> u64 {
+        self.filled_bytes.load(Ordering::Relaxed)
     }
 
     /// Waits up to `timeout` until there is something to seal, and says whether there is.
@@ -245,7 +258,7 @@ impl Head {
         if draft.is_outdated(&self.end) {
             return Err(Refusal::Outdated);
         }
-        if BatchHeader::SIZE + self.open_bytes as usize >= Batch::FULL_SIZE {
+        if self.is_batch_full() {
             self.end_batch();
         }
         let Self { end, open_records, open_bytes, .. } = self;
@@ -259,6 +272,10 @@ impl Head {
         *open_records += 1;
         *open_bytes += (varint::MAX_SIZE + draft.record.size()) as u32;
         Ok(Slot { position: end.position, batch_first })
+    }
+
+    fn is_batch_full(&self) -> bool {
+        BatchHeader::SIZE + self.open_bytes as usize >= Batch::FULL_SIZE
     }
 
     fn end_batch(&mut self) {

@@ -209,10 +209,11 @@ pub(crate) fn transact<J: Job>(
         if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
             return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
         }
-        if full.is_some_and(|service| !service.take_room(transaction.record_bytes())) {
+        let bytes = transaction.record_bytes();
+        if full.is_some_and(|service| !service.take_room(bytes)) {
             return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
         }
-        match transaction.commit() {
+        match transaction.commit().inspect_err(|_| full.iter().for_each(|s| s.return_room(bytes))) {
             Ok(position) => Ok(Outcome::Tentative(position, effect)),
             Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
             Err(Refusal::TooLarge) if full.is_some() => {

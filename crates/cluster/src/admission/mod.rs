@@ -10,11 +10,15 @@
 //! pressure is a half. The gate is then open for every other 10 ms, and the lag stays where it is.
 //! With no pressure the gate never closes, so a load that the cluster can take pays nothing.
 //!
+//! A primary may take in 10 ms what a slow disk writes in a second, and then no share of ticks is small
+//! enough. So under pressure an open tick also has a *quota* of bytes, which follows the [commit rate](commit_rate).
+//!
 //! The median ignores one backup of three that is slow, stopped or being rebuilt. One that is only a
 //! little slower than the others is a [straggler], and gets a little help.
 //!
 //! The controller has no clock and does no I/O, so its tests run in simulated time.
 
+mod commit_rate;
 mod replay_lag;
 mod straggler;
 #[cfg(test)]
@@ -25,11 +29,10 @@ use std::time::Duration;
 use abreast_log::Position;
 use abreast_replication::{Name, Time};
 
+use self::commit_rate::CommitRate;
 use self::replay_lag::ReplayHistory;
 use self::straggler::Allowance;
 
-/// More than the largest batch, so that one large record is no overload.
-pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 96 << 20;
 /// Replay's pressure rises between these lags, which leave room below the 2 s that are promised.
 const EASY_LAG: Duration = Duration::from_millis(300);
 const MAX_LAG: Duration = Duration::from_millis(800);
@@ -100,6 +103,7 @@ impl Pressure {
 /// The controller of one primary's epoch.
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
+    rate: CommitRate,
     history: ReplayHistory,
     /// As of the last review: the median backup's, and the worst among those that serve reads.
     majority: Pressure,
@@ -109,6 +113,10 @@ pub(crate) struct Admission {
     pressure: Pressure,
     /// The part of a closed tick that is carried over, below 1.
     owed: f64,
+    /// The bytes that this tick admits. There is no quota without pressure.
+    quota: Option<f64>,
+    /// The bytes sealed against it. Writers overshoot by up to a batch, which later ticks pay for.
+    spent: f64,
 }
 
 impl Admission {
@@ -138,23 +146,37 @@ impl Admission {
             .max(Pressure::of_lag(least_lag.saturating_sub(MAX_LAG - EASY_LAG)));
     }
 
-    /// Whether to admit writes until the next [tick](abreast_replication::Timing::TICK).
-    pub(crate) fn tick(
-        &mut self,
-        now: Time,
-        uncommitted_bytes: usize,
-        store_pressure: f64,
-    ) -> bool {
-        let (bytes, limit) = (uncommitted_bytes as f64, MAX_UNCOMMITTED_BYTES as f64);
-        let needed = Pressure::between(bytes, limit * 2.0 / 3.0, limit, Cause::Log)
+    pub(crate) fn note_seal(&mut self, bytes: usize) {
+        self.spent += bytes as f64;
+    }
+
+    pub(crate) fn note_commit(&mut self, bytes: usize) {
+        self.rate.note_commit(bytes);
+    }
+
+    /// Opens or closes the gate until the next [tick](abreast_replication::Timing::TICK).
+    /// `queued_bytes` of log are waiting for their commit.
+    pub(crate) fn tick(&mut self, now: Time, queued_bytes: usize, store_pressure: f64) {
+        let window = self.rate.window_bytes();
+        let needed = Pressure::between(queued_bytes as f64, window * 2.0 / 3.0, window, Cause::Log)
             .max(Pressure { level: store_pressure, cause: Cause::OwnStore })
             .max(self.majority);
         let level = self.straggler.level.min(self.allowance.tick(now, needed.level));
         self.pressure = needed.max(Pressure { level, ..self.straggler });
+        // What is given up for a straggler must not lower the rate, or its share would compound.
+        self.rate.tick(level > needed.level);
         self.owed += self.pressure.level;
         let is_closed = self.owed >= 1.0;
         self.owed -= f64::from(is_closed);
-        !is_closed
+        self.spent = self.quota.map_or(0.0, |quota| (self.spent - quota).clamp(0.0, window));
+        let quota = if is_closed { 0.0 } else { self.rate.quota_bytes() };
+        self.quota = (self.pressure.level > 0.0).then_some(quota);
+    }
+
+    /// How many more bytes of log to admit in this tick. With none, the gate is closed.
+    pub(crate) fn room(&self, queued_bytes: usize) -> u64 {
+        let in_window = self.rate.window_bytes() - queued_bytes as f64;
+        self.quota.map_or(in_window, |quota| in_window.min(quota - self.spent)).max(0.0) as u64
     }
 
     /// Why some writes are held back at present, if they are.

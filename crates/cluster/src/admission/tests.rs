@@ -10,6 +10,7 @@ use super::*;
 const SPEED: f64 = 100_000.0;
 const TICKS_A_SECOND: usize = 100;
 const TICKS_A_REPORT: usize = 5;
+const RECORD_BYTES: f64 = 250.0;
 const PROMISED_LAG: f64 = 1.95;
 
 struct Model {
@@ -93,16 +94,19 @@ impl Model {
             self.admission.review(now, Position(self.end() as u64), &self.reports);
             self.reports = (0..3).map(|backup| self.report(backup)).collect();
         }
-        let is_open = self.admission.tick(now, 0, 0.0);
+        self.admission.tick(now, 0, 0.0);
         self.waiting += self.offered * a_tick;
-        let admitted = if is_open { self.waiting.min(self.primary * a_tick) } else { 0.0 };
+        let room = self.admission.room(0) as f64 / RECORD_BYTES;
+        let admitted = self.waiting.min(self.primary * a_tick).min(room);
+        self.admission.note_seal((admitted * RECORD_BYTES) as usize);
+        self.admission.note_commit((admitted * RECORD_BYTES) as usize);
         self.waiting -= admitted;
         self.committed.push(self.end() + admitted);
         for backup in 0..3 {
             let replayed = self.speeds[backup] * self.luck[backup] * a_tick;
             self.readable[backup] = self.end().min(self.readable[backup] + replayed);
         }
-        is_open
+        room > 0.0
     }
 
     fn run(&mut self, seconds: usize) -> Outcome {
@@ -201,7 +205,8 @@ fn closed_share(
     let ticks = seconds.start * TICKS_A_SECOND as u32..seconds.end * TICKS_A_SECOND as u32;
     let closed = ticks.clone().map(|tick| Timing::TICK * tick).filter(|now| {
         admission.review(*now, Position::ZERO, &backups);
-        !admission.tick(*now, 0, own)
+        admission.tick(*now, 0, own);
+        admission.room(0) == 0
     });
     closed.count() as f64 / ticks.len() as f64
 }
@@ -222,4 +227,41 @@ fn a_straggler_that_never_recovers_does_not_prolong_an_overload_for_ever() {
     let end = 30 + straggler::GRANT_LASTS.as_secs() as u32;
     closed_share(&mut admission, 30..end, 0.0, stores);
     assert_eq!(closed_share(&mut admission, end..end + 10, 0.0, stores), 0.0);
+}
+
+#[test]
+fn a_straggler_is_carried_by_a_primary_that_could_do_four_times_as_much() {
+    let outcome = Model::new(4.0, 4.0, [1.0, 1.0, 0.96]).run(300);
+    assert_eq!(outcome.refusing(), [false; 3], "{:?}", outcome.worst_lags);
+    assert!(outcome.rate() > 0.95, "{}", outcome.rate());
+}
+
+/// Floods a log whose disk commits all that waits in one sync, at `speed` bytes a second. Returns the
+/// longest sync, and the share of that speed which it used in the second half of a minute.
+fn flood_the_log(speed: f64) -> (Duration, f64) {
+    let (mut admission, mut longest, mut committed) = (Admission::default(), Duration::ZERO, 0);
+    let (mut queued, mut syncing, mut synced_at) = (0, 0, Duration::ZERO);
+    for now in (0..60 * TICKS_A_SECOND as u32).map(|tick| Timing::TICK * tick) {
+        admission.tick(now, queued, 0.0);
+        let admitted = admission.room(queued) as usize;
+        admission.note_seal(admitted);
+        queued += admitted;
+        if now >= synced_at {
+            admission.note_commit(syncing);
+            committed += if now.as_secs() >= 30 { syncing } else { 0 };
+            queued -= syncing;
+            syncing = queued;
+            let takes = Duration::from_secs_f64(syncing as f64 / speed);
+            (synced_at, longest) = (now + takes, longest.max(takes));
+        }
+    }
+    (longest, committed as f64 / 30.0 / speed)
+}
+
+#[test]
+fn a_disk_of_any_speed_is_kept_busy_and_no_sync_takes_a_second() {
+    for speed in [3e6, 30e6, 300e6] {
+        let (longest, used) = flood_the_log(speed);
+        assert!(longest < Duration::from_secs(1) && used > 0.9, "{speed}: {longest:?}, {used}");
+    }
 }
