@@ -48,6 +48,8 @@ pub struct Command {
     pub(crate) arity: i8,
     pub(crate) keys: Keys,
     pub(crate) hint: Option<Hint>,
+    /// With at least this many arguments, it probably gives its key a deadline.
+    pub(crate) deadline_argc: Option<u8>,
     pub(crate) summary: &'static str,
     /// Its cost, where that is not Redis's.
     pub(crate) cost: Option<&'static str>,
@@ -121,6 +123,12 @@ impl Command {
             let key = stored_key(args[1]);
             hint.members(secret, args, step, |field| each(&key, field));
         }
+    }
+
+    /// Whether it probably gives its key a deadline, when it has `argc` arguments.
+    #[inline]
+    pub fn likely_sets_deadline(&self, argc: usize) -> bool {
+        self.deadline_argc.is_some_and(|least| argc >= least.into())
     }
 
     /// Runs the command and writes one reply. `args[0]` is its name. If the reply is an error, it

@@ -61,7 +61,7 @@ const STRINGS: &[Command] = &[
     write("decrby", 3, ONE, strings::decrby, "Subtracts from an integer."),
     read("get", 2, ONE, strings::get, "Reads a string."),
     delete("getdel", 2, ONE, strings::getdel, "Reads a string and deletes it."),
-    write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline."),
+    write("getex", -2, ONE, strings::getex, "Reads a string and changes its deadline.").sets_deadline_with(4),
     read("getrange", 4, ONE, strings::getrange, "Reads part of a string."),
     write("getset", 3, ONE, strings::getset, "Sets a string and gives its old value."),
     write("incr", 2, ONE, strings::incrby, "Adds one to an integer."),
@@ -70,9 +70,9 @@ const STRINGS: &[Command] = &[
     read("mget", -2, ALL, strings::mget, "Reads several strings."),
     write("mset", -3, PAIRS, strings::mset, "Sets several strings."),
     write("msetnx", -3, PAIRS, strings::msetnx, "Sets several strings, if none of the keys exists."),
-    write("psetex", 4, ONE, strings::psetex, "Sets a string that lasts some milliseconds."),
-    write("set", -3, ONE, strings::set, "Sets a string. Takes NX, XX, GET, EX, PX, EXAT, PXAT and KEEPTTL."),
-    write("setex", 4, ONE, strings::setex, "Sets a string that lasts some seconds."),
+    write("psetex", 4, ONE, strings::psetex, "Sets a string that lasts some milliseconds.").sets_deadline_with(4),
+    write("set", -3, ONE, strings::set, "Sets a string. Takes NX, XX, GET, EX, PX, EXAT, PXAT and KEEPTTL.").sets_deadline_with(5),
+    write("setex", 4, ONE, strings::setex, "Sets a string that lasts some seconds.").sets_deadline_with(4),
     write("setnx", 3, ONE, strings::msetnx, "Sets a string, if the key does not exist."),
     write("setrange", 4, ONE, strings::setrange, "Overwrites part of a string.").costs(BLOCKS),
     read("strlen", 2, ONE, strings::strlen, "Gives a string's length."),
@@ -183,15 +183,15 @@ const KEYS: &[Command] = &[
     read("dbsize", 1, WHOLE, keys::dbsize, "Counts the keys, with expired ones that are not yet deleted."),
     delete("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT),
     read("exists", -2, ALL, keys::exists, "Counts the given keys that exist."),
-    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now."),
-    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970."),
+    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now.").sets_deadline_with(3),
+    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970.").sets_deadline_with(3),
     read("expiretime", 2, ONE, expiry::expiretime, "Reads a deadline, in seconds since 1970."),
     delete("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record."),
     delete("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record."),
     read("keys", 2, WHOLE, scans::keys, "Lists the keys that match a pattern.").costs("Reads every key, from disk if need be."),
     write("persist", 2, ONE, expiry::persist, "Removes a deadline."),
-    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now."),
-    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970."),
+    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now.").sets_deadline_with(3),
+    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970.").sets_deadline_with(3),
     read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
     read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
     read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random.").costs(MEETS_DELETED),
@@ -252,6 +252,7 @@ const fn server(name: Text, arity: i8, summary: Text) -> Command {
         arity,
         keys,
         hint: None,
+        deadline_argc: None,
         summary,
         cost: None,
         handler: None,
@@ -274,6 +275,10 @@ const fn delete(name: Text, arity: i8, keys: Keys, handler: Handler, summary: Te
 impl Command {
     const fn at(self, hint: Hint) -> Self {
         Self { hint: Some(hint), ..self }
+    }
+
+    const fn sets_deadline_with(self, argc: u8) -> Self {
+        Self { deadline_argc: Some(argc), ..self }
     }
 
     const fn costs(self, cost: Text) -> Self {

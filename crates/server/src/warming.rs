@@ -2,7 +2,7 @@
 //! for memory would be most of what they cost, and much of it with a hot key locked.
 
 use abreast_cluster::Service;
-use abreast_commands::Access;
+use abreast_commands::{Access, likely_deadline};
 use abreast_store::Upcoming;
 use abreast_view::HashSecret;
 
@@ -87,7 +87,10 @@ fn add(
         return None;
     }
     request.with_args(|args| {
-        command.stored_keys(args, |key| upcoming.add(key, command.access == Access::Write));
+        command.stored_keys(args, |key| match command.likely_sets_deadline(count) {
+            true => upcoming.add_with_expiry(key, likely_deadline),
+            false => upcoming.add(key, command.access == Access::Write),
+        });
         command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
     });
     None

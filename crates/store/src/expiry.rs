@@ -102,14 +102,16 @@ impl Entry {
         field
     }
 
-    /// For prefetching the page where it is to be written.
-    pub(crate) fn goal(self) -> Goal {
-        Goal::Insert(self.place.0)
-    }
-
     pub(crate) fn value(self) -> &'static [u8] {
         &HAS_MEMBERS[..self.has_members.into()]
     }
+}
+
+/// What to prefetch before `key` gets a new deadline: the page of its old entry, if it has one, and
+/// the last page, since keys that have the same time to live are added there.
+pub(crate) fn likely_goals(key: Key<'_>, old_ms: Option<u64>) -> impl Iterator<Item = Goal> {
+    let old = old_ms.map(|deadline_ms| Entry::new(key, Expiry { deadline_ms, has_members: false }));
+    old.map(|old| old.place).into_iter().chain([Place::END]).map(|place| Goal::Insert(place.0))
 }
 
 /// For each shard, a [`Place`] that none of its entries comes before. They tell the primary which

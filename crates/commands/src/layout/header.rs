@@ -206,3 +206,10 @@ impl<'k> Entry<'k> {
 pub fn deadline(view: &mut dyn View, key: &[u8]) -> Result<Option<u64>, Interrupted> {
     Ok(Entry::load_even_if_expired(view, key)?.deadline)
 }
+
+/// A guess at the deadline in a header's bytes, for prefetching. It is right unless the key has an alias.
+#[inline]
+pub fn likely_deadline(header: &[u8]) -> Option<u64> {
+    let (_, rest) = header.split_last().filter(|(tag, _)| *tag & HAS_DEADLINE != 0)?;
+    i64::from_le_bytes(*rest.last_chunk()?).try_into().ok()
+}

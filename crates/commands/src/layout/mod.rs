@@ -53,8 +53,8 @@ mod sorted;
 mod string;
 
 pub use alias::{key_name, stored_key};
-pub use header::deadline;
 pub(crate) use header::{Entry, Kind};
+pub use header::{deadline, likely_deadline};
 pub(crate) use hints::Hint;
 pub(crate) use list::List;
 pub(crate) use map::Map;
