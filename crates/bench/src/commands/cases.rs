@@ -81,11 +81,13 @@ pub(super) const FAMILIES: [Family; 6] = [
     },
     Family {
         name: "set",
-        add: "SADD KEY NEW",
-        remove: "SREM KEY NEW",
+        add: "SADD KEY NEW; SADD KEY:2 NEW",
+        remove: "SREM KEY NEW; SREM KEY:2 NEW",
         cases: &[
             read("SISMEMBER KEY OLD"),
             read("SRANDMEMBER KEY"),
+            read("SINTERCARD 2 KEY KEY:2 LIMIT 10"),
+            // Redis notices that the sets are the same, and looks nothing up.
             read("SINTERCARD 2 KEY KEY LIMIT 10"),
             linear(read("SMEMBERS KEY")),
             write("SADD KEY NEW; SREM KEY NEW"),

@@ -48,7 +48,8 @@ pub struct Args {
     /// The shapes of key to try
     #[arg(long, value_delimiter = ',', default_value = "small,large,churned")]
     shapes: Vec<Shape>,
-    /// Time only the requests that contain this text, such as ZREVRANK
+    /// Time only the requests that contain this text, such as ZREVRANK, or one family: string,
+    /// hash, set, zset, lex or list
     #[arg(long, default_value = "", hide_default_value = true)]
     only: String,
     /// How long to time each request
@@ -98,8 +99,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let mut rows = Vec::new();
     for family in &FAMILIES {
         for &shape in &args.shapes {
-            let cases = family.cases.iter();
-            let cases: Vec<_> = cases.filter(|case| case.request.contains(&args.only)).collect();
+            let is_wanted =
+                |case: &&Case| family.name == args.only || case.request.contains(&args.only);
+            let cases: Vec<_> = family.cases.iter().filter(is_wanted).collect();
             if cases.is_empty() {
                 continue;
             }
@@ -194,8 +196,7 @@ impl Server {
     }
 
     fn delete(&mut self, key: &Key) -> Result<()> {
-        self.clients[0].queue(&[b"DEL", key.name.as_bytes()]);
-        self.clients[0].flush()
+        self.repeat("DEL KEY KEY:2", key, 0..1)
     }
 
     /// Returns the commands answered in a second.
