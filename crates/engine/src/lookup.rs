@@ -56,8 +56,9 @@ pub struct Lookup {
     /// The most bytes of values, and of a scan's fields, that the answer may hold. The caller has
     /// budgeted for no more, so an engine must not read a larger value, even to learn its size.
     pub most_bytes: usize,
-    /// Where the caller's interest in a scan ends. An engine may return what it has read beyond
-    /// that anyway, but should read no more. It may be a heap of tombstones.
+    /// The other end of the range that a scan's caller wants: its lowest field going backward, and
+    /// the field above it going forward. An engine may return what it has read beyond that anyway,
+    /// but should read no more, since there may be a heap of tombstones, or a huge value.
     pub far_end: Option<Box<[u8]>>,
 }
 

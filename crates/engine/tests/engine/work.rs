@@ -79,6 +79,21 @@ fn a_scan_over_a_heap_of_tombstones_reads_a_bounded_number_of_blocks() {
     }
 }
 
+#[test]
+fn a_scan_asks_for_no_room_for_a_huge_member_beyond_its_far_end() {
+    let (engine, rng) = (placed::open(&SimDisk::new(1), Tuning::default()), &mut seeded());
+    checkpoint(&*engine, 0..1, || members([5], Some(100_000), rng));
+    let is_too_large = |direction, from: u32, far_end: u32| {
+        let from = Some(from.to_be_bytes()[..].into());
+        let lookup =
+            Lookup::new(borrowed(&key_in(0)), Target::Members { from, direction, limit: 1 });
+        let lookup = lookup.at_most(1000).as_far_as(Some(&far_end.to_be_bytes()));
+        matches!(engine.read(&lookup).unwrap(), Found::TooLarge(_))
+    };
+    assert_eq!([5, 6].map(|far_end| is_too_large(Direction::Forward, 0, far_end)), [false, true]);
+    assert_eq!([6, 5].map(|far_end| is_too_large(Direction::Backward, 9, far_end)), [false, true]);
+}
+
 /// There is one thread, and all the checkpoints come during one call of `compact`. Another partition
 /// waits for a long merge of its own, and needs the small ones too.
 #[test]
