@@ -30,6 +30,8 @@ const MUCH_LARGER: usize = 32;
 struct Source<'k> {
     map: Map<'k>,
     weight: f64,
+    /// How many members to read at first.
+    first_step: usize,
 }
 
 impl Source<'_> {
@@ -43,7 +45,7 @@ impl Source<'_> {
         view: &mut dyn View,
         mut each: impl FnMut(&mut dyn View, &[u8], f64) -> Outcome<bool>,
     ) -> Outcome {
-        let (mut cursor, mut step) = (0, *STEP.start());
+        let (mut cursor, mut step) = (0, self.first_step);
         loop {
             let rows = Rows::collect(|visit| {
                 self.map.scan(view, cursor, step, visit).map(|next| cursor = next)
@@ -94,7 +96,8 @@ impl<'k> Query<'k> {
         for key in keys {
             let entry = Entry::load(view, key)?;
             let kind = if entry.kind == Kind::Set { Kind::Set } else { kind };
-            sources.push(Source { map: Map::from_entry(entry, kind)?, weight: 1.0 });
+            let map = Map::from_entry(entry, kind)?;
+            sources.push(Source { map, weight: 1.0, first_step: *STEP.start() });
         }
         let aggregate = |a, b| or_zero(a + b);
         Ok(Self { operation, sources, aggregate, with_scores: false, limit: 0, charge })
@@ -152,6 +155,9 @@ impl<'k> Query<'k> {
     /// How many members are in all the sources. It keeps none of them.
     fn count_intersection(mut self, view: &mut dyn View) -> Outcome<usize> {
         self.sources.sort_by_key(|source| source.map.len());
+        if self.limit > 0 {
+            self.sources[0].first_step = self.limit.min(*STEP.end());
+        }
         let mut count = 0;
         self.sources[0].each(view, |view, member, _| {
             for other in &self.sources[1..] {

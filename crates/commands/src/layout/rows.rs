@@ -7,6 +7,10 @@ use abreast_view::{Interrupted, Visitor};
 
 use crate::failure::Outcome;
 
+/// The first row makes room for this much, since growing from nothing takes ten allocations.
+const USUAL_BYTES: usize = 256;
+const USUAL_ROWS: usize = 16;
+
 /// Pairs of a member and a value, in two allocations that are charged to the request.
 #[derive(Default)]
 pub(crate) struct Rows {
@@ -30,8 +34,9 @@ impl Rows {
     }
 
     pub(crate) fn push(&mut self, member: &[u8], value: &[u8]) -> Outcome {
-        self.charge.reserve(&mut self.bytes, member.len() + value.len())?;
-        self.charge.reserve(&mut self.bounds, 1)?;
+        let (bytes, rows) = if self.bounds.is_empty() { (USUAL_BYTES, USUAL_ROWS) } else { (0, 1) };
+        self.charge.reserve(&mut self.bytes, bytes.max(member.len() + value.len()))?;
+        self.charge.reserve(&mut self.bounds, rows)?;
         let start = self.bytes.len();
         let bounds = [start, start + member.len(), start + member.len() + value.len()];
         self.bytes.extend_from_slice(member);
