@@ -15,8 +15,8 @@ use libmimalloc_sys::mi_option_t;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Huge pages and the reserve cost up to a gigabyte, which a smaller node cannot afford.
-const PLENTY: u64 = 3 << 30;
+/// Huge pages and the reserve cost about 200 MiB, which a smaller node cannot afford.
+const PLENTY: u64 = 1 << 30;
 /// The largest reserve: two seconds' growth at full load.
 const MAX_RESERVE: u64 = 256 << 20;
 /// Just under the 32 MiB in which the allocator gives its address space out.
