@@ -2,6 +2,7 @@
 
 **Decision, in force: blocks are compressed with a trained table of 4,096 symbols and 12-bit codes, which is our own code. Anything over 2 KiB goes to Zstandard, with no dictionary.**
 A block decodes ten times as fast as before and encodes twice as fast. Prose and the main job's data take a little less disk, and small JSON documents take 20 to 65% more.
+Since then, [the codes have become shorter, and long values are coded by themselves](fewer-bytes.md).
 
 **Problem.** Beyond memory a lookup cost 10 µs of CPU, of which Zstandard was 3.4, and Zstandard was most of compaction. Its dictionary also held whole records, in plain text, after they had been deleted.
 

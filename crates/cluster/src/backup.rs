@@ -25,7 +25,7 @@ use crate::{
     Error, RequestError, Storage, Tuning, Url, Verification, clock, coordination, format, requests,
 };
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
 const CHUNK_SIZE: u64 = 1 << 20;

@@ -16,7 +16,7 @@ use crate::{Error, clock, format};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
 /// the layout of values, which would be misread.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const OWNER: &str = "node.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";

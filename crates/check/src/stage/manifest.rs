@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-const MAGIC: &[u8] = b"abrlsm-3";
+const MAGIC: &[u8] = b"abrlsm-4";
 const CHECKSUM_BYTES: usize = 8;
 const PARTITIONS: usize = 32;
 /// A run's entry has two random 64-bit numbers, so it takes at least this much.

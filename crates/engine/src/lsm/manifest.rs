@@ -18,7 +18,7 @@ use crate::{Error, Result};
 
 pub(super) const FILE: &str = "manifest";
 /// The file starts with this, and then the checksum of the rest. The number is the format's version.
-const MAGIC: &[u8; 8] = b"abrlsm-3";
+const MAGIC: &[u8; 8] = b"abrlsm-4";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {

@@ -27,7 +27,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             extent_bytes: 128 << 10,
-            block_bytes: 1 << 10,
+            block_bytes: 896,
             large_value_bytes: 16 << 10,
             training_bytes: 1 << 20,
             scan_blocks: 64,
