@@ -1,7 +1,7 @@
 # Admission control
 
 **Decision, in force: one proportional controller closes the primary's gate for a share of its 10 ms ticks. The share is the worst of the primary's own pressure and its median backup's.**
-[The code](../crates/cluster/src/admission/mod.rs) has no clock, and is tested in simulated time.
+[The code](../crates/cluster/src/admission/mod.rs) has no clock, and is tested in simulated time. Its limits in bytes [came later](saturated-disks.md).
 
 **Problem.** The primary stopped only when *every* backup was a second behind, and then stopped dead. Flat out, two of three healthy backups fell over 5 s behind and refused reads.
 A checkpoint also waited 5 s for each slow reader, which was then run again, so one read-only client could get writes refused.
@@ -23,6 +23,19 @@ Runs this short flatter the old build, which ends with over a second of writes n
 On separate machines, *two* of three backups had their disks capped at 40 MiB/s, and 35 MB/s of values that do not compress were offered for 60 s. Before, both refused for 82% of the time, up to 40 s behind (one run).
 After, 17 to 18 MB/s were admitted. One of the two never refused, and **the other did for 9% and 37% of the time,** up to 4 s behind. With all four disks capped alike, no backup refused in either build.
 
+### With deletions, overload and a bulk load
+
+Later that month, on a shared machine with a load average of 80 to 160, so that the rates mean little. Each pair ran at the same time, once, for 25 s. Nodes had 1 GiB and one replay thread, and there were no reads.
+"Before" is `6598b57`, built with link-time optimisation, and "after" is `28e6913`, without.
+
+| writes a second; each backup's share of time refusing; the worst lag | before | after |
+| --- | --- | --- |
+| flat out with `--churn 16`, on a preloaded store | 59,000; **35%, 38%** and 0.2%; 16 s | 56,000; none; 0.9 s |
+| a bulk load of small `SET`s on eight connections | 425,000; **51%, 7% and 4%**; 5.1 s | 261,000; none, and no error; 0.9 s |
+| the same with the default replay threads, where no write waited for admission | 300,000; none | 205,000; none |
+
+Offered 220,000 a second with deletions, the new build carried 47,000, beside 45,000 flat out, and no backup refused. With the default replay threads, deletions made no backup of either build lag by over 0.2 s.
+
 ## Options
 
 All but the first two were compared in the simulation, where the primary can do twice what its backups can unless more is said.
@@ -37,7 +50,7 @@ All but the first two were compared in the simulation, where the primary can do 
 | a straggler may add to a moving average of the level | It gained little: once the straggler eases the majority, the average stops rising |
 | **probe for 3 s, then grant up to 15% for 20 s** | A backup that is 6% slower stays within 1.3 s, at a cost of 6%. With 10%, only 3% slower was carried |
 
-**Limits.** In the simulation, a primary that can do four times what its backups can loses even a straggler of 3%, and at eight times the first burst puts every backup 3 s behind (measured with the longer lags).
+**Limits.** In the simulation, a primary that can do eight times what its backups can puts every backup [about 2 s behind](saturated-disks.md#options).
 Most backups at a round trip of over about 0.3 s count as lagging. Compaction's debt is no input until it stalls checkpoints.
 
 ## The store's backlog
@@ -74,6 +87,31 @@ Measured on the log of 13 million writes of `viral`, where a write is 272 bytes.
 
 The last would save 2% of all that a node writes, for a new format and a copy on every backup, and was left. A stream for each of keys, fields and short values was worse than that.
 Padding to whole blocks is about 7 bytes a write at 200,000 a second.
+
+### A second look found nothing that pays
+
+At seals of 720 records, a write of `viral` took 110 bytes of the disk. Compressed apart, its long values (texts and larger packed headers) are 63, keys 17, short values 15, tags and lengths 7, and fields 4.5.
+Padding is 3. The last group is copied only at a start. Packing costs the primary 0.9 µs a write, and unpacking costs each backup 0.3.
+
+The other two logs are of 150,000 real descriptions of packages, as JSON strings and as hashes. Times are for `viral`, the best of three on a busy machine.
+
+| bytes a write | `viral` | JSON | hashes | µs to pack |
+| --- | --- | --- | --- | --- |
+| plain | 276 | 209 | 263 | |
+| **level 2, in slices of 64 KiB** | 107.8 | 59.4 | 62.7 | 0.93 |
+| level 1 | 110.8 | 60.6 | 64.1 | 0.83 |
+| one slice for the whole seal, which a commit waits four times as long for | 101.3 | 55.1 | 58.4 | 1.10 |
+| a trained dictionary of 64 KiB, at level 1 | 108.1 | 56.8 | 60.2 | 0.99 |
+| the same at level 2 | 102.3 | 53.9 | 57.0 | 1.44 |
+| long values in a stream of their own, not counting the copies | 102.8 | **63.0** | **71.3** | 0.97 |
+| records sorted by key, not counting the sort or their order | 104.7 | 58.9 | 62.1 | 0.92 |
+
+No other size of hash table or shortest match beat level 2. Each gain on `viral` is at most 6% of the log, which is 2% of what a node writes, and costs CPU or latency. The one that looked best before loses on real data.
+
+The log that a node *holds* does not grow with the data. By calculation, at `--memory` of 12.5 GiB it is two or three checkpoints' worth with its spare segments, 0.7 to 1 GB, and the reserve holds up to 0.7 GB more for the part that is not checkpointed.
+After ten minutes at 300,000 that is 8 or 9 of the 105 bytes a write. Deleting the spares would stall the disk, and smaller checkpoints write more.
+
+### The size of checkpoints
 
 Checkpoints that cover 64, 256, 768 and 1,536 MiB of log hold 230, 214, 191 and 169 bytes a write before compression. So doubling their size saves about a tenth. They were left at a sixteenth of `--memory`:
 four may wait, and small objects take several times more memory than log.
