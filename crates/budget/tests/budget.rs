@@ -81,6 +81,16 @@ fn clients_that_need_more_than_their_share_take_turns_in_order() {
     assert_eq!(third.try_set(20 * MIB), Ok(()));
 }
 
+#[test]
+fn the_reserve_is_repaid_before_the_shared_pool() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut account = holder(&BUDGET, 4 * MIB);
+    assert_eq!(account.try_set(20 * MIB), Ok(()));
+    account.set(4 * MIB);
+    account.leave_queue();
+    assert_eq!(ask(&BUDGET, BUDGET.request_limit()).1, Ok(()));
+}
+
 /// A holder under review, by a clock that the test moves.
 struct Reviewed(Account, Tenure);
 

@@ -237,15 +237,18 @@ fn a_pipeline_too_deep_to_hold_ends_with_an_error() {
 #[test]
 fn a_hog_gives_way_with_an_error_however_busy_it_is() {
     let cluster = Cluster::start(2);
-    let (mut hog, large) = (open_block(&cluster, 100), noise(1, 60 * MIB));
+    // The first of these ends up the largest holder, and over its share. But it is waiting for the hog.
+    let (mut waiter, _within_its_share) = (open_block(&cluster, 44), open_block(&cluster, 20));
+    let (mut hog, large) = (open_block(&cluster, 30), noise(1, 60 * MIB));
     let noise = format!("WATCH {}", "x".repeat(4 * MIB));
     std::thread::scope(|scope| {
-        let other = scope.spawn(|| write(&mut cluster.connect_primary(), &[b"ECHO", &large[..]]));
+        let other = scope.spawn(|| waiter.queue_words(&[b"ECHO", &large[..]]).receive());
         let last = std::iter::repeat_with(|| hog.ask(&noise))
             .find(|reply| reply.code() != "ERR" || other.is_finished());
         assert_eq!(last.unwrap().code(), "TRYAGAIN");
-        assert!(other.join().unwrap().bytes() == large);
+        assert_eq!(other.join().unwrap(), "QUEUED");
     });
+    assert!(waiter.ask("EXEC").list()[44].bytes() == large);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 
 use super::bounds::{ARGUMENT, Allowance, MAX_RECORD};
 use super::words::{Word, word};
@@ -14,6 +14,9 @@ use crate::wire::encode;
 
 /// A client that does not read gives up sending when the node has taken nothing for this long.
 const STALLED: Duration = Duration::from_millis(200);
+
+/// One that sends before it reads gives up after this long, since it has deadlocked with the node.
+const DEADLOCKED: Duration = Duration::from_secs(40);
 
 /// A command's name and arguments.
 #[derive(Clone)]
@@ -138,11 +141,14 @@ impl Burst {
             _ = (&stream).write_all(bytes);
             return Ok((tally, (self.manner != Manner::HangsUp).then_some(stream)));
         }
+        let mut unsent = bytes;
+        if self.manner == Manner::SendsFirst {
+            stream.set_write_timeout(Some(DEADLOCKED))?;
+            let sent = (&stream).write_all(std::mem::take(&mut unsent));
+            sent.with_context(|| format!("{to} did not take a whole pipeline"))?;
+        }
         let drained = std::thread::scope(|scope| {
-            let sender = scope.spawn(|| (&stream).write_all(bytes));
-            if self.manner == Manner::SendsFirst {
-                _ = sender.join();
-            }
+            scope.spawn(|| (&stream).write_all(unsent));
             let drained = drain(&stream, &mut tally);
             _ = stream.shutdown(std::net::Shutdown::Both);
             drained
