@@ -75,6 +75,12 @@ impl Account {
         result
     }
 
+    /// Whether it has drawn on the reserve.
+    #[inline]
+    pub fn holds_reserve(&self) -> bool {
+        self.holding.reserved > 0
+    }
+
     /// Whether it has a place in the queue.
     #[inline]
     pub fn is_queued(&self) -> bool {
@@ -115,7 +121,7 @@ impl Account {
     pub fn end_wait(&mut self) {
         match self.holding.ticket {
             None => {}
-            Some(_) if self.holding.reserved == 0 => self.leave_queue(),
+            Some(_) if !self.holds_reserve() => self.leave_queue(),
             Some(ticket) => self.with_waiter(ticket, |waiter, _| *waiter = Waiter::default()),
         }
     }
@@ -131,7 +137,7 @@ impl Account {
     /// Whether it holds some of the reserve, or the turn at it.
     pub(crate) fn occupies_reserve(&self) -> bool {
         let is_first = |ticket| self.budget.queue.lock().is_first(ticket);
-        self.holding.reserved > 0 || self.holding.ticket.is_some_and(is_first)
+        self.holds_reserve() || self.holding.ticket.is_some_and(is_first)
     }
 
     /// Shows `take` its entry in the queue, and whether there is room for what that wants.

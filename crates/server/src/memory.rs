@@ -4,6 +4,8 @@
 use abreast_budget::{Account, Budget, FREE_BYTES};
 use abreast_log::MAX_RECORD_BYTES;
 
+use crate::output::Output;
+
 /// However small the node, one request must be able to swap the largest value for another. It
 /// then has four copies: its input, the value in hand, its write set and its reply.
 const MIN_BUDGET: usize = 6 * MAX_RECORD_BYTES;
@@ -49,6 +51,13 @@ pub(crate) fn trim<T>(buffer: &mut Vec<T>, keep_bytes: usize) {
 #[inline]
 pub(crate) fn may_queue_replies(account: &Account, backlog: usize) -> bool {
     backlog <= FREE_BYTES || backlog <= account.budget().fair_share()
+}
+
+/// Whether a large request has to wait until earlier replies have been sent. It may need all of the
+/// reserve, and must not be refused because they are in it.
+#[inline]
+pub(crate) fn must_drain_first(account: &Account, output: &Output) -> bool {
+    account.holds_reserve() && output.footprint() > KEEP_BYTES && output.backlog() > 0
 }
 
 /// What a parked request may draw for the answers that it waits for. Reading ahead is optional, so

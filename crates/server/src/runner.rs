@@ -12,7 +12,7 @@ use crate::admin::Errand;
 use crate::backoff::{self, Backoff};
 use crate::errors;
 use crate::execute::{Job, Outcome, execute};
-use crate::memory::QUICK_LIMIT;
+use crate::memory::{QUICK_LIMIT, must_drain_first};
 use crate::output::Output;
 
 /// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
@@ -55,7 +55,8 @@ impl Pause {
     pub(crate) fn repeats_request(&self) -> bool {
         matches!(
             self,
-            Self::Overload
+            Self::Output
+                | Self::Overload
                 | Self::Memory
                 | Self::Lock(_)
                 | Self::Thread
@@ -131,6 +132,7 @@ impl Runner<'_> {
     ) -> Result<Option<(Position, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
+        let must_drain = must_drain_first(self.account, self.output);
         let mut reply = self.output.reply(self.protocol);
         if how.late {
             reply.error(errors::LATE);
@@ -172,6 +174,9 @@ impl Runner<'_> {
             }
             Outcome::TooSlow => {}
             _ => self.held_back.lock = None,
+        }
+        if must_drain && matches!(outcome, Outcome::TooSlow) {
+            return Err(Pause::Output);
         }
         // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
         let first_wait_for = own_writes.filter(|_| !writes);

@@ -296,9 +296,11 @@ impl Session {
     pub(crate) fn try_set_input(&mut self, footprint: usize) -> Result<(), OverBudget> {
         let more = footprint.saturating_sub(FREE_BYTES + self.input_bytes);
         self.set_input(footprint - more);
-        self.account.try_set(self.held() + more)?;
+        if more > 0 {
+            self.account.try_set(self.held() + more)?;
+            self.input_bytes += more;
+        }
         self.account.end_wait();
-        self.input_bytes += more;
         Ok(())
     }
 
@@ -450,6 +452,9 @@ impl Session {
         let load = load_of(request);
         if self.account.must_wait() {
             return Err(Pause::Memory);
+        }
+        if load.large && memory::must_drain_first(&self.account, &self.output) {
+            return Err(Pause::Output);
         }
         if load.large && manner.patience == Pace::Quick {
             return Err(Pause::Thread);

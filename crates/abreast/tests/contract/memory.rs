@@ -223,6 +223,16 @@ fn a_pipeline_is_answered_though_its_replies_would_not_fit_and_a_hog_is_idle() {
 }
 
 #[test]
+fn a_request_is_not_refused_for_the_unsent_replies_before_it() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect_primary();
+    write(&mut client, &[b"SET", &b"video"[..], &noise(1, 63 * MIB)]);
+    for reply in client.pipeline(&["MGET video video"; 3]).list() {
+        assert_eq!(reply.code(), "");
+    }
+}
+
+#[test]
 fn a_pipeline_too_deep_to_hold_ends_with_an_error() {
     let cluster = Cluster::start(2);
     let (mut client, text) = (cluster.connect_primary(), vec![b'x'; MIB]);
