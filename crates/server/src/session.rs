@@ -135,7 +135,10 @@ impl Session {
     fn take_turn(&mut self, input: &mut Input, mut manner: Manner, turn_ends: Instant) -> Pause {
         let enough_output = self.output.end() + TURN_BYTES;
         loop {
-            self.settle();
+            // Otherwise it can wait for the end of the turn, which adds only `TURN_BYTES`.
+            if self.account.drawn() > 0 {
+                self.settle();
+            }
             let backlog = self.output.backlog() + self.output.write_bytes();
             if !memory::may_queue_replies(&self.account, backlog) {
                 return Pause::Output;
