@@ -14,6 +14,10 @@ use super::order::Order;
 use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows, Score};
 use crate::failure::Outcome;
+use crate::limits::sizes;
+
+/// A sorted set of this many chunks is worth a clear before it is built.
+const MANY_CHUNKS: usize = 16;
 
 /// A hash, a set or a sorted set. After a change it must be saved.
 pub(crate) struct Map<'k> {
@@ -51,6 +55,12 @@ impl<'k> Map<'k> {
 
     /// Adds distinct rows to an empty map, and saves it.
     pub(super) fn fill(mut self, view: &mut dyn View, rows: &Rows) -> Outcome {
+        // Each split of a chunk scans the key, and in a dry run that would step over all that others
+        // have written there since its snapshot. After a clear, scans meet only this view's writes.
+        if self.collection.entry.kind == Kind::SortedSet && rows.len() > MANY_CHUNKS * sizes().chunk
+        {
+            view.clear_members(&self.collection.entry.key);
+        }
         rows.iter().try_for_each(|(member, value)| self.add_absent(view, member, value))?;
         self.save(view)
     }
