@@ -48,11 +48,53 @@ The main job, before and after. Bytes are from `abreast bench replay`, three mil
 
 In those runs a single draw from a churned map of 100 was at 0.27 to 0.64 of Valkey's rate, since it walked half the tombstones. Such a map is now drawn from by a seek.
 
+### The price for the main job
+
+Five pairs of `viral` ceilings of 20 s, four nodes on an idle 32-core machine. The other build was a throwaway that never splits a chunk, counts no deletions and never rehashes.
+
+| thousands of writes a second | | | | | | median |
+| --- | --- | --- | --- | --- | --- | --- |
+| without counting | 348 | 367 | 390 | 393 | 385 | 385 |
+| with | 329 | 363 | 367 | 374 | 380 | 367 |
+
+It lost every pair, by 1.1 to 6.0%: 3.7% on average, and 4.6% between the medians. So the cost is real, and probably just within the 5% that was allowed.
+
+### Every case beside Valkey
+
+All 126 cases of `scripts/bench-commands.sh --millis 400`, once, on that machine. Where Valkey's `WAITAOF` stalled, a ratio flatters us, so the table gives the least.
+
+| family | least ratio to Valkey's rate | under a half |
+| --- | --- | --- |
+| strings | 0.69, `GET` of a megabyte that was appended | |
+| hashes | 1.00 | |
+| sets | 0.59, `SINTERCARD` on churned sets | |
+| lists | 1.35 | |
+| sorted sets | 0.62 apart from `COPY`: ranks and counts in a churned set | `COPY` of 100 members: 0.19. Of a million: refused (see below), and now over 4 s |
+| sorted sets by member | 0.91 apart from one | `ZLEXCOUNT` in a churned set: 0.45 |
+
+`COPY` loses because Valkey logs the command, and we log the members. Its churned case was at 1.08 only because Valkey stalled.
+
+## A second audit
+
+About 90 commands were run on keys of a million members, whole and churned, before and after a restart, with the time and the primary's reads and writes of files noted for each.
+
+| found | before | after |
+| --- | --- | --- |
+| A scan of the engine had no far end, so it went on through tombstones in search of 32 members. It could also read a huge member beyond its range. | 139 reads for the head of a cold queue | 5, on a queue that 300,000 had passed through |
+| `SSCAN` and `SREM` empty a range of hashes, and most random seeks landed in it. Seeks now give up, and try elsewhere. | 316 different members in 2,000 draws from 150,000 | 1,943, from 45,000 |
+| `SDIFF` looked each member up in every other set. It now reads the small ones once. | 200 tiny sets more than doubled its time | they add nothing |
+| The dry run of a sorted set's `COPY` stepped over all that a rival had written to the target since its snapshot, once for each chunk. It now clears the target first. | refused after 30 s of CPU | about 4 s |
+
+A cold `GETRANGE` was feared to read 512 KB. It read 19, since a lookup's answer is bounded in bytes too.
+
 ## Not mended
 
-- **`RENAME` and `COPY` write every member,** and a million of them do not fit in a request's memory. A member is stored under its key, whose hash chooses its lock and
+- **`RENAME` and `COPY` write every member,** at 2 to 5 s for a million. A sorted set of that size does not fit in a request's memory on a node of 2 GiB. A member is stored under its key, whose hash chooses its lock and
   its place on disk. A constant `RENAME` needs members under an id, and a transaction that locks a key that it was not given.
-- A read from disk takes in 32 members at a time, which for a string's large pieces is half a megabyte.
+  The usual idiom builds the next key under the old name, so that name's place must be free at once. Every command on a renamed key would then take two attempts and
+  lose its prefetch, and `WATCH` and the expiry index would have to follow the id. That is too much for one command.
+- A dry run still steps over newer rows when one huge `ZADD` races with another on the same key. That was not measured.
+- The first scan over a drained range of hashes pays for its tombstones: 30 to 90 ms for a few hundred thousand.
 
 ## Wrong guesses
 

@@ -45,6 +45,15 @@ The added CPU is that of writing one or two members, and much of it is cache mis
 under the lock saved 13% on renewals and cost 9% on new keys, so only renewals do it. Prefetching the index's tail with a pipeline's keys (8c097fa) saved 11% and 2% against
 prefetching both, which is hardly more, for a special case in three crates.
 
+A later attempt (33b38c5) prefetches both the old entry's page and the tail with a pipeline's keys, and nothing under the lock. In two pairs, each run at the same time on a busy machine,
+the primary's CPU fell by 13% for new keys and by 7% for renewals. A new key with a deadline still takes 1.9 times the CPU of one without, and a profile shows no one place to blame:
+the second object costs the client's thread, the log, the checkpoint and compaction about as much as the first. So only a design with fewer objects would make it cheap. Two were weighed, and not built:
+
+| option | why not |
+| --- | --- |
+| Mark an entry at its first renewal, leave it there, and read the key when the entry falls due | Later renewals are free, but new keys gain nothing, and abandoned sessions cost a disk read each. |
+| Have the primary gather entries, and log one object of many keys for each second of deadlines | It is the likely cure. But a new primary has to rebuild the entries that were not yet logged, and a blind deletion has to see every cancellation. |
+
 One thread sweeps, at 400,000 to 800,000 keys a second, and at about 150,000 beside a flood of writes on an overloaded machine. Writers that make short-lived keys
 faster than that build up a backlog of expired keys, which no read shows.
 

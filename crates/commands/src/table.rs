@@ -45,7 +45,7 @@ const CONSTANT: &str = "The same for a collection of any size.";
 const MEETS_DELETED: &str =
     "The first call after a mass deletion also steps over the deleted keys.";
 const COPIES: &str = "Writes every member again, and must fit in one record.";
-const RENAMES: &str = "Not constant: it copies every member, at about 2 s for a million, and must fit in one \
+const RENAMES: &str = "Not constant: it copies every member, at 2 to 5 s for a million, and must fit in one \
     record and in the memory budget. To swap in a large key, keep its name in a small one.";
 const STORES: &str = "The result must fit in one record.";
 const LEX_ORDER: &str = "Walks the whole set if its scores differ.";
