@@ -1,7 +1,7 @@
 # Saturated disks
 
 **Decision, in force: every queue in front of a disk is bounded in time, by the speed that the disk has shown.**
-[The engine's writeback](../crates/engine/src/lsm/writeback.rs) holds 0.1 s, and [the uncommitted log](../crates/cluster/src/admission/commit_rate.rs) 0.8 s. Under pressure, a tick admits at most twice the recent rate.
+[The engine's writeback](../crates/engine/src/lsm/writeback.rs) holds 0.1 s, and [the uncommitted log](../crates/cluster/src/admission/commit_rate.rs) 0.8 s. Under heavy pressure, a tick admits at most twice the recent rate.
 
 **Problem.** With all backups' disks capped at 3 MiB a second, acknowledgements stopped for up to 12 s, and backups refused reads. [The controller](admission.md) was meant to slow writers evenly.
 
@@ -39,9 +39,11 @@ One capped backup of three still falls behind alone: at 50,000 a second no write
 | wait for writeback on the pool's own descriptor | That would take the report of a failed write away from the next sync. So it waits on a second one |
 | pressure by the age of the oldest uncommitted batch | not built: a primary admits five seconds of such a disk's work before anything is 0.3 s old |
 | let the commit rate follow a straggler's slowing | In the simulation, correcting the rate for that overshot, and a backup that was 4% slower was lost. So the rate is frozen meanwhile |
+| the same quota under any pressure (`28e6913`) | After one moment of pressure, a slow backup held a rising load to its own pace, in the simulation. So the quota fades out with the pressure. The five runs above, repeated with that, had gaps of 0.5 to 1.1 s and no refused read |
 
 The quota is a token bucket, which [was rejected before](admission.md#options) since its estimate is often wrong. Here it applies only under pressure and allows twice the estimate, so an error soon mends itself.
 In the simulation, a primary that is four times as fast as its backups now carries a straggler of 4%, which it used to lose.
 
 **Limits.** With no pressure there is no quota, so in the simulation a primary that is eight times as fast as its backups' *replay* still swings, with lags of 1.9 to 2.5 s. Under 3 MiB a second, the least window of 2 MB takes too long.
-Writers wait at the gate in no order, so if far more is in flight than the window holds, some will be refused after 3 s.
+Writers wait at the gate in no order, so if clients have seconds of the disk's work in flight, some are refused after 3 s, where they used to wait for their commit.
+The noise has 3 s in flight, and got `TRYAGAIN` in one of ten runs.

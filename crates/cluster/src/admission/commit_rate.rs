@@ -13,7 +13,7 @@ use abreast_replication::Timing;
 const QUEUE_TIME: Duration = Duration::from_millis(800);
 /// The bound on the memory that uncommitted log takes.
 const MAX_WINDOW_BYTES: f64 = (96 << 20) as f64;
-/// An open tick admits this many times the rate. So an overload of any size settles at a pressure of a half.
+/// An open tick admits at least this many times the rate. So a large overload settles at a pressure of a half.
 const HEADROOM: f64 = 2.0;
 /// The rate is averaged over about this long. It has to be well over [`QUEUE_TIME`], since a slow disk
 /// commits a whole window at once.
@@ -49,9 +49,10 @@ impl CommitRate {
         self.bytes_in(QUEUE_TIME).min(MAX_WINDOW_BYTES)
     }
 
-    /// How much log an open tick admits, while there is any pressure.
-    pub(super) fn quota_bytes(&self) -> f64 {
-        HEADROOM * self.bytes_in(Timing::TICK)
+    /// How much log an open tick admits under a pressure of `level`. The quota fades out with the
+    /// pressure, so that a slight pressure cannot hold back a load that is rising.
+    pub(super) fn quota_bytes(&self, level: f64) -> f64 {
+        HEADROOM.max(level.recip()) * self.bytes_in(Timing::TICK)
     }
 
     fn bytes_in(&self, time: Duration) -> f64 {

@@ -169,7 +169,7 @@ impl Admission {
         let is_closed = self.owed >= 1.0;
         self.owed -= f64::from(is_closed);
         self.spent = self.quota.map_or(0.0, |quota| (self.spent - quota).clamp(0.0, window));
-        let quota = if is_closed { 0.0 } else { self.rate.quota_bytes() };
+        let quota = if is_closed { 0.0 } else { self.rate.quota_bytes(self.pressure.level) };
         self.quota = (self.pressure.level > 0.0).then_some(quota);
     }
 

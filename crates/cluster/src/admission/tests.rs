@@ -265,3 +265,13 @@ fn a_disk_of_any_speed_is_kept_busy_and_no_sync_takes_a_second() {
         assert!(longest < Duration::from_secs(1) && used > 0.9, "{speed}: {longest:?}, {used}");
     }
 }
+
+#[test]
+fn a_moment_of_pressure_does_not_let_a_slow_backup_hold_back_a_load_that_rises_later() {
+    let mut model = Model::new(0.1, 3.0, [1.0, 1.0, 0.3]);
+    (0..3).for_each(|_| model.admission.tick(Duration::ZERO, 0, 0.5));
+    model.run(5);
+    model.offered = 0.8;
+    let outcome = model.run(10);
+    assert!(outcome.rates.iter().all(|rate| *rate > 0.75), "{outcome:?}");
+}
