@@ -20,16 +20,15 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
     let mut primary = cluster.connect_primary();
     // A string this near the limit is one object, which every command on it has to read.
     write(&mut primary, &["SETRANGE", "long", "67000000", "x"]);
-    write(&mut primary, &["SADD", "few", "x"]);
-    for part in 0..20 {
+    for (part, set) in ["many", "disjoint"].repeat(20).into_iter().enumerate() {
         let members: String = (0..1000).map(|n| format!(" {part}.{n}")).collect();
-        assert_eq!(primary.ask(&format!("SADD many{members}")).int(), 1000);
+        assert_eq!(primary.ask(&format!("SADD {set}{members}")).int(), 1000);
     }
     let position = primary.ask("POSITION");
     for (command, key) in [
         ("SUNIONSTORE other", " many"),
         ("SINTERCARD 100000", " many"),
-        ("SDIFF many", " few"),
+        ("SDIFF many", " disjoint"),
         ("EXISTS", " long"),
         ("WATCH", " long"),
     ] {
