@@ -8,8 +8,8 @@
 //!
 //! | how far into the band | the *pressure*, which is the square of that | |
 //! | --- | --- | --- |
-//! | a half | a quarter | |
-//! | three quarters | over a half | the allocator also *purges*: it gives its free pages back |
+//! | two fifths | a sixth | the allocator also *purges* once a minute: it gives its free pages back |
+//! | three quarters | over a half | it purges every few seconds |
 //! | all the way | 1: the cache is as small as it gets | |
 //!
 //! Evicting need not lower the resident size, but it stops the growth, since new objects then fit into
@@ -31,9 +31,10 @@ const POLL: Duration = Duration::from_millis(100);
 /// The most that the pressure moves in one poll. Eviction keeps up with that, whereas after a jump
 /// writers would be held back and nothing could be cached.
 const MAX_STEP: f64 = 0.005;
-const PURGE_ABOVE: f64 = 0.75;
-/// If a purge was not enough, eviction needs about this long to free more.
-const PURGE_INTERVAL: Duration = Duration::from_secs(5);
+/// Above each excess, the time between purges. If a purge was not enough, eviction needs a few
+/// seconds to free more. Lower in the band there is no hurry.
+const PURGE_INTERVALS: [(f64, Duration); 2] =
+    [(0.75, Duration::from_secs(5)), (0.4, Duration::from_secs(60))];
 
 /// Starts the controller for a `node` that may use `memory` bytes.
 pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
@@ -43,7 +44,7 @@ pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
             let excess = excess(resident, memory);
             pressure += (excess * excess - pressure).clamp(-MAX_STEP, MAX_STEP);
             node.note_memory_pressure(pressure);
-            if excess > PURGE_ABOVE && last_purge.elapsed() > PURGE_INTERVAL {
+            if is_purge_due(excess, last_purge.elapsed()) {
                 allocator::purge();
                 last_purge = Instant::now();
             }
@@ -54,8 +55,27 @@ pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
+fn is_purge_due(excess: f64, since_last: Duration) -> bool {
+    PURGE_INTERVALS.iter().any(|&(above, interval)| excess > above && since_last > interval)
+}
+
 /// Where `resident` lies in the band, from 0 to 1.
 fn excess(resident: u64, memory: u64) -> f64 {
     let band = memory / 10 + ALLOWANCE;
     (resident.saturating_sub(memory + ALLOWANCE) as f64 / band as f64).min(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A few requests of 20 MB left a full node of 1 GiB at 1,251 MiB, with 30% less cache for good.
+    #[test]
+    fn what_a_moderate_burst_leaves_is_purged_in_the_end() {
+        let is_due = |resident_mib: u64, seconds| {
+            is_purge_due(excess(resident_mib << 20, 1 << 30), Duration::from_secs(seconds))
+        };
+        assert!(is_due(1251, 61) && !is_due(1251, 10));
+        assert!(!is_due(1152, 3600), "a steady load is left alone");
+    }
 }
