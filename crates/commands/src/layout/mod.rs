@@ -29,6 +29,7 @@
 //!
 //! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
 //! the checksums of the log and the disk, so they are a bug.
+//! A change to it must raise the versions of the data folder, of backups and of the peer protocol.
 
 mod alias;
 mod body;
