@@ -326,9 +326,13 @@ impl Session {
         self.queue.size() + self.watched.size()
     }
 
-    /// Asks to keep `bytes` more for the next `EXEC`.
+    /// Asks to keep `bytes` more for the next `EXEC`. A small block never waits, as a small request
+    /// does not, whatever else the connection holds.
     #[inline]
     fn grow_block(&mut self, bytes: usize) -> Result<(), OverBudget> {
+        if self.block_size() + bytes <= FREE_BYTES {
+            return Ok(());
+        }
         self.account.try_set(self.held() + bytes)
     }
 
