@@ -2,7 +2,7 @@
 
 **Decision, in force:** everything that a client can make a node hold draws on [one budget](../crates/budget/src/lib.rs), before it is
 allocated. A running request is counted in a thread-local tracker, and a connection's buffers in accounts. A request that is refused is
-abandoned whole, and a connection that stalls with memory that others need is closed. [operations.md](../docs/operations.md#clients-memory) has the rules.
+abandoned whole. Who waits and who gives way has since been decided anew, in [fair-shares.md](fair-shares.md), which also measures the cost in a release build.
 
 **Problem.** 0.1 had separate limits for a command's reply, the rows that it loaded, a queued block, watched keys, unsent replies and the
 record. Each bounded one thing, and the record's was checked at commit. So a block multiplied them: 3,000 `GET`s of one 1 MiB value, or 100
