@@ -5,7 +5,7 @@
 # `abreast bench load`.
 #
 #   MEMORY     each node's; default 1GiB
-#   ALBUMS     default 1,500,000
+#   ALBUMS     default 1,200,000, which would take five to six times 1 GiB in memory
 #   CHURN      writes for each album that is replaced; default 50. The data turns over once in
 #              ALBUMS × CHURN writes, and its size is in proportion to that
 #   PRELOAD    writes before the measurement; default: one turnover, after which the size is steady
@@ -15,7 +15,7 @@
 #   NODE_OPTIONS, BACKUPS, PORT, TMPDIR, ABREAST   as for bench-local.sh
 set -euo pipefail
 source "$(dirname "$0")/bench-common.sh"
-albums=${ALBUMS:-1500000} churn=${CHURN:-50}
+albums=${ALBUMS:-1200000} churn=${CHURN:-50}
 
 # shellcheck disable=SC2086 # The options are meant to be split.
 "$abreast" up --dir "$dir/data" --port "$port" --backups "$backups" \

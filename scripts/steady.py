@@ -129,16 +129,17 @@ def empty(ports):
     deleted = time.monotonic()
     print(f"deleted {before[0]['keys']:,} keys in {deleted - began:.0f} s", flush=True)
 
-    waiting = {(port, part): row[part] for port, row in zip(ports, before) for part in ("store", "folder")}
+    waiting = dict(zip(ports, before))
     while waiting:
         waited = time.monotonic() - deleted
-        for (port, part), size in list(waiting.items()):
+        for port, then in list(waiting.items()):
             now = measure(port)
-            is_back = now[part] <= size * (1 - SHARE)
+            is_back = now["store"] <= then["store"] * (1 - SHARE)
             if is_back or waited > PATIENCE_SECONDS:
-                verdict = f"{SHARE:.0%} is back" if is_back else f"{SHARE:.0%} is NOT back"
-                print(f"{now['node']}'s {part}: {verdict} after {waited:.0f} s: {size} MiB then, {now[part]} now", flush=True)
-                del waiting[port, part]
+                verdict = "is back" if is_back else "is NOT back"
+                sizes = ", ".join(f"{part} from {then[part]} to {now[part]} MiB" for part in ("store", "folder"))
+                print(f"{now['node']}: {SHARE:.0%} of the store {verdict} after {waited:.0f} s: {sizes}", flush=True)
+                del waiting[port]
         time.sleep(1)
 
 
