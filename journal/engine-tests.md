@@ -92,6 +92,35 @@ Each was one line behind a switch, in a copy of the engine. The table names the 
 The histories do not catch the failed manifest: it needs an error at one operation, a commit that is given up, and a crash before the next. Trying every
 operation finds that at once. Preemption was rare in them too (none in 32 histories, and now about 70), until some wrote several mebibytes to one partition.
 
+## A second round: long values, a scan's far end, long members, the clock and writeback
+
+Somebody who wrote none of that code planted 38 bugs in it, each behind a switch, and ran the quicker tests of the crate concerned; for the clock also one contract test.
+**They caught 27.** Nine more got tests of their own, each of which was seen to fail with its bug. One changes nothing, and one is still not caught.
+
+| where | planted | caught at once | by |
+| --- | --- | --- | --- |
+| blocks, the codec, values that a merge copies | 15 | 14 | `history` 9, the symbols' round trip 4, `main` 1 |
+| a scan's far end | 4 | 3 | the store's `model` 2, `work` 1 |
+| long members, trims, `SETRANGE` | 10 | 6 | the commands' `behaviour` 4, `against_redis` 2 |
+| the clock's refusal | 6 | 4 | the contract's `clocks` 3, the clock's simulation 1 |
+| writeback | 3 | 0 | |
+
+| bug that passed | why | now caught by |
+| --- | --- | --- |
+| a block's checksum leaves out its long values | the specimen's values are all short, or out of line | `damage` |
+| a backward scan gives the wrong end as its far end, and never gets a huge member | the store's model has no huge members | the store's `cache` |
+| pieces' numbers are little-endian | no member had over 256 pieces | `behaviour` |
+| a member is taken to begin again at its 257th piece | the same | `behaviour` |
+| a member's digest covers only its first piece | it shows only if two members' hashes collide | `behaviour` |
+| a node that has heard nobody doubts no deadline | no test asked so early | the clock's unit tests |
+| a read that runs again as a transaction forgets the clock's doubt | it takes one key that is just due and another in doubt | the server's unit tests |
+| a write that ends wakes no waiting write | the quick tests' disks are too fast for a write to wait | `writeback`'s unit tests |
+| a write that ends frees the bytes of those before it too | the test ended all the writes before it began more | `writeback`'s unit tests |
+| a scan drops the error of joining a member over the budget | it changes nothing: the command checks the budget again | |
+| writeback waits on the file's first opening, and so takes a disk's error away from the next sync | only a real device that fails a write shows it | **nothing** |
+
+The engine's histories never give a scan a far end, so the engine's answers with one are checked only through the store's model.
+
 ## By hand
 
 ```sh

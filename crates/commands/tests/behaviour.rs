@@ -5,6 +5,7 @@ mod common;
 use std::collections::{HashMap, HashSet};
 
 use abreast_budget::{Account, Budget, OverBudget};
+use abreast_commands::limits::Sizes;
 use abreast_commands::{Command, deadline, stored_key};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
@@ -303,4 +304,20 @@ fn a_long_member_is_stored_in_pieces_and_not_confused_with_its_stand_in() {
     assert_eq!(run(&[b"hdel", b"h", &stand_in]), b":1\r\n");
     check(&mut local, &[(&format!("hget h {long}"), "1"), (&format!("hdel h {long} short"), "2")]);
     check(&mut local, &[("hgetall h", &format!("{long}x 2"))]);
+}
+
+#[test]
+fn a_member_of_hundreds_of_pieces_comes_back_whole() {
+    Sizes::TINY.use_on_this_thread();
+    let member: String = (0..500).map(|n| n.to_string()).collect();
+    check(&mut Local::default(), &[(&format!("sadd s {member}"), "1"), ("smembers s", &member)]);
+}
+
+/// Otherwise two members whose hashes collide would overwrite each other.
+#[test]
+fn long_members_that_differ_only_at_the_end_have_different_stand_ins() {
+    let (mut local, long) = (Local::default(), "m".repeat(200_000));
+    local.line(&format!("hset h {long}a 1 {long}b 1"));
+    let values = local.map.objects[&b"h"[..]].iter().filter(|(_, value)| *value == b"1");
+    assert_eq!(values.map(|(field, _)| &field[4..]).collect::<HashSet<_>>().len(), 2);
 }

@@ -278,4 +278,28 @@ mod tests {
         assert_eq!(get(b"other", backup), "$-1\r\n");
         assert_eq!(get(b"k", primary), "$-1\r\n");
     }
+
+    #[test]
+    fn a_read_that_runs_again_to_expire_one_key_still_refuses_another_that_is_in_doubt() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let (sequencer, then) = (Sequencer::new(store.readable(), Epoch(1)), 1_000_000);
+        let mut out = Vec::new();
+        let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+        for (key, ms) in [(&b"expired"[..], &b"1"[..]), (b"doubtful", b"5000")] {
+            let args = [b"SET", key, b"v", b"PX", ms];
+            let set = single(&args);
+            let mut transaction =
+                store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
+            set.run(&mut transaction, reply).unwrap();
+            transaction.commit().unwrap();
+        }
+        sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+
+        let (mget, clock) =
+            (single(&[b"MGET", b"expired", b"doubtful"]), ClockTrust::doubtful_until(then + 5000));
+        let outcome =
+            read(&mget, &store, Some(&sequencer), || then + 2, Pace::Patient, clock, reply);
+        assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
+    }
 }

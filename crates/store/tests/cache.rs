@@ -1,7 +1,8 @@
 //! What stays in memory when not everything can.
 
-use std::ops::{Bound::Unbounded, ControlFlow, Range};
-use std::sync::Arc;
+use std::ops::Bound::{Included, Unbounded};
+use std::ops::{ControlFlow, Range};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
@@ -106,5 +107,42 @@ fn collections_that_are_all_scanned_often_still_keep_to_the_budget() {
     };
     for _ in 0..3 {
         assert!(read(&store, 0..KEYS / 3, scan) > 0);
+    }
+}
+
+/// The engine gives no room to a huge member that it takes to lie beyond the range. If it was wrong
+/// about that, the scan would ask again for ever.
+#[test]
+fn a_cold_scan_finds_the_huge_members_at_both_ends_of_its_range() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
+    let (store, huge) = (open(), vec![7; 4 << 20]);
+    let end = Mark { position: store.readable().position.next(), ..Mark::default() };
+    let batch = Batch::new([Record::default()], end, Point::Checkpoint);
+    for field in [b"a", b"b", b"c", b"d"] {
+        let write = Write::Object { key: b"key", field, value: Some(&huge) };
+        store.install(batch.header(), &[store.change(end.position, write)]);
+    }
+    store.publish(batch.header());
+    let started = Instant::now();
+    while store.checkpointed() != end {
+        assert!(started.elapsed() < Duration::from_secs(120), "the checkpoint never ends");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(store);
+
+    for (direction, expected) in [(Direction::Forward, b"bc"), (Direction::Backward, b"cb")] {
+        let (store, (sender, receiver)) = (open(), mpsc::channel());
+        let scan = std::thread::spawn(move || {
+            let (range, mut fields) = ((Included(&b"b"[..]), Included(&b"c"[..])), Vec::new());
+            let visit = &mut |field: &[u8], _: &[u8]| {
+                fields.extend_from_slice(field);
+                ControlFlow::Continue(())
+            };
+            store.snapshot(Pace::Patient).scan(b"key", range, direction, visit).unwrap();
+            sender.send(fields).unwrap();
+        });
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)).unwrap(), expected);
+        scan.join().unwrap();
     }
 }

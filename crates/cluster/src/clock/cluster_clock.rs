@@ -37,6 +37,11 @@ pub struct ClockTrust {
 }
 
 impl ClockTrust {
+    /// For tests: the trust in a clock that may be behind, as far as `doubtful_until_ms`.
+    pub fn doubtful_until(doubtful_until_ms: u64) -> Self {
+        Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms }
+    }
+
     /// Whether a command's result can stand, given the accuracy that it `required`, and the earliest
     /// deadline that it took to lie in the future.
     #[inline]

@@ -59,6 +59,8 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{Arc, mpsc};
+
     use super::*;
 
     const WRITE: u64 = 500_000;
@@ -80,5 +82,26 @@ mod tests {
     #[test]
     fn the_queue_follows_the_speed_of_the_disk() {
         assert_eq!(queue_lengths([150, 150, 1, 0, 30, 30, 150, 150]), [1, 1, 1, 10, 10, 3, 3, 1]);
+    }
+
+    #[test]
+    fn a_write_that_ends_frees_only_its_own_bytes() {
+        let mut window = Window::default();
+        let [_, second] = [(); 2].map(|()| window.begin(WRITE));
+        window.end(WRITE, second, 2 * QUEUE_TIME);
+        assert!(!window.has_room_for(WRITE));
+    }
+
+    #[test]
+    fn every_write_that_waits_for_a_slow_disk_gets_its_turn() {
+        let (throttle, (done, finished)) = (Arc::new(Throttle::default()), mpsc::channel());
+        for _ in 0..3 {
+            let (throttle, done) = (throttle.clone(), done.clone());
+            std::thread::spawn(move || {
+                throttle.run(WRITE, || std::thread::sleep(QUEUE_TIME));
+                done.send(()).unwrap();
+            });
+        }
+        (0..3).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
     }
 }

@@ -210,3 +210,17 @@ fn damage_that_a_compaction_meets_is_reported_as_damage() {
     flip(&*vfs, POOL.as_ref(), 8, 1);
     assert!(compact_all(&*engine, false).is_err_and(is_damage));
 }
+
+/// The specimen's values are all short, or else out of line.
+#[test]
+fn a_flipped_byte_in_a_blocks_long_value_is_damage() {
+    let vfs = SimDisk::new(1).vfs();
+    let engine = open_without_dictionary(&vfs);
+    write_uniform_blocks(&*engine, 7);
+    // The first block is a few bytes of entries, and then 500 of its value.
+    for offset in 0..500 {
+        flip(&*vfs, POOL.as_ref(), offset, 1);
+        assert!(read_member(&*engine, 1).is_err_and(is_damage), "at {offset}");
+        flip(&*vfs, POOL.as_ref(), offset, 1);
+    }
+}

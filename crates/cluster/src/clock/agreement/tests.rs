@@ -150,6 +150,13 @@ fn two_nodes_that_start_in_disagreement_take_the_earlier_time_and_keep_running()
 }
 
 #[test]
+fn a_node_that_has_heard_nobody_doubts_every_deadline() {
+    let mut world = World::new(&[0, 0]);
+    world.restart(1);
+    assert_eq!(world.node(1).latest(), Micros::MAX);
+}
+
+#[test]
 fn a_primary_whose_clocks_drift_together_is_outvoted() {
     for (size, gain) in [(3, 45), (3, -45), (4, 45), (4, -45)] {
         let mut world = World::new(&vec![0; size]);
