@@ -204,6 +204,7 @@ fn account_for_input(
         session.set_input(input.footprint());
         return false;
     }
+    session.note_reading(reads_ahead);
     // Reading ahead leaves half of the reserve for the requests to run in.
     let most = if reads_ahead { session.account.budget().request_limit() / 2 } else { usize::MAX };
     let made = input.make_room(|footprint| {

@@ -81,6 +81,8 @@ pub(crate) struct Session {
     pub(crate) account: Account,
     /// What the connection's input counts as.
     input_bytes: usize,
+    /// The connection has read ahead, and the requests that it read have not all been answered.
+    has_read_ahead: bool,
     last_active: Option<Instant>,
     last_command: Option<&'static str>,
 }
@@ -93,6 +95,7 @@ impl Session {
         Self {
             account: Account::new(client.server.budget),
             input_bytes: 0,
+            has_read_ahead: false,
             client,
             output,
             service: None,
@@ -178,13 +181,22 @@ impl Session {
     }
 
     /// A large block keeps its turn until it ends. Blocks that grew by turns could fill the reserve,
-    /// and then none could run.
+    /// and then none could run. So does a pipeline that was read ahead, which would otherwise queue
+    /// behind a client that is waiting for the pipeline's memory.
     #[cold]
     fn end_turn_at_reserve(&mut self) {
-        if self.block_size() > FREE_BYTES {
+        if self.has_read_ahead || self.block_size() > FREE_BYTES {
             self.account.end_wait();
         } else {
             self.account.leave_queue();
+        }
+    }
+
+    /// Notes why the connection wants more input: to read ahead, or since all requests are answered.
+    #[inline]
+    pub(crate) fn note_reading(&mut self, is_ahead: bool) {
+        if std::mem::replace(&mut self.has_read_ahead, is_ahead) && !is_ahead {
+            self.end_turn_at_reserve();
         }
     }
 

@@ -232,6 +232,29 @@ fn a_request_is_not_refused_for_the_unsent_replies_before_it() {
     }
 }
 
+/// The pipeline holds memory that the other client needs, and needs a little more for each request.
+#[test]
+fn a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other() {
+    const COUNT: usize = 130;
+    let cluster = Cluster::start(2);
+    let (mut client, mut other) = (cluster.connect_primary(), cluster.connect_primary());
+    let (pic, video) = (noise(1, MIB), noise(2, 60 * MIB));
+    write(&mut other, &[b"SET", &b"pic"[..], &pic]);
+    write(&mut other, &[b"SET", &b"video"[..], &video]);
+    for _ in 0..COUNT {
+        client.queue_words(&[b"GETSET", &b"pic"[..], &pic]).flush().unwrap();
+    }
+    let mut observer = cluster.connect_primary();
+    let mut shortages = || figure(&mut observer, "client_memory_shortages");
+    let before = shortages();
+    std::thread::scope(|scope| {
+        let swap = scope.spawn(|| other.queue_words(&[b"GETSET", &b"video"[..], &video]).receive());
+        wait_until("the other client is in the queue", || shortages() > before);
+        (0..COUNT).for_each(|_| assert_eq!(client.receive().code(), ""));
+        assert_eq!(swap.join().unwrap().code(), "");
+    });
+}
+
 #[test]
 fn a_pipeline_too_deep_to_hold_ends_with_an_error() {
     let cluster = Cluster::start(2);
