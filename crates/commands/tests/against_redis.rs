@@ -47,6 +47,10 @@ impl Drop for Redis {
     }
 }
 
+/// With the tiny sizes nearly every member is in pieces, which on a node nearly none is.
+const TINY_WITH_WHOLE_MEMBERS: Sizes =
+    Sizes { member_piece: Sizes::USUAL.member_piece, ..Sizes::TINY };
+
 fn shapes() -> Vec<&'static str> {
     include_str!("requests.txt").lines().filter(|line| !line.starts_with('#')).collect()
 }
@@ -214,8 +218,10 @@ fn replies_match_in_resp3() {
 
 #[test]
 fn replies_match_when_every_value_is_in_many_parts() {
-    Sizes::TINY.use_on_this_thread();
-    run(&mut Local::at_present(), Local::audit, Protocol::Resp2);
+    for sizes in [Sizes::TINY, TINY_WITH_WHOLE_MEMBERS] {
+        sizes.use_on_this_thread();
+        run(&mut Local::at_present(), Local::audit, Protocol::Resp2);
+    }
 }
 
 /// A few keys that are seldom deleted, so that their members move and their indexes grow and shrink.
@@ -241,7 +247,7 @@ fn run_long_histories<T: Target>(ours: &mut T, audit: fn(&mut T)) {
 
 #[test]
 fn replies_match_after_long_histories() {
-    for sizes in [Sizes::USUAL, Sizes::TINY] {
+    for sizes in [Sizes::USUAL, Sizes::TINY, TINY_WITH_WHOLE_MEMBERS] {
         sizes.use_on_this_thread();
         run_long_histories(&mut Local::at_present(), Local::audit);
     }
@@ -266,7 +272,7 @@ fn every_command_is_tried() {
 
 #[test]
 fn an_interrupted_command_says_so_and_leaves_no_reply() {
-    for sizes in [Sizes::USUAL, Sizes::TINY] {
+    for sizes in [Sizes::USUAL, Sizes::TINY, TINY_WITH_WHOLE_MEMBERS] {
         sizes.use_on_this_thread();
         interrupt_at_every_read();
     }

@@ -226,7 +226,8 @@ impl Round<'_> {
         let build = self.planner.build();
         if self.planner.data <= ordinary::MAX_DATA {
             self.send_ordinary(slice::from_ref(&build))?;
-            self.send_ordinary(&[ordinary::read_back(self.planner.keys())])?;
+            let reads = ordinary::read_back(self.planner.keys());
+            self.without_writes(|round| round.send_ordinary(&[reads]))?;
         } else {
             self.send(slice::from_ref(&build))?;
         }
@@ -249,8 +250,10 @@ impl Round<'_> {
             self.send(&bursts)?;
         }
         for work in self.has_hog.then(ordinary::large_work).into_iter().flatten() {
-            self.send(&[ordinary::hog()])?;
-            self.send_ordinary(&[work])?;
+            self.without_writes(|round| {
+                round.send(&[ordinary::hog()])?;
+                round.send_ordinary(&[work])
+            })?;
         }
         self.hang_up()?;
         if self.rng.random_ratio(1, 6) {
@@ -269,6 +272,14 @@ impl Round<'_> {
     /// The same, for a step that waits for every node to replay or to save the latest writes.
     fn backlog(&self) -> Allowance {
         self.background() + Allowance { cpu: self.owed.cpu, ..Allowance::default() }
+    }
+
+    /// Plays steps that leave nothing to replay or to save, so that later steps are allowed no more.
+    fn without_writes(&mut self, steps: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let before = (self.owed, self.watch.disk);
+        steps(self)?;
+        (self.owed, self.watch.disk) = before;
+        Ok(())
     }
 
     /// Sends bursts that have to be answered in full.

@@ -90,7 +90,7 @@ pub(super) struct Watch {
     /// The size of each node's folder when the round began.
     folders: Vec<u64>,
     /// How much the round's requests so far may add to that.
-    disk: u64,
+    pub(super) disk: u64,
     pub(super) peaks: Peaks,
 }
 
