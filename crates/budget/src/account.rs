@@ -87,6 +87,12 @@ impl Account {
         self.holding.ticket.is_some()
     }
 
+    /// Whether it is waiting for memory, and holds none of the reserve that those ahead of it need.
+    pub fn waits_outside_reserve(&self) -> bool {
+        let is_short = |ticket| self.budget.queue.lock().waiter(ticket).is_short;
+        self.holding.reserved == 0 && self.holding.ticket.is_some_and(is_short)
+    }
+
     /// Whether what was refused may be tried again later, rather than fail.
     pub fn may_wait(&self) -> bool {
         let mut queue = self.budget.queue.lock();

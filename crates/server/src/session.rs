@@ -285,6 +285,10 @@ impl Session {
         if self.account.drawn() == 0 {
             return 0;
         }
+        // A client that sends a whole pipeline first cannot read until the node has room to read ahead.
+        if self.has_read_ahead && self.account.waits_outside_reserve() {
+            return 0;
+        }
         let has_unread = !self.output.ready().is_empty();
         let waits_for_client = match pause {
             Pause::Input | Pause::Position(_, Some(_)) => true,

@@ -1,5 +1,7 @@
 //! The memory budget that requests, write sets and replies share.
 
+use std::time::{Duration, Instant};
+
 use crate::common::{Cluster, Connection, Value, eventually, wait_until};
 use crate::{after, noise, write};
 
@@ -252,6 +254,35 @@ fn a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other() {
         wait_until("the other client is in the queue", || shortages() > before);
         (0..COUNT).for_each(|_| assert_eq!(client.receive().code(), ""));
         assert_eq!(swap.join().unwrap().code(), "");
+    });
+}
+
+/// It is sent whole before any reply is read, so its client is stuck until the node reads ahead.
+#[test]
+fn a_pipeline_that_waits_for_its_turn_is_not_evicted_when_its_share_shrinks() {
+    const COUNT: usize = 5000;
+    let (cluster, text) = (Cluster::start(2), noise(1, 20_000));
+    let (mut hog, mut client) = (open_block(&cluster, 60), cluster.connect_primary());
+    let (mut observer, noise) = (cluster.connect_primary(), format!("WATCH {}", "x".repeat(MIB)));
+    let mut shortages = || figure(&mut observer, "client_memory_shortages");
+    let before = shortages();
+    std::thread::scope(|scope| {
+        let pipeline = scope.spawn(|| {
+            (0..COUNT).for_each(|_| client.queue_words(&[b"ECHO", &text[..]]).flush().unwrap());
+            (0..COUNT).for_each(|_| assert!(client.receive().bytes() == text));
+        });
+        while shortages() == before {
+            hog.ask(&noise);
+        }
+        // Each of these takes a little of the shared pool. The hog keeps its turn by staying busy.
+        let _others = Vec::from_iter((0..60).map(|_| {
+            let mut other = cluster.connect_primary();
+            other.queue("MULTI").queue_words(&[b"ECHO", &vec![0; MIB / 4][..]]).flush().unwrap();
+            other
+        }));
+        let end = Instant::now() + Duration::from_secs(3);
+        while Instant::now() < end && !pipeline.is_finished() && hog.try_ask(&noise).is_ok() {}
+        drop(hog);
     });
 }
 
