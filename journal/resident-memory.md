@@ -25,6 +25,7 @@ A throwaway build counted the live bytes in each size class, beside mimalloc's o
 
 A fixed allowance is a guess about the workload, so [a controller](../crates/abreast/src/resident.rs) checks it against the kernel's figure. In the run above it took almost nothing from the cache.
 A client that queued a block of 700 MiB took a full node of 3 GiB to 3,963 MiB for a moment. A purge brought that to 3,113, and under further writes it settled at 3,344, with 14% less cache.
+A smaller burst did more harm: four requests of up to 22 MiB left a full node of 1 GiB at 1,251 MiB, just under where it purged, with 490 MiB of table for 701 for good. So it now also purges once a minute from two fifths of the band.
 
 | option | |
 | --- | --- |
