@@ -1,7 +1,7 @@
 # Resident memory
 
-**Decision, in force: two of mimalloc's settings are changed, and a controller shrinks the cache if the process still outgrows `--memory`** (`a53082c`).
-The bound is 1.1 times `--memory` and 200 MiB.
+**Decision, in force: two of mimalloc's settings are changed, and a controller shrinks the cache and purges if the process still reaches its bound,**
+which is 1.1 times `--memory` and 200 MiB.
 
 **Problem.** Nodes of 12.5 GiB peaked at 1.13 to 1.20 times `--memory`, and overloaded nodes of 3 GiB at 1.3. We guessed at uncounted indexes, checkpoint copies and log buffers, and that was wrong.
 A throwaway build counted the live bytes in each size class, beside mimalloc's own count of its pages. Two nodes of 3 GiB took about 20 million `viral` writes, overloaded, on a busy machine. One run each.
@@ -23,19 +23,27 @@ A throwaway build counted the live bytes in each size class, beside mimalloc's o
 
 ## The controller
 
-A fixed allowance is a guess about the workload, so [a controller](../crates/abreast/src/resident.rs) checks it against the kernel's figure. In the run above it took almost nothing from the cache.
+A fixed allowance is a guess about the workload, so [a controller](../crates/abreast/src/resident.rs) checks it against the kernel's figure.
+Its first version (`a53082c`) acted in a band below the bound. In the run above that took almost nothing from the cache.
 A client that queued a block of 700 MiB took a full node of 3 GiB to 3,963 MiB for a moment. A purge brought that to 3,113, and under further writes it settled at 3,344, with 14% less cache.
-A smaller burst did more harm: four requests of up to 22 MiB left a full node of 1 GiB at 1,251 MiB, just under where it purged, with 490 MiB of table for 701 for good. So it now also purges once a minute from two fifths of the band.
+A smaller burst did more harm: four requests of up to 22 MiB left a full node of 1 GiB at 1,251 MiB, just under where it purged, with 490 MiB of table for 701 for good. Purging once a minute from two fifths of the band mended that (`eea3268`).
+
+The first run at full size showed the price. Nodes of 12.5 GiB settle at 1.05 times `--memory`, which is in that part of the band. The primary's purge took most of a second and split a sixth of its huge pages,
+and from then on half of the writes at 300,000 a second were slow. The wrong guess was that a steady load settles early in the band; it was tried only on smaller nodes, and with no look at latency.
 
 | option | |
 | --- | --- |
 | a larger fixed allowance | no: every load pays for the worst one |
 | steer by mimalloc's statistics | no: threads merge theirs late, and its count of huge objects went far below zero |
 | pressure in proportion to the excess | tried. Without purging, the resident size never falls, so an overshoot costs cache for ever: a backup of 1 GiB kept 447 MiB of table for 656 |
-| **pressure as the square of the excess, and a purge near the bound** | kept. It gives up little for a small overshoot. It has no paired run against the row above |
+| pressure as the square of the excess, with purges in the band | tried, as above |
+| **nothing below the bound; at it, rising pressure and purges** | kept. Free pages under the bound cost no cache, so nothing needs purging there |
 | no purging on nodes under 3 GiB either, with or without huge pages | no. With the proportional pressure, and before the first of the two settings, such backups of 1 GiB kept 447 and 496 MiB of table for 656. They took 9% and 2% less CPU, and had 45% and 21% more misses |
 
 Three nodes of 1 GiB were paused, killed and rebuilt under 70,000 writes a second. The highest peak was 1,152 MiB, and 1,272 on the build before. The 1.8 GiB that was once seen under faults did not recur on either.
+
+With less waste, huge pages cost a node of 1 GiB about 200 MiB, not 800, so they now start at that size. Beyond memory, two nodes on twelve cores of a busy machine
+took 166,000 writes a second with them and 146,000 without, and peaked at 1,276 and 1,053 MiB (one pair).
 
 ## What eviction costs
 

@@ -1,21 +1,15 @@
-//! Keeps the process's resident memory near `--memory`, by feedback.
+//! Holds the process's resident memory to a bound, 1.1 × `--memory` + 200 MiB, by feedback.
 //!
 //! The store counts the bytes that it asks the allocator for, and leaves a fixed allowance for the
-//! rest: buffers, stacks and fragmentation. That suits ordinary loads, but not large requests, a backlog
-//! of log, or every mix of sizes. So a controller reads the resident size from the kernel, and tells the
-//! store how much of its cache to give up. It acts in the band from `--memory` + 100 MiB to
-//! 1.1 × `--memory` + 200 MiB:
+//! rest: buffers, stacks and fragmentation. Ordinary loads stay within the bound that way, and nothing
+//! here affects them. Large requests, a backlog of log or an unusual mix of sizes may not.
 //!
-//! | how far into the band | the *pressure*, which is the square of that | |
-//! | --- | --- | --- |
-//! | two fifths | a sixth | the allocator also *purges* once a minute: it gives its free pages back |
-//! | three quarters | over a half | it purges every few seconds |
-//! | all the way | 1: the cache is as small as it gets | |
+//! So a controller reads the resident size from the kernel. While that is at the bound, it raises the
+//! *pressure*, which is the share of its cache that the store gives up, and has the allocator *purge*:
+//! give its free pages back. Below the bound, the pressure slowly fades.
 //!
-//! Evicting need not lower the resident size, but it stops the growth, since new objects then fit into
-//! what was freed. So a steady load settles early in the band, where no page is given back only to be
-//! [touched again](crate::allocator). A purge is for what a burst leaves behind, which would otherwise
-//! keep the cache small for ever.
+//! A purge is a last resort. It breaks up huge pages, and what it gives back has to be
+//! [touched again](crate::allocator), which on a large node at full load slows requests for seconds.
 
 use std::io;
 use std::sync::Arc;
@@ -25,26 +19,24 @@ use abreast_cluster::Node;
 
 use crate::{allocator, machine};
 
-/// Even the smallest node needs about this much beside its cache.
-const ALLOWANCE: u64 = 100 << 20;
 const POLL: Duration = Duration::from_millis(100);
-/// The most that the pressure moves in one poll. Eviction keeps up with that, whereas after a jump
+/// How much the pressure rises in one poll. Eviction keeps up with that, whereas after a jump
 /// writers would be held back and nothing could be cached.
-const MAX_STEP: f64 = 0.005;
-/// Above each excess, the time between purges. If a purge was not enough, eviction needs a few
-/// seconds to free more. Lower in the band there is no hurry.
-const PURGE_INTERVALS: [(f64, Duration); 2] =
-    [(0.75, Duration::from_secs(5)), (0.4, Duration::from_secs(60))];
+const RISE: f64 = 0.005;
+/// It falls more slowly, so that a load which needs a smaller cache is seldom purged.
+const FALL: f64 = RISE / 20.0;
+/// If a purge was not enough, eviction needs about this long to free more.
+const PURGE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Starts the controller for a `node` that may use `memory` bytes.
 pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
     let control = move || {
         let (mut pressure, mut last_purge) = (0.0, Instant::now());
         while let Some(resident) = machine::resident_memory() {
-            let excess = excess(resident, memory);
-            pressure += (excess * excess - pressure).clamp(-MAX_STEP, MAX_STEP);
+            let is_at_bound = is_at_bound(resident, memory);
+            pressure = next_pressure(pressure, is_at_bound);
             node.note_memory_pressure(pressure);
-            if is_purge_due(excess, last_purge.elapsed()) {
+            if is_at_bound && last_purge.elapsed() > PURGE_INTERVAL {
                 allocator::purge();
                 last_purge = Instant::now();
             }
@@ -55,27 +47,34 @@ pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
-fn is_purge_due(excess: f64, since_last: Duration) -> bool {
-    PURGE_INTERVALS.iter().any(|&(above, interval)| excess > above && since_last > interval)
+/// The margin is for what a node grows by between two polls.
+fn is_at_bound(resident: u64, memory: u64) -> bool {
+    const MARGIN: u64 = 32 << 20;
+    resident + MARGIN > memory + memory / 10 + (200 << 20)
 }
 
-/// Where `resident` lies in the band, from 0 to 1.
-fn excess(resident: u64, memory: u64) -> f64 {
-    let band = memory / 10 + ALLOWANCE;
-    (resident.saturating_sub(memory + ALLOWANCE) as f64 / band as f64).min(1.0)
+fn next_pressure(pressure: f64, is_at_bound: bool) -> f64 {
+    (pressure + if is_at_bound { RISE } else { -FALL }).clamp(0.0, 1.0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// A few requests of 20 MB left a full node of 1 GiB at 1,251 MiB, with 30% less cache for good.
+    /// The pressure on a node of 1 GiB after each spell, of so many seconds at so many mebibytes.
+    fn pressures<const N: usize>(spells: [(u64, u64); N]) -> [f64; N] {
+        let mut pressure = 0.0;
+        spells.map(|(seconds, resident_mib)| {
+            for _ in 0..seconds * 1000 / POLL.as_millis() as u64 {
+                pressure = next_pressure(pressure, is_at_bound(resident_mib << 20, 1 << 30));
+            }
+            pressure
+        })
+    }
+
+    /// A few requests of 20 MB once left a node at 1,251 MiB, with 30% less cache for good.
     #[test]
-    fn what_a_moderate_burst_leaves_is_purged_in_the_end() {
-        let is_due = |resident_mib: u64, seconds| {
-            is_purge_due(excess(resident_mib << 20, 1 << 30), Duration::from_secs(seconds))
-        };
-        assert!(is_due(1251, 61) && !is_due(1251, 10));
-        assert!(!is_due(1152, 3600), "a steady load is left alone");
+    fn the_cache_shrinks_only_at_the_bound_and_comes_back() {
+        assert_eq!(pressures([(3600, 1251), (30, 1326), (420, 1251)]), [0.0, 1.0, 0.0]);
     }
 }
