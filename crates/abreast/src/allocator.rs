@@ -4,6 +4,8 @@
 //! 200 µs if the host had the memory ready, and 5 to 60 ms if the host had to find it too. A store
 //! that grows by 100 MB a second touches fifty of them a second, mostly with a hot key locked, and
 //! that was its slowest 1% of requests. So a thread of its own touches memory before it is needed.
+//!
+//! Two more settings can be made only at build time, and are in `.cargo/config.toml`.
 
 use std::collections::HashSet;
 use std::ffi::c_long;
@@ -35,8 +37,6 @@ const UNTIL_ASKED: c_long = 100 * 365 * 24 * 3600 * 1000;
 /// `mi_option_page_reclaim_on_free`: whether a thread that frees an object takes over its page.
 const PAGE_RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
-/// `mi_option_arena_reserve`: how much address space the allocator maps at a time, up to 16 GiB.
-const ARENA_KIB: mi_option_t = 23;
 
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
 pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
@@ -49,9 +49,6 @@ pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
         return Ok(());
     }
     set_option(PURGE_DELAY_MS, UNTIL_ASKED);
-    // No block of the reserve fits beside an arena's own records, so clients are the first to touch
-    // that part of each arena. With the default of a gibibyte, that stalled them every half minute.
-    set_option(ARENA_KIB, (2 * memory / 1024) as c_long);
     let blocks = (memory / 32).min(MAX_RESERVE) as usize / BLOCK;
     std::thread::Builder::new().name("reserve".into()).spawn(move || keep_reserve(blocks)).map(drop)
 }
