@@ -142,3 +142,35 @@ The test of forged handshakes had failed because it spoke the last version of th
 
 `crashes_and_freezes` failed once, with two keys that outlived their deadlines. The virtual machine had been paused, and its wall clock stepped 35 s in the middle of the run; both reads came within 70 ms of that step, before
 the nodes could have heard each other's clocks. The checker assumes a steady wall clock. Neither it nor the system was changed.
+
+## A reading of the changes from `7f50f66` to `e71e858`
+
+A reader who wrote none of them compared every changed test, the fuzzer, the checker and the load's judging with what they replaced. The simulator did not change, and the checker only
+parses the new manifest. No seed, timeout or number in the fuzzer's `bounds` changed. [Bugs were also planted](engine-tests.md) in the new code.
+
+Two had been eased, as side effects. The reader restored both in `78c04cd`, and both passed at the first try. Nobody else has checked that commit.
+
+| test | what had happened | now |
+| --- | --- | --- |
+| the fuzzer | its new ordinary reads and echoes counted as work to replay and to save. After a hog, the next restart and checkpoint were allowed about 400 s more CPU and time, and the folder 6 GB more for the rest of the round. Reading 32 MiB back added about 160 s (all by the formulas) | those allowances end with their own steps |
+| the comparisons with Redis at tiny sizes | a member of over two bytes is now in pieces there, which is nearly every member. So whole members, the usual kind, seldom met the tiny layouts | they run both ways |
+
+These changed together with the rule that they test, and cannot be put back:
+
+| test | before | now | |
+| --- | --- | --- | --- |
+| large holders leave room for modest ones | of 64 MiB, 28 large holders fit, 8 MiB was left for modest ones, and all was used | 8 fit, and 2 MiB is left | **weaker,** since three quarters are now a reserve. But a client that does not fit waits its turn, which has new tests, where it was refused |
+| what a moderate burst leaves (new in `eea3268`) | a node of 1 GiB at 1,251 MiB is purged within a minute | it is left alone, and keeps its whole cache | the purge is [no longer wanted](resident-memory.md), and the harm that the test was for is still asserted against. No test says when a purge does come |
+| two requests beyond the node's memory | the second is refused once, and closed | the first is | stricter: the second must also be read to its end and answered. It is a `GET`, so no reply of 200 MB is asked for, as none was before |
+| the CPU limit | `SDIFF` of a large set and many tiny ones is refused | that is now quick, so it subtracts large, disjoint sets | the same assertions, and the cheap case has a bound in `cliffs` |
+| a command over its budget is abandoned | `ZINTERCARD` | `ZINTER` | the same assertion, and `ZINTERCARD` must now succeed within 512 KiB |
+| damage that a compaction meets | 10 runs | 20, which a tier now needs | as strict |
+| the symbols' format and round trip | | the new format's bytes; the same 20,000 draws | as strict |
+| the model of admission | the gate was open or closed for a tick | it admits what the quota allows | no assertion or scenario changed |
+| the audit of a key's objects | | it passes over the pieces of a member whose value is there | pieces without a value are still strays. A surplus piece beside a value would show only in replies |
+
+A busy hog's test (`ba4371d`) became stricter: the client that waits is now itself the largest holder, and must not be the one evicted. So did the fuzzer, whose bystanders also need 2 MiB and whose ordinary requests must be answered.
+But its short run is limited by time, so the rounds with a hog leave it fewer hostile rounds. The other changes only follow new signatures.
+
+The load judges as before unless it is given `--retry`. With that, only a write that certainly did not run is sent again, for up to 10 s, and it is still timed from when it was due; an uncertain write is still a miss.
+Two things bear on comparing its figures. Its report does not say whether `--retry` was given. And it now finds a new primary by `INFO`, not by `SENTINEL`, so a failover's pause can be shorter for that reason alone.
