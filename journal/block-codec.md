@@ -1,6 +1,7 @@
 # Which codec for blocks
 
-**Decision, in force: blocks are compressed with a trained table of 4,096 symbols and 12-bit codes, which is our own code. Anything over 2 KiB goes to Zstandard, with no dictionary.**
+**Decision, in force: blocks are compressed with a trained table of symbols, which is our own code. Anything over 2 KiB goes to Zstandard, with no dictionary.**
+The table had 4,096 symbols and 12-bit codes, as below; [both have changed since](fewer-bytes.md).
 A block decodes ten times as fast as before and encodes twice as fast. Prose and the main job's data take a little less disk, and small JSON documents take 20 to 65% more.
 Since then, [the codes have become shorter, and long values are coded by themselves](fewer-bytes.md).
 
@@ -38,3 +39,4 @@ A symbol has at most eight bytes, and must occur four times in the sample. So th
 
 - *The generator's 20,000 words flatter a table of symbols.* They do not: English and Russian gain nearly as much. What a table cannot do is long repeats, since a code covers eight bytes at most. That is why JSON with fixed names loses.
 - *A saved table can be rebuilt by the code that trains one.* That code left out a symbol whose slot in the encoder's hash table was taken, so a change of hash function shifted every later code, and old blocks decoded to nonsense behind good checksums. A symbol's code is now its place in the list, and a test pins that.
+- *Training is rare, since it waits until the store has been written over a few times.* A new store has no size until its first checkpoint ends, so it trained without a pause throughout: 1.4 cores on each node for ten seconds. Training now backs off.

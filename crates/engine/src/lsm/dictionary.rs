@@ -18,6 +18,9 @@ const HOLD_OUT_EVERY: usize = 5;
 /// A new dictionary must make blocks this many percent smaller. Each one in use takes a share of the
 /// processor's cache.
 const LEAST_GAIN_PERCENT: usize = 3;
+/// With one piece in this many sampled, training costs a small part of what encoding does.
+const CHEAP_STRIDE: u64 = 256;
+const MOST_STRIDE: u64 = 16 << 10;
 
 /// The parts of a block, each of which has a table of its own.
 #[derive(Clone, Copy)]
@@ -77,7 +80,18 @@ impl Trainer {
     /// Drops the sample. The next is full when the store's `disk_bytes` have been written a few times
     /// over. So a new store has a dictionary soon, and any store follows a change in its data.
     pub(super) fn restart(&self, disk_bytes: u64) {
-        self.stride.store((4 * disk_bytes / self.sample_bytes as u64).clamp(2, 16 << 10), Relaxed);
+        self.restart_with_at_least(2, disk_bytes);
+    }
+
+    /// The same after a training, with exponential backoff. A store that is small beside its
+    /// checkpoints, as any is during its first, would otherwise train without a pause.
+    pub(super) fn back_off(&self, disk_bytes: u64) {
+        self.restart_with_at_least((4 * self.stride.load(Relaxed)).min(CHEAP_STRIDE), disk_bytes);
+    }
+
+    fn restart_with_at_least(&self, least_stride: u64, disk_bytes: u64) {
+        let stride = 4 * disk_bytes / self.sample_bytes as u64;
+        self.stride.store(stride.clamp(least_stride, MOST_STRIDE), Relaxed);
         *self.sample.lock() = Sample::default();
     }
 
