@@ -171,8 +171,8 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
 | data ten times `--memory`, at a third of the rate | **missed** | [5%, or 15% from the page cache](../docs/large-data.md) |
 | resident memory within 1.25 times `--memory` | **missed** on small nodes | 1.04 to 1.10 at 19 GiB, and up to 1.23 at 6; [1.3 at 1 GiB and below, and once 1.9](../docs/large-data.md) |
 | 2 billion objects, and restarts under 30 s | reached | [tiny objects, one backup; 1 to 2.3 s](../docs/large-data.md) |
-| separate machines: ten times Valkey's fresh rate | [7 to 15 times](../docs/separate-machines.md) | 180,000 for ten minutes, on a slow network; lag passed 500 ms |
-| 15 backups, one of them far away, lose under 10% | [nearly](../docs/separate-machines.md) | 5%, and 12% with one 80 ms away |
+| separate machines: ten times Valkey's fresh rate | [7 to 15 times](#01-on-separate-machines) | 180,000 for ten minutes, on a slow network; lag passed 500 ms |
+| 15 backups, one of them far away, lose under 10% | [nearly](#more-backups) | 5%, and 12% with one 80 ms away |
 | writes resume within 1 s of a kill, and are fresh within 5 s | reached | 0.6 s, and within 3 s |
 
 ## What Lumen should buy
@@ -185,3 +185,138 @@ One run each, of 12 s at `--rate 200000` unless said. They are from `eb956a7`, a
 - **Local NVMe** with power-loss protection, whose syncs stay quick under 200 MB/s of sustained writes. A node keeps about 140 bytes a write. If 400,000 of this workload were
   kept up all day, that would be nearly 5 TB a day, so size the disks by the real average, and [allow for merges and rebuilds](../docs/large-data.md#what-to-allow-for).
 - **10 Gbit/s.** On separate machines the primary sent 540 bytes a write, which is 1.7 Gbit/s.
+
+## 0.1 on separate machines
+
+Four 8-core machines, a node and a disk each, were **fresh for ten minutes at 180,000 writes a second** with the load generator on the primary's machine,
+and **at 150,000 with it on a fifth**. Each is one run, and an earlier one at 150,000 was not fresh. Valkey at the same durability was fresh at 12,000 and not at 25,000,
+so Abreast took between 7 and 15 times as much. At 200,000 the data outgrew memory and then filled the disks within the ten minutes, so the cores' limit was not reached.
+
+### The setup
+
+January 2027. Twenty virtual machines on shared hosts, each with 8 AMD EPYC cores, 32 GiB and 24 GiB of free disk. They lost under a tenth of a core to their hosts, on average. The network was
+a slow virtual one, in software on the same cores, with round trips of about 1 ms and BBR. **It stalled or lost packets in bursts,** which decides most of the tails below.
+Four clusters ran at once, on machines of their own. Data began empty. No run had a wrong answer. Times are in ms.
+
+```sh
+abreast node --name n0 --dir DATA --listen 0.0.0.0:7000 --advertise HOST:7000 --peer-listen 0.0.0.0:7100 \
+  --coordinator etcd://ETCD:2379/w --memory MEMORY --insecure
+abreast bench load HOST:7000 --backups 3 --rate RATE --seconds 600 --warmup 5 --threads 2   # up to 4
+```
+
+Abreast was built with thin LTO and 16 codegen units, where a release has one. Valkey 9.1.2 had the options in `scripts/bench-valkey.sh`, three replicas and `--connections 32`.
+On every machine a probe synced 4 KiB fifty times a second, and noted stolen time and TCP's retransmissions.
+
+### Ten minutes on four machines
+
+Every run of ten minutes is here: `viral`, two reads a write, three backups. Rounds 1 and 2 are commit `63e83dd`, with `--memory` 22 and 24 GiB. Round 3 is `9aa1605`, with 26 GiB.
+A generator on the primary's machine takes some of its cores, but its writes cross the network only to the backups, of which any one will do.
+
+| writes/s; fresh in bold | round | generator | acks p50 / p99 / p99.9 / max | lag p99 / p99.9 / max | reads p99 / max | missed | seconds with acks' p99 over 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 75,000 | 1 | apart | 3.1 / 539 / 2,388 / 6,640 | 186 / 1,413 / 4,127 | 126 / 4,305 | 0 | 87 |
+| **100,000** | 2 | apart | 3.3 / 6.0 / 636 / 3,076 | 6.8 / 501 / 1,871 | 3.8 / 2,767 | 0 | 10 |
+| **100,000** | 2 | on the primary | 2.4 / 3.8 / 7.6 / 24 | 21 / 848 / 2,595 | 4.2 / 2,269 | 0 | 0 |
+| **140,000** | 2 | on the primary | 2.7 / 4.6 / 10 / 72 | 28 / 1,400 / 2,595 | 4.8 / 2,642 | 0 | 4 |
+| 150,000 | 1 | apart | 4.1 / 51 / 394 / 1,709 | 18 / 404 / 1,183 | 12 / 1,161 | 0 | 132 |
+| **150,000** | 3 | apart | 4.2 / 11 / 98 / 527 | 10 / 75 / 532 | 6.8 / 613 | 0 | 44 |
+| **180,000** | 3 | on the primary | 3.2 / 6.7 / 19 / 87 | 41 / 600 / 1,815 | 6.9 / 1,717 | 0 | 10 |
+| 200,000 | 1 | apart | 5.9 / 4,325 / missed / 6,271 | 1,077 / 10,412 / 11,878 | 39 / 3,809 | 399,215 | 305 |
+| 250,000 | 1 | apart | 7.9 / missed / missed / 10,019 | 851 / missed / 11,141 | missed / 3,140 | 37.6 million | 418 |
+| Valkey **12,000** | 2 | on the primary | 3.1 / 4.6 / 6.0 / 457 | 2.7 / 48 / 298 | 3.6 / 290 | 0 | 5 |
+| Valkey 25,000 | 3 | on the primary | 4.9 / 40 / 318 / 468 | 248 / 946 / 1,305 | 12 / 1,579 | 0 | 33 |
+| Valkey 45,000 | 3 | on the primary | 11 / 5,681 / missed / 8,421 | 956 / 1,330 / 1,821 | 289 / 3,144 | 185,654 | 420 |
+
+The run at 180,000 wrote 659,000 objects a second over 320 connections. Each node ended with 24.4 GiB resident at most, wrote 64 MB/s to its disk, and took up to 17.6 GiB of it.
+The primary's machine used 3.7 cores, the generator's and the network's included, and each backup's 2. `verify` then found all four identical, in 42 s. The other runs were not verified.
+**The aim of no lag above 500 ms was missed in every run of Abreast.** Lag is measured by reads, over the same network.
+
+**Why runs missed.**
+
+- **The network.** Of the 97 seconds at 75,000 and 150,000 in round 1 whose p99 was over 100, 96 came with a burst of retransmissions at the primary or the generator, as only 28% of all seconds did.
+  At 75,000 no sync took over 7 ms, and the median second's p99 was 4.8. Round 1 carried the most traffic in all, and the clusters may have shared links; that is not shown.
+  Valkey's miss at 25,000 may be partly the network's too: 6 of its 8 such seconds had a burst.
+- **Memory.** At 200,000, resident memory neared `--memory` in the eighth minute. The primary went from 4.4 busy cores to 6.7, the longest sync from 7 ms to 43, and the median second's p99 from 18 ms to 316.
+  At 250,000 the same came in the seventh. No profile was taken, so eviction and reads from disk are the inferred cause. No fresh run went far past that point.
+- **The disks.** They were nearly full after 556 s at 200,000, and 464 s at 250,000. Primaries then handed over, one after another, and requests were refused.
+
+Short runs were no steadier. Of four of 15 s at 150,000, one was fresh (acks' p99 13, 44, 85 and 181). Valkey's three of 20 s, at 6,000, 12,000 and 24,000, were not (61, 258 and 130).
+All of those had the generator apart, and other clusters running.
+
+### Ceilings
+
+`--ceiling`, the whole workload, 8 to 10 s each, in writes a second with twice as many reads:
+
+| | generators | runs |
+| --- | --- | --- |
+| Valkey, `--in-flight 4096` | 1 | 76,000; 72,000; 80,000 |
+| Abreast `63e83dd` | 1 | 311,000; 354,000; 406,000 |
+| Abreast `9aa1605`, `--in-flight 8192 --connections 16` | 3, and so three viral albums with a third of the heat each | 606,000; 603,000 |
+
+That is 4.6 times Valkey with one generator, and 7.9 with three, which Valkey was not given.
+
+### More backups
+
+The primary sends the log to three backups, and [they pass it on](shipping.md). Commit `63e83dd`, four generators, one run of 7 or 8 s each.
+
+`--ceiling --reads-per-write 0 --in-flight 8192 --connections 16 --threads 2`:
+
+| backups | writes a second | lag, p99 | with one backup 80 ms away |
+| --- | --- | --- | --- |
+| 3 | 827,000 | 26 | 813,000 (−2%) |
+| 7 | 843,000 (+2%) | 247 | 761,000 (−8%) |
+| 15 | 783,000 (−5%) | 286 | 725,000 (−12%) |
+
+The primary used 6.3 cores and sent about 300 MB/s, replies included, whatever the number. The aim of losing under 10% is missed with fifteen and one far away.
+
+**The distant backup did not keep up** at those rates, and fell 2 s behind within the run. In runs of 8 s on `9aa1605`, with three backups and writes only, lag was 45 ms at the median and 143 at p99 at 150,000 a second,
+but 699 and 910 at 300,000. The likely limit was the socket's send buffer of 4 MiB. Nodes now [ask for a larger one](../docs/operations.md#a-distant-backup), which [cured the same lag on one machine](shipping.md#a-distant-backup); these runs were not repeated.
+
+**Reads grow with the backups, up to a point.** Each node had `--threads 1`, so that four generators could saturate it.
+`--preload 100000 --ceiling --reads-per-write 200 --backup-share 1 --connections 6 --threads 6`, with 2,048 in flight for each backup:
+
+| backups | reads a second | for each backup | a backup sent |
+| --- | --- | --- | --- |
+| 3 | 1,920,000 | 640,000 | 272 MB/s |
+| 7 | 3,630,000 | 518,000 | 250 |
+| 15 | 4,200,000 | 280,000 | 124 |
+
+With fifteen the backups were not the limit. Each generator was receiving about 460 MB/s (inferred from what the backups sent), which may be all that this network gives one machine. More generators were not tried.
+
+### From an earlier build
+
+These were taken before the memory layer, the engine's layout and the commit path were reworked, on noisier machines of the same size, and not again. That build's other figures are in `docs/separate-machines.md` at `d0d5181`.
+
+With every node held to 1 Gbit/s, the write-only ceiling was 337,000 with three backups, 323,000 with seven and 252,000 with fifteen, when each of the three passes on four copies.
+
+**Faults,** all at `--rate` 96,000. The generators do not retry.
+
+| fault | result |
+| --- | --- |
+| `kill -9` of the primary, 3 backups, twice | No acks for 715 and 745 ms. Nothing was missed after 2 s. Acks at p99, second by second: 23 to 38 ms after, against 11 to 22 before, so not strictly fresh; and 37 to 83, against 32 to 73. |
+| the same, 15 backups | 975 ms. Lag was under 100 ms again 2 s later. |
+| a backup killed and started on an empty folder | It copied a checkpoint of 1.5 million writes, and was up to date 10 s later. Meanwhile no write was missed, acks took 11 to 19 ms at p99, against 8 to 27 in the other seconds, and the other backups lagged 41 ms at most. |
+| 5 of 15 backups stopped for 3 s, being all those that the primary was feeding itself | The longest gap between acks was 34 ms. Nine of the other ten lagged 190 ms at most; the tenth was slow before and after too. `verify` then found all 16 nodes identical. |
+
+**The operations guide.** [operations.md](../docs/operations.md) was followed on four of the machines, with its own files for etcd and
+the nodes: `init`, `status`, `verify`, the health checks, a restart of the primary, `switchover`,
+`backup`, `check-backup`, `restore` and `member remove`. The machines did not run systemd, so the
+nodes were started by hand, as the user `abreast`, and `abreast.service` only passed `systemd-analyze verify`.
+
+## On separate machines, on the way to 0.2
+
+The machines and the workload are those of [docs/separate-machines.md](../docs/separate-machines.md), but only one cluster ran at a time, on quieter hosts. One run each. Each generator's p99 is given.
+
+| writes/s | commit | `--memory` | generators | acks' p99 | |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 | `7f50f66` | 20 GiB | three, of 4 cores | 17; 33; 130 | Not fresh. The third generator's network stalled for seconds, which the others did not see, and 157,000 of its reads went unanswered. |
+| 240,000 | `7f50f66` | default | the same | 20 to 690, by the second | Stopped after 100 s. The primary's machine was nearly out of cores, of which the network took two. |
+| 200,000 | `758a09b` | 20 GiB | two, of 8 cores | 6,488; 6,959 | Around the limit from the fourth minute, and overloaded from the ninth, when misses had passed 50,000 a second. |
+| 140,000 | `758a09b` | default | the same | seconds | 0.1% of writes were slow in the first 385 s. Then the host took up to 2.2 of the primary's cores, and it never caught up. |
+
+Runs of 17 s on `758a09b`, in memory: one generator at 180,000 had a p99 of 536, and another, with `--tick-us 1000`, of 13. Two generators were fresh at 180,000 with either tick, and at 220,000 with the longer.
+
+The primary of `7f50f66` was killed twice at 150,000 with `--retry`. The new primary served after 0.56 and 0.57 s. The generator then took another half second to notice it, which `f291d34` mended.
+In memory, acks' p99 was back to the 14 to 20 ms of before within 3 s. Beyond memory the backlog was gone as soon, but p99 stayed at 24 to 120 ms, against 11 to 29 before: the new primary's machine had six of its eight cores busy.
+
+With 40 million writes on nodes of 1 GiB and a quarter of the files cached, one search each gave 20,625 for `f291d34`, built without LTO, and 16,875 for `6598b57`.

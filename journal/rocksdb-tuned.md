@@ -1,6 +1,6 @@
 # RocksDB at its best
 
-RocksDB has since left the build, [provisionally](lsm-engine.md). `3f1b4a5` is the last commit that has these settings.
+RocksDB has since [lost a race and left the build](lsm-engine.md). `3f1b4a5` is the last commit that has these settings.
 
 **Decision: LZ4 in blocks of 2 KiB; compaction of 8 to 15 similar runs, and never of everything for growth's sake; garbage collection by sampling;
 and `MultiGet` in jobs of eight lookups.** No mmap, no Zstandard, no dictionary.
