@@ -10,7 +10,7 @@ Forty such strings, or forty members of 20 MB, now peak at 601 and 673 MiB on a 
 
 ## The race
 
-**The opponent** was `3f1b4a5`'s RocksDB code, ported in a throwaway to the `Engine` trait of `e71e858`. One program held both engines. That is fairer than `3f1b4a5` itself, whose server has none of the later work:
+**The opponent** was `3f1b4a5`'s RocksDB code, ported in a throwaway to the `Engine` trait of `e71e858`. One program held both engines, so both had that commit's [fault in the allocator](arenas.md). That is fairer than `3f1b4a5` itself, whose server has none of the later work:
 RocksDB got the same [second-miss rule](second-miss.md), log and backpressure as ours. It also got three things that it had lacked:
 
 - `MultiGet` for a pipeline's misses, where ours prefetches;

@@ -41,6 +41,19 @@ host took up to one and a half cores. So the threads' waits for a core, from `sc
 The idle class is the one to try again. It was left out because a thread without privileges cannot leave it, so late work needs threads of its own, and because a
 starved thread can hold a shard's, the engine's or the file system's lock. Here its threads spent 8 to 12 cores' worth of time waiting.
 
+## Why the machine is never more than 85% busy
+
+Every overloaded run stops at 26 to 27 of 32 cores. There is no quota, and plain busy loops use all 32. `schedstat` shows threads waiting for a core while others are idle:
+
+| cores busy | 18 | 21 | 24 | 27 |
+| --- | --- | --- | --- | --- |
+| a client thread of the primary runs, % of the time | 33 | 37 | 47 | 55 |
+| and waits for a core, % | 1 | 5 | 20 | 37 |
+
+Runs stop being fresh at about 24. We infer that this is the kernel's `SIS_UTIL`: the busier the cores, the fewer of them it searches for an idle one when a thread wakes, and from 85% on it searches none.
+That was not confirmed. In one overloaded run, the idle class for background work cut the waits to 23%, and pinning the client threads or `SCHED_BATCH` did little; four or five cores stayed idle under each.
+If the inference is right, the cure is fewer threads that sleep less often, as by keeping a backup's light load on a few of its client threads.
+
 ## Wrong guesses
 
 - *The prototype's gain would survive an unconfined generator.* When the other cores fill up, the kernel presumably moves it to the reserved ones, which look idle.

@@ -15,9 +15,7 @@ mostly with a shard locked. Checkpoints only made it touch more at once, we infe
 | touch the allocator's next two blocks of 128 MiB | built (`2886020`), and 300,000 for 30 s became fresh. But threads take chunks from the middle, so some stayed untouched and the reserve grew |
 | **touch its next eight chunks of 32 MiB** | [kept](../crates/abreast/src/allocator.rs). It costs 1 µs a write or more on each node, until memory is full. [Four threads at once were too many](many-connections.md#2-the-reserves-bursts-fixed) |
 
-Later ten-minute runs still had a stall of 200 ms about every 28 s while memory grew, which we had put down to the host. Recording every page fault showed client threads taking ten to fourteen in a row
-at the start of each gibibyte. The allocator maps an arena of that size at a time and keeps its own records in the first chunk, so no block of the reserve fitted there.
-Arenas are now as large as they can be. In 100 s at 200,000 a second, client threads' faults after the start fell from 66 to 17, and come singly (one run each).
+The reserve misses [the start of each of the allocator's arenas](arenas.md).
 
 ## 2. Bursts of background work (eased)
 
