@@ -45,8 +45,9 @@ Three nodes of 1 GiB were paused, killed and rebuilt under 70,000 writes a secon
 With less waste, huge pages cost a node of 1 GiB about 200 MiB, not 800, so they now start at that size. Beyond memory, two nodes on twelve cores of a busy machine
 took 166,000 writes a second with them and 146,000 without, and peaked at 1,276 and 1,053 MiB (one pair).
 
-Nodes of 12.5 GiB still grew to the bound by the eighth minute, so the store now leaves a quarter of `--memory` for buffers and fragmentation at every size, where they had 18%.
-Both findings on such nodes were made with [a fault in the allocator's arenas](arenas.md), which may have added to the fragmentation. Whether the larger allowance is still needed has no paired run.
+Nodes of 12.5 GiB still grew to the bound by the eighth minute, so `1ccc062` left a quarter of `--memory` for buffers and fragmentation, where they had 18%. But both findings on such nodes
+were made with [a fault in the allocator's arenas](arenas.md). Without that fault, and with the quarter, they stayed under `--memory` for the six minutes that were run. So the quarter was undone, since it costs a tenth of the cache.
+That they now stay under the bound for ten minutes has not been seen.
 
 ## What eviction costs
 
