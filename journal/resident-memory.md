@@ -47,7 +47,7 @@ took 166,000 writes a second with them and 146,000 without, and peaked at 1,276 
 
 Nodes of 12.5 GiB still grew to the bound by the eighth minute, so `1ccc062` left a quarter of `--memory` for buffers and fragmentation, where they had 18%. But both findings on such nodes
 were made with [a fault in the allocator's arenas](arenas.md). Without that fault, and with the quarter, they stayed under `--memory` for the six minutes that were run. So the quarter was undone, since it costs a tenth of the cache.
-That they now stay under the bound for ten minutes has not been seen.
+With that much cache they then peaked at 13,370 MiB in 385 s, where the bound is 14,280. That they stay under it for ten minutes has not been seen.
 
 ## What eviction costs
 
