@@ -148,7 +148,8 @@ the nodes could have heard each other's clocks. The checker assumes a steady wal
 A reader who wrote none of them compared every changed test, the fuzzer, the checker and the load's judging with what they replaced. The simulator did not change, and the checker only
 parses the new manifest. No seed, timeout or number in the fuzzer's `bounds` changed. [Bugs were also planted](engine-tests.md) in the new code.
 
-Two had been eased, as side effects. The reader restored both in `78c04cd`, and both passed at the first try. Nobody else has checked that commit.
+Two had been eased, as side effects. The reader restored both in `78c04cd`, and both passed at the first try. A second reader, who did not write that commit, found that it only lowers the fuzzer's allowances and adds cases to the comparisons.
+`81b530a` came later, and has had no second reader. It changes the forged handshakes' version from 5 to 6, and no assertion.
 
 | test | what had happened | now |
 | --- | --- | --- |
