@@ -1,6 +1,6 @@
 # Everything is built in the release profile, so that the tests run the code as it is shipped.
 
-.PHONY: up test lint build tools test-tools
+.PHONY: up test promises lint build tools test-tools
 
 up: build
 	target/release/abreast up
@@ -10,6 +10,14 @@ build: tools
 
 test: test-tools
 	cargo test --release --locked --workspace
+	python3 tests/promises/promise_check.py --self-test
+	tests/bugs/run target/release/abreast
+
+# Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
+SEED ?= 1
+promises: build test-tools
+	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
+	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
 
 lint: tools
 	cargo fmt --all --check
@@ -23,5 +31,5 @@ tools:
 # The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
 # Debian starts a service for each of the first two. The tests start their own, and need neither.
 test-tools: tools
-	@scripts/install-packages.sh etcd-server redis-server chromium
+	@scripts/install-packages.sh etcd-server redis-server chromium iproute2 openssl
 	@scripts/install-test-clients.sh
