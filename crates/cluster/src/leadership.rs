@@ -19,6 +19,8 @@ const MAX_PACE: Duration = Duration::from_millis(4);
 const FULL_PACE_RATE: f64 = 500_000.0;
 /// The longest between checkpoints while a disk is nearly full. Deletions free no room before one.
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
+/// The least between checkpoints that are taken early, to free memory.
+const EARLY_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -171,13 +173,17 @@ impl Leadership {
     }
 
     /// A congested store has checkpoints enough. Time records go on while writes are refused, and
-    /// marking more for them could keep it congested for ever.
+    /// marking more for them could keep it congested for ever. But one that is short of memory, and
+    /// has none under way, gets one early: it may be taking no writes, and so never earn one by size.
     fn is_checkpoint_due(&self, service: &Service, now: Time) -> bool {
         let age = now.saturating_sub(self.unchecked_since);
         let is_old = age >= self.tuning.checkpoint_interval
             || age >= FULL_CHECKPOINT_INTERVAL && service.is_full();
+        let is_wanted = age >= EARLY_CHECKPOINT_INTERVAL
+            && service.store.wants_checkpoint()
+            && self.uncommitted.iter().all(|batch| batch.point == Point::Plain);
         self.unchecked_bytes >= service.store.checkpoint_bytes()
-            || self.unchecked_bytes > 0 && is_old && !service.store.is_congested()
+            || self.unchecked_bytes > 0 && (is_wanted || is_old && !service.store.is_congested())
     }
 
     /// A slice that takes long, as one huge collection does, delays the next and is not overtaken.

@@ -165,7 +165,9 @@ async fn wait_without_socket(session: &mut Session, pause: Pause) {
     match pause {
         Pause::Disk(lookups) => {
             let service = session.service.as_ref().expect("the request has just run on it");
-            misses::read(&service.store, lookups, server.budget).await;
+            if !misses::read(&service.store, lookups, server.budget).await {
+                session.park_no_more();
+            }
         }
         Pause::Errand(errand) => admin::reply(errand.await, &mut session.reply()),
         Pause::Election => server.primary_watch.settled().await,

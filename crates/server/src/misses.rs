@@ -22,13 +22,11 @@ pub(crate) const MAX_PARKS: u8 = 8;
 
 /// Reads as many of `misses` into the cache as `budget` can spare the memory for. They are cached on
 /// the caller's thread, so that the engine's threads never wait for a shard's lock.
-/// If the store has closed, it does nothing.
-pub(crate) async fn read(store: &Store, misses: Misses, budget: &'static Budget) {
+/// If the store has closed, it does nothing. It is false if the cache had no room for them.
+pub(crate) async fn read(store: &Store, misses: Misses, budget: &'static Budget) -> bool {
     let (sender, answers) = oneshot::channel();
     store.submit(misses, allowance_for_misses(budget), |answers| _ = sender.send(answers));
-    if let Ok(answers) = answers.await {
-        store.fill(answers);
-    }
+    answers.await.ok().is_none_or(|answers| store.fill(answers))
 }
 
 /// Gathers what commands will miss, by running each alone, with no locks and no effects. It is only

@@ -210,6 +210,11 @@ impl Session {
         }))
     }
 
+    /// Has the current request take a thread if it misses again.
+    pub(crate) fn park_no_more(&mut self) {
+        self.parks = MAX_PARKS;
+    }
+
     /// Adds to the current request's `misses` those of its block, and of the rest of its group.
     fn gather_misses(&self, input: &Input, misses: Misses) -> Misses {
         let service = self.service.as_ref().expect("the request has just run on it");

@@ -18,6 +18,16 @@ use crate::mvcc::tree;
 /// With fewer slots, a tiny node would forget nearly every miss before the next.
 const MIN_BYTES: usize = 4 << 10;
 
+/// How much an answer is wanted in the table, which says how far beyond its room it may take that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// It may be read again.
+    Slight,
+    /// A request is about to read it, or it is an empty range, which takes next to no room and may
+    /// have cost the engine many tombstones.
+    Pressing,
+}
+
 /// A direct-mapped table with one byte of each missed object's hash. It takes no lock, since a race
 /// or a collision only admits an object one miss sooner or later.
 pub(crate) struct Doorkeeper(Box<[AtomicU8]>);

@@ -5,7 +5,7 @@ use abreast_engine::{Found, Lookup, Target};
 use abreast_log::Position;
 
 use crate::Shared;
-use crate::cache::reader::{Answer, Pace, QUICK_BYTES, Reader, memory_for};
+use crate::cache::reader::{Answer, Filled, Pace, QUICK_BYTES, Reader, memory_for};
 use crate::mvcc::chunks::Kind;
 
 /// The most lookups in a batch. That is deep enough for a disk, and their answers are held together.
@@ -82,19 +82,25 @@ pub struct Answers {
 }
 
 impl Answers {
-    pub(crate) fn fill(self, store: &Shared) {
+    pub(crate) fn fill(self, store: &Shared) -> bool {
         let found = match self.found {
             Ok(found) => found,
-            Err(error) => return store.report(error.into()),
+            Err(error) => {
+                store.report(error.into());
+                return true;
+            }
         };
         store.fills.add(found.len() as u64);
         // Made after the read, so the engine that answered was not newer than this reader.
         let mut reader = Reader::new(store, None, Pace::Quick);
+        let mut had_room = true;
         for ((lookup, checkpointed), found) in
             self.lookups.into_iter().zip(self.checkpointed).zip(found)
         {
             // An answer that was left out, or cannot be cached now, is only missed again.
-            _ = reader.fill(&Answer { lookup, checkpointed, found }, Kind::Saved);
+            let filled = reader.fill(&Answer { lookup, checkpointed, found }, Kind::Saved);
+            had_room &= filled != Ok(Filled::NoRoom);
         }
+        had_room
     }
 }

@@ -32,8 +32,8 @@ pub(crate) struct Headers {
 pub(crate) trait Judge {
     /// Is told of a key that it may soon be asked about.
     fn prefetch(&self, key: Key<'_>);
-    /// Is asked about a key that has been read while on probation.
-    fn promotes(&mut self, key: Key<'_>) -> bool;
+    /// Is asked about a key that has been read, and either `is_kept` or is on probation.
+    fn keeps(&mut self, key: Key<'_>, is_kept: bool) -> bool;
     /// Is shown each version that goes while it is still the one that the engine has.
     fn note_eviction(&mut self, key: Key<'_>, version: Version<'_>);
 }
@@ -186,7 +186,7 @@ impl Headers {
 
     /// Empties a chunk, unless it has a version after `checkpointed`, and returns it to be freed.
     /// What is still wanted moves to another. With a `judge`, a key is wanted only if it
-    /// has been read since it was last judged, and is kept already or the judge promotes it.
+    /// has been read since it was last judged, and the judge keeps it.
     pub(crate) fn clean(
         &mut self,
         secret: &HashSecret,
@@ -213,7 +213,7 @@ impl Headers {
             } else {
                 let place = self.index.place_of(key.tag(), at.0);
                 let was_read = self.index.take_used(place);
-                if was_read && (chunk.is_kept() || judge.promotes(key)) {
+                if was_read && judge.keeps(key, chunk.is_kept()) {
                     return true;
                 }
                 self.index.remove(place);

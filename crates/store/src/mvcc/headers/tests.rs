@@ -29,7 +29,7 @@ struct OnDisk {
 impl Judge for OnDisk {
     fn prefetch(&self, _: Key<'_>) {}
 
-    fn promotes(&mut self, _: Key<'_>) -> bool {
+    fn keeps(&mut self, _: Key<'_>, _: bool) -> bool {
         true
     }
 
