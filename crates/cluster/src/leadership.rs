@@ -256,7 +256,41 @@ impl Leadership {
 
 #[cfg(test)]
 mod tests {
+    use abreast_log::Write;
+    use abreast_store::{Options, Store};
+
     use super::*;
+    use crate::service::Services;
+
+    #[test]
+    fn a_store_that_is_short_of_memory_gets_one_checkpoint_early() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(0), |_| {}).unwrap();
+        let (end, tuning) = (Mark::default(), Tuning::default());
+        let cluster_clock = Arc::new(ClusterClock::new(end));
+        let mut leadership = Leadership::begin(end, Epoch(1), 0, tuning, cluster_clock.clone());
+        let (sequencer, mut now) = (leadership.sequencer.clone(), clock::now());
+        let service = Services::default().lead(&store, &cluster_clock, &sequencer, now, u64::MAX);
+        leadership.service = Some(service);
+        let mut write = |leadership: &mut Leadership| {
+            sequencer.append(Draft::tick(0)).unwrap();
+            now += EARLY_CHECKPOINT_INTERVAL;
+            *leadership.take_records(now)[0].header()
+        };
+        let first = write(&mut leadership);
+        leadership.publish(first.end.position);
+        let headers = [(); 3].map(|()| write(&mut leadership));
+        assert!(headers.iter().all(|header| header.point == Point::Plain));
+
+        // A record may take far more memory than log.
+        let large = Write::Object { key: b"key", field: b"", value: Some(&vec![0; 40 << 20]) };
+        store.install(&headers[0], &[store.change(headers[0].end.position, large)]);
+        while !store.wants_checkpoint() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let points = [(); 3].map(|()| write(&mut leadership).point);
+        assert_eq!(points, [Point::Checkpoint, Point::Plain, Point::Plain]);
+    }
 
     #[test]
     fn a_batch_that_is_being_packed_reaches_the_log_once_and_in_its_own_epoch() {
