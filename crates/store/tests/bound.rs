@@ -153,8 +153,8 @@ fn what_is_read_for_a_parked_request_is_cached_only_if_there_is_room() {
 fn eviction_does_not_bring_back_cleared_members() {
     let fields = numbers();
     let store = cold(fields.iter().map(|field| put(KEY, field, b"")).chain([put(b"a", b"a", b"")]));
-    // The second clear drops the generations before the first, which nobody can read.
-    (0..2).for_each(|_| apply(&store, Point::Plain, [Write::ClearMembers { key: KEY }]));
+    // Each clear drops the generations that nobody can read, and so in the end the first.
+    (0..4).for_each(|_| apply(&store, Point::Plain, [Write::ClearMembers { key: KEY }]));
     pin(&store, 15);
     // Each of these evictions takes a lap.
     for _ in 0..3 {
