@@ -154,7 +154,10 @@ fn eviction_does_not_bring_back_cleared_members() {
     let fields = numbers();
     let store = cold(fields.iter().map(|field| put(KEY, field, b"")).chain([put(b"a", b"a", b"")]));
     // Each clear drops the generations that nobody can read, and so in the end the first.
-    (0..4).for_each(|_| apply(&store, Point::Plain, [Write::ClearMembers { key: KEY }]));
+    let clear = |_| apply(&store, Point::Plain, [Write::ClearMembers { key: KEY }]);
+    (0..4).for_each(clear);
+    let mut cleared = store.snapshot(Pace::Patient);
+    (0..4).for_each(clear);
     pin(&store, 15);
     // Each of these evictions takes a lap.
     for _ in 0..3 {
@@ -162,6 +165,7 @@ fn eviction_does_not_bring_back_cleared_members() {
         assert!(get(&store, b"a", b"a"));
         eventually(&store, || store.stats().evictions > before);
     }
+    assert!(!cleared.get(KEY, &fields[0], &mut Vec::new()).unwrap());
     assert_eq!(count(&store, (Unbounded, Unbounded)), 0);
 }
 
