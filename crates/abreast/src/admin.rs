@@ -150,7 +150,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("Run `abreast verify` once every member is back.");
         }
         Command::AcceptLoss { node, yes } => {
-            print_report(&node.report()?);
+            let report = node.report()?;
+            print_report(&report);
             println!(
                 "\nWrites that only the unreachable nodes hold will be lost, even if they were \
                  acknowledged.\nThose nodes must be stopped for good first."
@@ -158,7 +159,11 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             if !yes {
                 bail!("nothing was done; add --yes to go on");
             }
-            node.order(&["ACCEPT-LOSS"], "Going on with the best log that can be reached.")?;
+            let Some(shown) = report.cluster.loss_after else {
+                bail!("nothing was done: the cluster can go on without a loss");
+            };
+            let words = ["ACCEPT-LOSS", &shown.to_string()];
+            node.order(&words, "Going on with the best log that can be reached.")?;
         }
     }
     Ok(ExitCode::SUCCESS)

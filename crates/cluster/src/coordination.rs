@@ -33,7 +33,7 @@ impl Stored {
 #[derive(Debug)]
 pub(crate) enum Call {
     Read,
-    Swap(Config),
+    Swap(Box<Config>),
 }
 
 /// Creates a cluster of `members`, each a name and a peer address. The first starts as primary.
@@ -90,7 +90,7 @@ pub(crate) async fn serve(
     while let Some(call) = calls.recv().await {
         let answer = match call {
             Call::Read => client.read().await.map(|(_, read)| Input::ConfigRead(read.config)),
-            Call::Swap(config) => client.swap(config).await,
+            Call::Swap(config) => client.swap(*config).await,
         };
         if let Err(error) = &answer
             && !failing

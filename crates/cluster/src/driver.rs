@@ -103,7 +103,7 @@ impl Driver {
         match output {
             Output::Send { to, envelope } => self.send(to, envelope),
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
-            Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config))),
+            Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config.into()))),
             Output::Configured(config) => self.peers.configure(shared, &config),
             Output::Ship { to, stream, after } => {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());

@@ -196,8 +196,9 @@ impl Node {
 
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
     /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
-    pub async fn accept_loss(&self) -> Result<(), RequestError> {
-        let request = Request::Command(Command::AcceptLoss);
+    /// It is refused if a write through `after` may be: see [`Status::loss_after`].
+    pub async fn accept_loss(&self, after: Position) -> Result<(), RequestError> {
+        let request = Request::Command(Command::AcceptLoss { after });
         requests::ask(&self.shared, self.shared.name, request).await.map(drop)
     }
 

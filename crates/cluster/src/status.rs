@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
-use abreast_replication::{Member, Role, StoreHealth};
+use abreast_replication::{Member, Role, StoreHealth, Trouble};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Driver;
@@ -29,6 +29,8 @@ pub struct Status {
     pub failovers: Vec<Failover>,
     /// What is wrong and what to do about it, the gravest first.
     pub troubles: Vec<String>,
+    /// If the troubles offer to accept a loss: the position after which writes may be lost.
+    pub loss_after: Option<Position>,
     /// Why this node, as primary, is holding writes back or refusing them.
     pub throttled: Option<String>,
     /// The size of this node's log on disk.
@@ -128,6 +130,7 @@ impl Status {
             members,
             failovers: driver.failovers.recent.iter().cloned().collect(),
             troubles,
+            loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
             throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
             log_bytes,
         }

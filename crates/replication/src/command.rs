@@ -1,5 +1,6 @@
 //! What an operator can ask for.
 
+use abreast_log::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
@@ -26,8 +27,12 @@ pub enum Command {
     },
     /// To any node, while its [`Trouble`](crate::Trouble) offers this: go on with the best log that
     /// can be reached, though acknowledged writes may be missing from it. The nodes that are away
-    /// must really be stopped.
-    AcceptLoss,
+    /// must really be stopped. It first waits for members that may be about to answer. If this is
+    /// the only node, the command ends unfinished, and takes effect once there is a second.
+    AcceptLoss {
+        /// What the operator was shown. No write through this position is given up.
+        after: Position,
+    },
 }
 
 /// Why a [`Command`] was not carried out.
@@ -57,6 +62,9 @@ pub enum CommandError {
     /// There is no loss to accept.
     #[error("the cluster can go on without a loss")]
     NotBlocked,
+    /// A node has gone away since the operator looked.
+    #[error("more would be lost than was shown: any write after position {0}")]
+    GreaterLoss(Position),
     /// It ran out of time or was overtaken by a failover.
     #[error("the command did not finish, and may or may not take effect: see the status")]
     Unfinished,

@@ -13,6 +13,9 @@ use crate::LogId;
 /// How many epochs' ids the coordinator keeps, beside the floor's.
 const REMEMBERED_EPOCHS: u64 = 64;
 
+/// How many floors it keeps, beside the present one.
+const REMEMBERED_FLOORS: usize = 64;
+
 /// A member's name. Made with `parse`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name(ArrayString<63>);
@@ -80,6 +83,15 @@ impl Member {
     }
 }
 
+/// An operator's word that the cluster may go on without some saved writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    /// The epoch that was raised for it. The loss is of records of earlier ones.
+    pub epoch: Epoch,
+    /// The end of the best log that could be reached. Nothing less was accepted.
+    pub kept: LogId,
+}
+
 /// What the cluster has agreed on. It changes only by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
@@ -97,6 +109,12 @@ pub struct Config {
     pub leader: Option<Name>,
     /// The first record of the last leader that took office. Everyone in the sync set has had it.
     pub floor: LogId,
+    /// The latest floors before it, oldest first and with none left out.
+    #[serde(default)]
+    pub earlier_floors: Vec<LogId>,
+    /// The last that an operator has accepted.
+    #[serde(default)]
+    pub accepted_loss: Option<AcceptedLoss>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
     /// them. All are members.
     pub sync_set: BTreeSet<Name>,
@@ -124,6 +142,8 @@ impl Config {
             epoch_ids: BTreeMap::new(),
             leader: None,
             floor: LogId::default(),
+            earlier_floors: Vec::new(),
+            accepted_loss: None,
             sync_set: BTreeSet::new(),
             members: Vec::new(),
         }
@@ -140,6 +160,40 @@ impl Config {
         self.epoch_ids.insert(self.epoch, id);
         let forgotten = self.epoch.0.saturating_sub(REMEMBERED_EPOCHS);
         self.epoch_ids.retain(|epoch, _| epoch.0 > forgotten || *epoch == self.floor.epoch);
+    }
+
+    /// Notes that the leader whose first record is `first` has taken office.
+    pub(crate) fn raise_floor(&mut self, first: LogId) {
+        let earlier = std::mem::replace(&mut self.floor, first);
+        if earlier != LogId::default() {
+            self.earlier_floors.push(earlier);
+        }
+        self.earlier_floors.drain(..self.earlier_floors.len().saturating_sub(REMEMBERED_FLOORS));
+    }
+
+    /// The floors that are on record, oldest first.
+    fn floors(&self) -> impl Iterator<Item = LogId> {
+        let present = (self.floor != LogId::default()).then_some(self.floor);
+        self.earlier_floors.iter().copied().chain(present)
+    }
+
+    /// The last position before leaders of later epochs than `epoch` wrote, as far as is on record.
+    pub(crate) fn limit_of(&self, epoch: Epoch) -> Position {
+        let later = self.floors().filter(|floor| floor.epoch > epoch);
+        later.map(|floor| Position(floor.position.0 - 1)).min().unwrap_or(Position::MAX)
+    }
+
+    /// The position through which a log that ends at `end` has every write that was acknowledged.
+    /// None if the record does not tell.
+    ///
+    /// It is part of its last leader's log, which had all that was acknowledged before. But later
+    /// leaders may have put other writes in the place of its tail.
+    pub(crate) fn whole_through(&self, end: LogId) -> Option<Position> {
+        // A leader that was forced and never took office is the one that lacked some.
+        let was_forced = |loss: AcceptedLoss| loss.epoch.min(end.epoch) > self.floor.epoch;
+        let is_known = self.floors().next().is_some_and(|oldest| oldest.epoch <= end.epoch)
+            && !self.accepted_loss.is_some_and(was_forced);
+        is_known.then(|| end.position.min(self.limit_of(end.epoch)))
     }
 
     /// Whether `mark` was written in this cluster's history. None if its epoch is not on record.
@@ -166,5 +220,22 @@ mod tests {
         assert_eq!([has_written(3, 3), has_written(1000, 1000)], [Some(true); 2]);
         assert_eq!([has_written(3, 4), has_written(1000, 4)], [Some(false); 2]);
         assert_eq!([has_written(4, 4), has_written(1001, 1001)], [None; 2]);
+    }
+
+    #[test]
+    fn a_log_is_whole_until_a_later_leader_began() {
+        let id = |epoch, position| LogId { epoch: Epoch(epoch), position: Position(position) };
+        let mut config = Config::empty();
+        assert_eq!(config.whole_through(id(1, 9)), None);
+        [id(2, 5), id(3, 50), id(5, 20)].into_iter().for_each(|first| config.raise_floor(first));
+        let ends = [id(1, 9), id(2, 9), id(2, 99), id(4, 99), id(5, 99), id(6, 99)];
+        let whole = |config: &Config| ends.map(|end| config.whole_through(end).map(|at| at.0));
+        assert_eq!(whole(&config), [None, Some(9), Some(19), Some(19), Some(99), Some(99)]);
+        config.accepted_loss = Some(AcceptedLoss { epoch: Epoch(6), kept: id(5, 98) });
+        assert_eq!(whole(&config)[4..], [Some(99), None]);
+
+        (7..1000).for_each(|epoch| config.raise_floor(id(epoch, epoch * 100)));
+        assert_eq!(config.earlier_floors.len(), REMEMBERED_FLOORS);
+        assert_eq!(config.whole_through(id(5, 99)), None);
     }
 }

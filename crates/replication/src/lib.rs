@@ -47,7 +47,7 @@ mod timing;
 mod weakening;
 
 pub use command::{Command, CommandError};
-pub use config::{Config, Incarnation, Member, Name, NameError};
+pub use config::{AcceptedLoss, Config, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId};
 pub use io::{Halt, Input, Install, Output, Start};
 pub use message::{Envelope, StreamId};

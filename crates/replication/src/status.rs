@@ -123,7 +123,7 @@ pub enum Trouble {
     Waiting {
         /// The nodes of the sync set that do not answer, or whose disks are stuck.
         away: Vec<Name>,
-        /// The end of the best log that can be reached.
+        /// See [`Trouble::loss_after`].
         after: Position,
     },
     /// Both copies of a write may be gone.
@@ -135,7 +135,7 @@ pub enum Trouble {
     DisksLost {
         /// The nodes of the sync set that came back with less than they had.
         lost: Vec<Name>,
-        /// The end of the best log that can be reached.
+        /// See [`Trouble::loss_after`].
         after: Position,
     },
     /// A write needs two nodes.
@@ -159,4 +159,15 @@ pub enum Trouble {
     /// A disk is full, hung or very slow.
     #[error("the disk of {0} is full or stuck: free it or replace it")]
     Stalled(Name),
+}
+
+impl Trouble {
+    /// If this offers to accept a loss: the position through which the best log that can be
+    /// reached is known to have every acknowledged write.
+    pub fn loss_after(&self) -> Option<Position> {
+        match self {
+            Self::Waiting { after, .. } | Self::DisksLost { after, .. } => Some(*after),
+            _ => None,
+        }
+    }
 }

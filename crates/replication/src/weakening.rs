@@ -30,12 +30,18 @@ pub enum Weakening {
     IgnoreLease,
     /// Vouch for a backup's freshness without a lease.
     VouchWithoutLease,
+    /// Force an election among whichever nodes answer at that moment.
+    ForceAtOnce,
+    /// Tell the operator that nothing is lost before the end of the best log.
+    NameLogEnd,
+    /// Take a floor of zero to mean that nobody has had data.
+    BelieveZeroFloor,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 14] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -47,5 +53,8 @@ impl Weakening {
         Self::LeadWithoutBestLog,
         Self::IgnoreLease,
         Self::VouchWithoutLease,
+        Self::ForceAtOnce,
+        Self::NameLogEnd,
+        Self::BelieveZeroFloor,
     ];
 }

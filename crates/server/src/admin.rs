@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 
 use abreast_cluster::{Backup, Node, Status};
+use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::Stats;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Server;
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS, RESET-CLOCK, BACKUP or \
+    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, BACKUP or \
     BACKUP-READ file offset";
 
 /// The arguments are copied outside the memory budget, so they must be few and short.
@@ -59,7 +60,10 @@ pub(crate) fn errand(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> Erra
             ("member-remove", [name]) => json(node.remove_member(name.clone()).await),
             ("rebuild", [name]) => json(node.rebuild(name.clone()).await),
             ("trust", [name]) => json(node.trust(name.clone()).await),
-            ("accept-loss", []) => json(node.accept_loss().await),
+            ("accept-loss", []) => json(node.accept_loss(Position::ZERO).await),
+            ("accept-loss", [after]) => {
+                json(node.accept_loss(Position(after.parse().map_err(|_| USAGE)?)).await)
+            }
             ("reset-clock", []) => json(node.reset_clock().await),
             ("backup", []) if held.get().is_some() => Err("ERR one backup a connection".into()),
             ("backup", []) => {

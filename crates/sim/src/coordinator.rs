@@ -1,6 +1,7 @@
 //! The coordinator: linearizable, but it may be away, and a swap that timed out may land long after.
 
-use abreast_replication::{Config, Input};
+use abreast_log::Epoch;
+use abreast_replication::{Config, Input, Member};
 use rand::Rng;
 
 use crate::World;
@@ -12,6 +13,16 @@ use crate::world::Event;
 pub(crate) struct Coordinator {
     pub(crate) config: Config,
     pub(crate) down: bool,
+}
+
+impl Coordinator {
+    pub(crate) fn remake(&mut self) {
+        let Config { cluster, epoch, ref members, .. } = self.config;
+        let names = || members.iter().map(|member| member.name);
+        let members = names().map(|name| Member::new(name, String::new())).collect();
+        let (epoch, sync_set) = (Epoch(epoch.0 + 1000), names().collect());
+        self.config = Config { epoch, sync_set, ..Config::new(cluster, members) };
+    }
 }
 
 impl World {

@@ -51,6 +51,8 @@ pub enum Fault {
     Heal,
     /// Whether the coordinator is down.
     CoordinatorDown(bool),
+    /// The coordinator loses its value, and an operator makes it anew as docs/operations.md says.
+    RemakeValue,
     /// An operator's command to this machine.
     Command(usize, Command),
 }
@@ -116,6 +118,7 @@ impl World {
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::RemakeValue => self.coordinator.remake(),
             Fault::Command(machine, command) => self.command(machine, command),
         }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use abreast_log::Epoch;
+use abreast_log::{Epoch, Position};
 use abreast_replication::{Command, CommandError, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Settings, Violation, World, name_of};
@@ -221,7 +221,8 @@ fn of_two_processes_with_one_name_the_earlier_halts() {
 #[test]
 fn with_two_nodes_gone_only_an_operator_goes_on_and_they_can_still_rejoin() {
     story(4, |world| {
-        assert_eq!(command(world, 2, Command::AcceptLoss), Err(CommandError::NotBlocked));
+        let accept_any = Command::AcceptLoss { after: Position::ZERO };
+        assert_eq!(command(world, 2, accept_any), Err(CommandError::NotBlocked));
         // Only the first two get the last writes.
         (2..4).for_each(|machine| world.inject(HoldStreams(machine, ms(4000))));
         world.run_for(ms(3000))?;
@@ -234,7 +235,7 @@ fn with_two_nodes_gone_only_an_operator_goes_on_and_they_can_still_rejoin() {
         assert_eq!((away, world.config().epoch), (vec![name_of(0), name_of(1)], Epoch(1)));
 
         world.forgive_after(after);
-        assert_eq!(command(world, 2, Command::AcceptLoss), Ok(()));
+        assert_eq!(command(world, 2, Command::AcceptLoss { after }), Ok(()));
         (0..2).for_each(|machine| world.inject(Start(machine)));
         world.run_until_whole().map(drop)
     });
@@ -252,7 +253,7 @@ fn lose_two_disks(world: &mut World, loss: Loss) -> Outcome {
     assert_eq!(lost, [name_of(0), name_of(1)]);
 
     world.forgive_after(after);
-    assert_eq!(command(world, 0, Command::AcceptLoss), Ok(()));
+    assert_eq!(command(world, 0, Command::AcceptLoss { after }), Ok(()));
     world.run_until_whole().map(drop)
 }
 

@@ -10,6 +10,7 @@ mod connections;
 mod damage;
 mod full_disk;
 mod hashing;
+mod losses;
 mod memory;
 mod old_formats;
 mod operating;

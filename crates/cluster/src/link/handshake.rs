@@ -19,7 +19,7 @@ use super::transport::{Binding, PeerTls, Socket, Transport};
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the nodes of a cluster know, and strangers do not.

@@ -23,7 +23,7 @@ pub(super) struct Coordinator {
 enum Request {
     /// A read, begun when this version was known.
     Read(u64),
-    Swap(Config),
+    Swap(Box<Config>),
 }
 
 impl Coordinator {
@@ -66,7 +66,7 @@ impl Node {
 
     fn request_swap(&mut self, mut config: Config) {
         config.version += 1;
-        self.coordinator.request = Some(Request::Swap(config.clone()));
+        self.coordinator.request = Some(Request::Swap(Box::new(config.clone())));
         self.outbox.push_back(Output::SwapConfig(config));
     }
 
@@ -97,7 +97,7 @@ impl Node {
 
     pub(super) fn on_config_swapped(&mut self) {
         let Request::Swap(config) = self.take_request(false) else { panic!("that was a read") };
-        if self.phase == Phase::Starting { self.run(config) } else { self.adopt(config) }
+        if self.phase == Phase::Starting { self.run(*config) } else { self.adopt(*config) }
     }
 
     fn announce_start(&mut self, mut config: Config) {
@@ -121,8 +121,7 @@ impl Node {
         self.incarnation = incarnation.expect("the start has been announced");
         self.phase = Phase::Running;
         self.config = config;
-        self.lost |=
-            self.config.sync_set.contains(&self.name) && self.log.end() < self.config.floor;
+        self.lost |= self.config.sync_set.contains(&self.name) && self.log.end() < self.floor();
         self.watch.heard = self.now;
         // An earlier process may have confirmed a heartbeat a moment ago.
         self.bind();

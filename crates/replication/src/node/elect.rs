@@ -12,7 +12,7 @@
 
 use std::cmp::Reverse;
 
-use abreast_log::Epoch;
+use abreast_log::{Epoch, Position};
 
 use super::log::Work;
 use super::{Node, State};
@@ -34,15 +34,13 @@ pub(super) struct Watch {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
-    /// An operator has accepted a loss, so whoever answers is a quorum.
-    forced: bool,
     /// The best log of the first quorum, and who has it. A later promise may show a longer one,
     /// but none with more that is committed.
     best: Option<(Name, LogId)>,
 }
 
 /// A node and what it reported.
-type Voice = (Name, Report);
+pub(super) type Voice = (Name, Report);
 
 fn is_fit(report: &Report) -> bool {
     report.store == StoreHealth::Sound && !report.stalled && !report.rebuilding
@@ -86,9 +84,9 @@ impl Node {
     pub(super) fn enter_epoch(&mut self) {
         self.watch.heard = self.now;
         self.watch.agreed = None;
+        self.acceptance = None;
         if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
-            self.state =
-                State::Candidate(Candidate { forced: self.is_accepting_loss(), best: None });
+            self.state = State::Candidate(Candidate { best: None });
         }
     }
 
@@ -136,13 +134,13 @@ impl Node {
         Some(((place + voices.len() - failures / 2 % voices.len()) % voices.len()) as u32)
     }
 
-    fn campaign(&mut self, Candidate { forced, best }: Candidate) {
+    fn campaign(&mut self, Candidate { best }: Candidate) {
         // `heard` is when the campaign began, or when the node that it fetches from last answered.
         if !self.is_within(self.timing.silence, self.watch.heard) || self.is_stalled() {
             return self.step_down();
         }
-        let best = best.or_else(|| self.count_promises(forced));
-        self.state = State::Candidate(Candidate { forced, best });
+        let best = best.or_else(|| self.count_promises());
+        self.state = State::Candidate(Candidate { best });
         let Some((holder, end)) = best.filter(|_| self.log.work == Work::Idle) else { return };
         let holds_best = self.merit(self.log.end()) >= self.merit(end);
         if holds_best || self.is_weakened(Weakening::LeadWithoutBestLog) {
@@ -152,14 +150,34 @@ impl Node {
         }
     }
 
-    fn count_promises(&self, forced: bool) -> Option<(Name, LogId)> {
-        let mut voices = self.live_reports();
-        // A node whose disk is stuck could not hand over the log that it reports.
-        voices.retain(|(_, report)| !report.stalled);
+    fn count_promises(&self) -> Option<(Name, LogId)> {
+        let mut voices = self.usable_reports();
         let answering = voices.len();
         voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
-        let all_there_is = forced && voices.len() == answering;
-        self.quorum(&voices).ok().or_else(|| all_there_is.then(|| self.best(voices.iter())))
+        self.quorum(&voices).ok().or_else(|| {
+            // If an operator has accepted a loss, whoever answers is a quorum.
+            let loss = self.config.accepted_loss.filter(|loss| loss.epoch == self.config.epoch)?;
+            let best = self.best(voices.iter());
+            (voices.len() == answering && self.has_heard_all_there_are() && best.1 >= loss.kept)
+                .then_some(best)
+        })
+    }
+
+    /// The live reports, but for those of nodes whose disks are stuck, which could not hand over
+    /// the logs that they report.
+    pub(super) fn usable_reports(&self) -> Vec<Voice> {
+        let mut voices = self.live_reports();
+        voices.retain(|(_, report)| !report.stalled);
+        voices
+    }
+
+    /// What every node of the sync set has held. A value that an operator made anew has no floor,
+    /// but only a new cluster has a sync set of one, and any other has had a first record.
+    pub(super) fn floor(&self) -> LogId {
+        let has_run =
+            self.config.sync_set.len() > 1 && !self.is_weakened(Weakening::BelieveZeroFloor);
+        let first = LogId { epoch: Epoch(1), position: Position(1) };
+        if has_run { self.config.floor.max(first) } else { self.config.floor }
     }
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
@@ -172,8 +190,7 @@ impl Node {
         if trusted().count() >= sync_set.len().saturating_sub(may_miss).max(1) {
             return Ok(self.best(trusted()));
         }
-        let reachable = voices.iter().map(|(_, report)| report.durable).max();
-        let after = reachable.unwrap_or_default().position;
+        let after = self.loss_after(voices);
         if present().count() < sync_set.len() {
             let is_away = |name: &Name| voices.iter().all(|(present, _)| present != name);
             let away = sync_set.iter().copied().filter(is_away).collect();
@@ -183,13 +200,13 @@ impl Node {
         let best = self.best(present());
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
         let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
-        if lost.len() >= 2 || best.1 < self.config.floor {
+        if lost.len() >= 2 || best.1 < self.floor() {
             return Err(Trouble::DisksLost { lost, after });
         }
         Ok(best)
     }
 
-    fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {
+    pub(super) fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {
         let best = voices.max_by_key(|(_, report)| (self.merit(report.durable), is_fit(report)));
         best.map_or((self.name, self.log.end()), |(name, report)| (*name, report.durable))
     }

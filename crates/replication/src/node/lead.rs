@@ -119,7 +119,10 @@ impl Node {
         let mut sync_set: BTreeSet<Name> = holders.map(|peer| peer.name).collect();
         if !sync_set.is_empty() && self.log.durable >= first.position {
             sync_set.insert(self.name);
-            self.swap(|config| (config.floor, config.sync_set) = (first, sync_set));
+            self.swap(|config| {
+                config.raise_floor(first);
+                config.sync_set = sync_set;
+            });
             let now = self.now;
             self.leader_mut().ready.get_or_insert(now);
         }

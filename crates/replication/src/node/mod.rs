@@ -10,6 +10,7 @@
 //! | `peers` | reports, and which messages count |
 //! | `log` | this node's own log and positions |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
+//! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `sync_set` | which backups count, and changing that |
 //! | `feed`, `follow` | the two ends of a stream; trust |
@@ -23,6 +24,7 @@ mod follow;
 mod fresh;
 mod lead;
 mod log;
+mod loss;
 mod operate;
 mod peers;
 mod sync_set;
@@ -37,6 +39,7 @@ use self::follow::Follow;
 use self::fresh::Freshness;
 use self::lead::Leader;
 use self::log::Log;
+use self::loss::Acceptance;
 use self::operate::Operation;
 use self::peers::Peer;
 use crate::message::{Holdings, Message};
@@ -76,6 +79,9 @@ pub struct Node {
     /// The same for a checkpoint to replace a wrong store.
     rebuild_at: Time,
     operation: Option<Operation>,
+    acceptance: Option<Acceptance>,
+    /// When this process last learned of a peer's start, or itself woke from a long pause.
+    stirred: Time,
 
     log: Log,
     store: StoreHealth,
@@ -133,6 +139,8 @@ impl Node {
             follow_at: now,
             rebuild_at: now,
             operation: None,
+            acceptance: None,
+            stirred: now,
             log: Log::new(now, start.history, start.checkpoint),
             store: start.store,
             trusted: false,
@@ -196,6 +204,7 @@ impl Node {
         if self.phase == Phase::Running {
             self.expire_feeds();
             self.advance_election();
+            self.advance_acceptance();
             self.advance_leader();
             self.advance_follow();
             self.advance_freshness();
@@ -215,6 +224,9 @@ impl Node {
             self.watch.heard += gap;
         }
         self.now += gap;
+        if gap > self.timing.silence {
+            self.stirred = self.now;
+        }
     }
 
     /// Whether less than `span` has passed since `then`.

@@ -48,7 +48,7 @@ impl Node {
         Ok(())
     }
 
-    fn goal_of(&self, command: Command) -> Result<Goal, CommandError> {
+    fn goal_of(&mut self, command: Command) -> Result<Goal, CommandError> {
         match command {
             Command::Switchover { .. } | Command::RemoveMember { .. } if !self.is_in_office() => {
                 Err(CommandError::NotPrimary)
@@ -75,9 +75,7 @@ impl Node {
                 let needed = self.config.sync_set.contains(&name) && !others;
                 if needed { Err(CommandError::NoBackup) } else { Ok(Goal::Remove(name)) }
             }
-            Command::AcceptLoss => {
-                self.blockage().map(|_| Goal::AcceptLoss).ok_or(CommandError::NotBlocked)
-            }
+            Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
         }
     }
 
@@ -109,7 +107,7 @@ impl Node {
         self.finish_operation(Err(CommandError::Unfinished));
     }
 
-    fn finish_operation(&mut self, outcome: Outcome) {
+    pub(super) fn finish_operation(&mut self, outcome: Outcome) {
         if self.operation.take().is_some() {
             self.outbox.push_back(Output::Finished(outcome));
         }
@@ -163,15 +161,13 @@ impl Node {
     }
 
     fn advance_accept_loss(&mut self, same_epoch: bool) -> Option<Outcome> {
+        let is_forced = self.config.accepted_loss.is_some_and(|it| it.epoch == self.config.epoch);
         match self.state {
             State::Leader(_) => self.is_in_office().then_some(Ok(())),
             State::Candidate(_) => None,
-            State::Backup if !same_epoch => Some(Err(CommandError::Unfinished)),
-            State::Backup if self.blockage().is_none() => Some(Err(CommandError::NotBlocked)),
-            State::Backup => {
-                self.raise_epoch(self.name);
-                None
-            }
+            State::Backup if self.acceptance.is_some() => None,
+            State::Backup if is_forced && !same_epoch => Some(Err(CommandError::Unfinished)),
+            State::Backup => Some(Err(CommandError::NotBlocked)),
         }
     }
 
@@ -182,13 +178,11 @@ impl Node {
     }
 
     /// Why no election is safe, if no node in reach has a leader.
-    fn blockage(&self) -> Option<Trouble> {
-        let mut voices = self.live_reports();
-        if !voices.iter().all(|(_, report)| report.leaderless) {
+    pub(super) fn blockage(&self) -> Option<Trouble> {
+        if !self.live_reports().iter().all(|(_, report)| report.leaderless) {
             return None;
         }
-        voices.retain(|(_, report)| !report.stalled);
-        self.quorum(&voices).err()
+        self.quorum(&self.usable_reports()).err()
     }
 
     /// The cluster as it looked at the last input.

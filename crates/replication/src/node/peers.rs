@@ -14,7 +14,7 @@ pub(super) struct Peer {
     pub(super) name: Name,
     incarnation: Option<Incarnation>,
     /// When its last message came.
-    heard: Time,
+    pub(super) heard: Time,
     /// Its connection has broken since.
     pub(super) unreachable: bool,
     pub(super) report: Option<Report>,
@@ -81,6 +81,7 @@ impl Node {
         for member in &self.config.members {
             if member.name != self.name && self.peer(member.name).is_none() {
                 self.peers.push(Peer::new(member.name, member.incarnation));
+                self.stirred = self.now;
             }
         }
     }

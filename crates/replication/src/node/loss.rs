@@ -1,0 +1,90 @@
+//! What an operator is told may be lost, and going on without it.
+//!
+//! A forced election has no quorum to make it safe, so it must not be hasty. A member that has just
+//! started, or whose connection has just broken, looks like one that is gone for good, and would
+//! have to cut what it holds. And a leader's first record makes its log the best, whatever it lacks.
+//! So nothing is forced until the members that do not answer have had time to, nor without a backup.
+//!
+//! The swap that raises the epoch records the loss, with the best log that there was. The candidate
+//! leads with no worse one.
+
+use abreast_log::Position;
+
+use super::Node;
+use super::elect::Voice;
+use super::peers::Peer;
+use crate::weakening::Weakening;
+use crate::{AcceptedLoss, CommandError, LogId, Report};
+
+/// A loss that an operator has accepted in the present epoch, and that is not on record yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Acceptance {
+    /// The end of the best log then.
+    kept: LogId,
+    /// Nobody else answered, so it outlasts its command.
+    alone: bool,
+}
+
+impl Node {
+    /// The position through which the best log of `voices` has every acknowledged write. It holds
+    /// all that is committed in the others.
+    pub(super) fn loss_after(&self, voices: &[Voice]) -> Position {
+        let whole_through = |&Report { durable, committed, .. }: &Report| {
+            if self.is_weakened(Weakening::NameLogEnd) {
+                return durable.position;
+            }
+            // What it knows to be committed may have been given up since.
+            let committed = committed.min(self.config.limit_of(durable.epoch));
+            self.config.whole_through(durable).unwrap_or(committed)
+        };
+        voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default()
+    }
+
+    /// Takes an operator's word that any write after `shown` may be lost.
+    pub(super) fn accept_loss(&mut self, shown: Position) -> Result<(), CommandError> {
+        let after = self.blockage().and_then(|trouble| trouble.loss_after());
+        let after = after.ok_or(CommandError::NotBlocked)?;
+        if after < shown {
+            return Err(CommandError::GreaterLoss(after));
+        }
+        let voices = self.usable_reports();
+        let (_, kept) = self.best(voices.iter());
+        self.acceptance = Some(Acceptance { kept, alone: voices.len() < 2 });
+        Ok(())
+    }
+
+    /// Whether there is a backup, and every member that does not answer has had time to.
+    pub(super) fn has_heard_all_there_are(&self) -> bool {
+        let has_answered_or_gone = |peer: &Peer| {
+            self.live_report(peer).is_some()
+                || !self.is_within(self.timing.patience / 2, peer.heard.max(self.stirred))
+        };
+        (self.usable_reports().len() >= 2 && self.peers.iter().all(has_answered_or_gone))
+            || self.is_weakened(Weakening::ForceAtOnce)
+    }
+
+    pub(super) fn advance_acceptance(&mut self) {
+        let Some(Acceptance { kept, alone }) = self.acceptance else { return };
+        if self.primary().is_some() || !(alone || self.is_accepting_loss()) {
+            self.acceptance = None;
+            return;
+        }
+        if self.blockage().is_none() || !self.has_heard_all_there_are() {
+            return;
+        }
+        let voices = self.usable_reports();
+        let (_, best) = self.best(voices.iter());
+        if best >= kept {
+            let (leader, id) = (self.name, self.epoch_id);
+            self.swap(|config| {
+                config.raise_epoch(leader, id);
+                config.accepted_loss = Some(AcceptedLoss { epoch: config.epoch, kept: best });
+            });
+        } else {
+            self.acceptance = None;
+            if self.is_accepting_loss() {
+                self.finish_operation(Err(CommandError::GreaterLoss(self.loss_after(&voices))));
+            }
+        }
+    }
+}
