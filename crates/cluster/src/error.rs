@@ -35,6 +35,14 @@ pub enum Error {
     /// Another process holds the data folder's lock.
     #[error("{} is in use by another process", .0.display())]
     FolderInUse(PathBuf),
+    /// The folder was never a node's, and has this in it.
+    #[error(
+        "{} is not a node's data folder, since it holds {}, and has been left as it is: \
+        give the node its own folder, or an empty one",
+        .0.display(),
+        .1.display()
+    )]
+    NotDataFolder(PathBuf, PathBuf),
     /// The data folder was made for another cluster.
     #[error("{} holds the data of another cluster", .0.display())]
     WrongCluster(PathBuf),

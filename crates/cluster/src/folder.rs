@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::digests::{Coverage, Lineage, Verdict};
-use crate::{Error, clock, format};
+use crate::{Error, clock, format, reserve};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
 /// the layout of values, which would be misread.
 const FORMAT: u32 = 7;
 const OWNER: &str = "node.json";
+const LOCK: &str = "lock";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
 const STORE: &str = "store";
@@ -89,10 +90,15 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub(crate) fn lock(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, Error> {
-        // A folder of another format is refused before anything in it is touched.
-        Label::read(vfs, &dir.join(OWNER))?;
+        // A folder of another format, or of somebody else, is refused before anything is touched.
+        if Label::read(vfs, &dir.join(OWNER))?.is_none()
+            && !was_used(vfs, dir)?
+            && let Some(entry) = strange_entry(vfs, dir)?
+        {
+            return Err(Error::NotDataFolder(dir.to_owned(), entry));
+        }
         vfs.ensure_dir(dir)?;
-        let lock = vfs.open(&dir.join("lock"), Open::Write)?;
+        let lock = vfs.open(&dir.join(LOCK), Open::Write)?;
         if !lock.try_lock()? {
             return Err(Error::FolderInUse(dir.to_owned()));
         }
@@ -300,6 +306,60 @@ impl Folder {
         tracing::warn!(path = %path.display(), "keeping old data for inspection");
         self.vfs.rename(&self.dir.join(entry), &path)?;
         self.vfs.sync_dir(&kept)
+    }
+}
+
+/// Whether a node has run on `dir`, whatever has become of its label, and whatever else lies there.
+fn was_used(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<bool> {
+    let holds = |entry, is_sign: fn(&str) -> bool| {
+        io::Result::Ok(names_in(vfs, &dir.join(entry))?.iter().flatten().any(|name| is_sign(name)))
+    };
+    Ok((vfs.exists(&dir.join(LOCK))? || vfs.exists(&dir.join(OWNER))?)
+        && (holds(LOG, abreast_log::is_log_file)?
+            || holds(DAMAGED_LOG, abreast_log::is_log_file)?
+            || holds(STORE, |name| name == LINEAGE)?))
+}
+
+/// Something in `dir` that no node has put there. A new file system or a new home folder may have
+/// `lost+found` and hidden files, which a node never touches.
+fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> {
+    // A node makes this before all else, but a power cut may keep only the label's draft.
+    let has_lock = vfs.exists(&dir.join(LOCK))?;
+    for entry in names_in(vfs, dir)?.unwrap_or_default() {
+        let belongs: fn(&str) -> bool = match &*entry {
+            LOG | DAMAGED_LOG => abreast_log::is_log_file,
+            STORE | NEW_STORE => is_store_file,
+            SCRATCH => |name| name.starts_with(".tmp"),
+            KEPT => |name| name.starts_with(STORE) || name.starts_with(DAMAGED_LOG),
+            LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
+            OWNER | reserve::FILE if has_lock => continue,
+            "node.new" | "lost+found" => continue,
+            hidden if hidden.starts_with('.') => continue,
+            _ => return Ok(Some(entry.into())),
+        };
+        let Some(names) = names_in(vfs, &dir.join(&entry))? else { return Ok(Some(entry.into())) };
+        if let Some(name) = names.iter().find(|name| !belongs(name)) {
+            return Ok(Some(Path::new(&entry).join(name)));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a store has files of this name, or writes drafts under it.
+fn is_store_file(name: &str) -> bool {
+    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, CONDEMNED];
+    let is_draft_of = |file: &&str| Path::new(file).with_extension("new") == Path::new(name);
+    let is_id = |id: &str| id.len() >= 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let is_run = name.split('.').next().is_some_and(is_id);
+    is_run || known.contains(&name) || known.iter().any(is_draft_of)
+}
+
+/// None if there is no such folder.
+fn names_in(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<Vec<String>>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match vfs.list(dir) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        listed => listed.map(Some),
     }
 }
 

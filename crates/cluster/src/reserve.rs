@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::clock;
 
-const FILE: &str = "reserve";
+pub(crate) const FILE: &str = "reserve";
 /// What is released for one write that found the disk full.
 pub(crate) const SLICE: u64 = 1 << 20;
 /// With the reserve gone, a write is tried again as soon as the disk shows some room, or after

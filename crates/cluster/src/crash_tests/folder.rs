@@ -1,7 +1,7 @@
 //! The life of a data folder, one step after another on one thread, so that errors can strike too.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use abreast_log::{Point, Position, Writer};
@@ -10,6 +10,7 @@ use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
+use crate::Error;
 
 /// All that a start finds, and tells the state machine or an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -147,4 +148,53 @@ fn a_swap_is_durable_before_the_old_store_is_deleted() {
     let _waste = folder.swap_store(folder.scratch().unwrap().path()).unwrap();
     let found = disk.restart(Restart::PowerLoss { survival: 0.0 }).vfs();
     assert!(!found.exists(&Path::new(DIR).join("store.new")).unwrap());
+}
+
+/// Every file below `dir`, with its contents, and every folder.
+fn tree(vfs: &Arc<dyn Vfs>, dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let below = |name: String| match vfs.list(&dir.join(&name)) {
+        Ok(_) => [vec![(dir.join(&name), vec![])], tree(vfs, &dir.join(&name))].concat(),
+        Err(_) => vec![(dir.join(&name), vfs.read(&dir.join(&name)).unwrap())],
+    };
+    vfs.list(dir).unwrap().into_iter().flat_map(below).collect()
+}
+
+fn put(vfs: &Arc<dyn Vfs>, file: &str, text: &str) {
+    let path = Path::new(DIR).join(file);
+    vfs.ensure_dir(path.parent().unwrap()).unwrap();
+    vfs.write_atomically(&path, text.as_bytes()).unwrap();
+}
+
+#[test]
+fn a_folder_that_was_never_a_nodes_is_refused_untouched() {
+    let folders: [&[&str]; 9] = [
+        &["scratch/thesis/draft.txt"],
+        &["log/syslog"],
+        &["store/orders.db"],
+        &["store.new/face.jpg"],
+        &["notes.txt"],
+        &["reserve"],
+        &["scratch"],
+        &["node.json"],
+        &["node.json", "lock", "log/app.log", "store/manifest", "scratch/draft.txt"],
+    ];
+    for files in folders {
+        let vfs = SimDisk::new(0).vfs();
+        files.iter().for_each(|file| put(&vfs, file, if *file == "lock" { "" } else { "{}" }));
+        let before = tree(&vfs, DIR.as_ref());
+        let refusal = Member::first().start(&vfs).err();
+        assert!(matches!(refusal, Some(Error::NotDataFolder(..))), "{files:?}: {refusal:?}");
+        assert_eq!(tree(&vfs, DIR.as_ref()), before);
+    }
+}
+
+#[test]
+fn a_new_folder_starts_and_so_does_a_nodes_own_without_its_label() {
+    let (member, vfs) = (Member::first(), SimDisk::new(0).vfs());
+    ["lost+found/12", ".profile"].iter().for_each(|file| put(&vfs, file, "text"));
+    drop(member.start(&vfs).unwrap());
+    ["notes.txt", "node.json"].iter().for_each(|file| put(&vfs, file, "text"));
+    drop(member.start(&vfs).unwrap());
+    vfs.remove_file(&Path::new(DIR).join("node.json")).unwrap();
+    drop(member.start(&vfs).unwrap());
 }

@@ -274,6 +274,15 @@ impl Log {
     }
 }
 
+/// Whether a log gives its files names like this one.
+pub fn is_log_file(name: &str) -> bool {
+    let is_number = |text: &str, len, radix| {
+        text.len() == len && text.chars().all(|digit| digit.is_digit(radix))
+    };
+    name.strip_suffix(".log").is_some_and(|position| is_number(position, 20, 10))
+        || name.strip_suffix(".spare").is_some_and(|salt| is_number(salt, 16, 16))
+}
+
 fn segment_path(dir: &Path, start: Mark) -> PathBuf {
     dir.join(format!("{:020}.log", start.position.next().0))
 }
