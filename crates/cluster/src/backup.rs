@@ -192,12 +192,12 @@ fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
 /// Holds a checkpoint that has every write acknowledged before the call.
 pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
     for _ in 0..ATTEMPTS {
-        let position = requests::mark_verify_point(shared).await?;
+        let point = requests::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
-        let exported = tokio::task::spawn_blocking(move || export(&exporter, position)).await;
+        let exported = tokio::task::spawn_blocking(move || export(&exporter, point.position)).await;
         let Export { mark, files } = exported.map_err(io::Error::other)??;
-        if mark.position == position {
-            let verification = requests::gather_digests(shared, position).await;
+        if point == mark.into() {
+            let verification = requests::gather_digests(shared, point).await;
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) = confirm(verification, shared.name, primary)
                 .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))

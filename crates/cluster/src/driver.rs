@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, Draft, Epoch, EpochId, Mark, Position};
+use abreast_log::{Batch, Draft, Epoch, EpochId, Mark};
 use abreast_replication::{
     CommandError, Envelope, Input, LogId, Name, Output, Report, Status, StoreHealth, StreamId,
     Time, Timing,
@@ -228,7 +228,7 @@ impl Driver {
     pub(crate) fn reset_clock(
         &mut self,
         shared: &Shared,
-    ) -> Result<(Arc<Service>, Option<Position>), CommandError> {
+    ) -> Result<(Arc<Service>, Option<LogId>), CommandError> {
         let leadership = self.leadership.as_ref().ok_or(CommandError::NotPrimary)?;
         let service = leadership.service.clone().filter(|service| service.may_read().is_ok());
         let service = service.ok_or(CommandError::NotPrimary)?;
@@ -239,7 +239,7 @@ impl Driver {
         tracing::warn!(excess_ms, position = %slot.position, "taking the time of day back");
         self.seal_and_log(shared);
         self.update_clock(shared);
-        Ok((service, Some(slot.position)))
+        Ok((service, Some(LogId { epoch: self.end.epoch, position: slot.position })))
     }
 
     fn update_clock(&self, shared: &Shared) {

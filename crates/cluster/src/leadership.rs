@@ -33,6 +33,8 @@ pub(crate) struct Leadership {
     uncommitted: VecDeque<BatchHeader>,
     uncommitted_bytes: usize,
     sealed: Position,
+    /// The last record that was made only for its time, or to carry a point.
+    ticked: Position,
     /// [`Sequencer::filled_bytes`] just before the last seal.
     filled_at_seal: u64,
     /// Sealed, and not yet in the log. The sealer packs copies of these, without the driver's lock.
@@ -73,6 +75,7 @@ impl Leadership {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             sealed: end.position,
+            ticked: end.position,
             filled_at_seal: 0,
             unlogged: VecDeque::new(),
             sealed_at: clock::now(),
@@ -97,13 +100,11 @@ impl Leadership {
         self.sequencer.assigned() > self.sealed
     }
 
-    /// Has the next seal end in [`Point::Verify`], if this node is serving.
-    pub(crate) fn ask_to_verify(&mut self) -> bool {
-        let serving = self.service.is_some() && !self.closed;
-        if serving {
-            self.due = Point::Verify;
-        }
-        serving
+    /// Has the next seal end in [`Point::Verify`], if this node is serving, and returns that service.
+    pub(crate) fn ask_to_verify(&mut self) -> Option<Arc<Service>> {
+        let service = self.service.clone().filter(|_| !self.closed)?;
+        self.due = Point::Verify;
+        Some(service)
     }
 
     pub(crate) fn close(&mut self) {
@@ -138,10 +139,12 @@ impl Leadership {
             }
             let idle = now >= self.sealed_at + IDLE_TICK;
             let wanted = self.due != Point::Plain || idle && self.is_expiry_due(service);
-            if wanted && !self.has_unsealed() {
-                self.sequencer
-                    .append(Draft::tick(self.cluster_clock.now_ms()))
-                    .expect("it is open");
+            // No check for room applies to these, and only a commit lets the log be trimmed.
+            let may_tick =
+                service.may_read().is_ok() && service.store.readable().position >= self.ticked;
+            if (self.due == Point::Verify || wanted && may_tick) && !self.has_unsealed() {
+                let tick = Draft::tick(self.cluster_clock.now_ms());
+                self.ticked = self.sequencer.append(tick).expect("it is open").position;
             }
         }
         self.filled_at_seal = self.sequencer.filled_bytes();
@@ -256,7 +259,7 @@ impl Leadership {
 
 #[cfg(test)]
 mod tests {
-    use abreast_log::Write;
+    use abreast_log::{Totals, Write};
     use abreast_store::{Options, Store};
 
     use super::*;
@@ -290,6 +293,33 @@ mod tests {
         }
         let points = [(); 3].map(|()| write(&mut leadership).point);
         assert_eq!(points, [Point::Checkpoint, Point::Plain, Point::Plain]);
+    }
+
+    #[test]
+    fn a_primary_that_commits_nothing_logs_the_time_only_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let cluster_clock = Arc::new(ClusterClock::new(Mark::default()));
+        let (end, tuning) = (store.readable(), Tuning::default());
+        let mut leader = Leadership::begin(end, Epoch(1), 0, tuning, cluster_clock.clone());
+        let (sequencer, forever) =
+            (leader.sequencer.clone(), clock::now() * 2 + IDLE_TICK * 99_999);
+        let service =
+            Services::default().lead(&store, &cluster_clock, &sequencer, forever, u64::MAX);
+        leader.service = Some(service);
+        let expiring = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
+        let written = sequencer.append(expiring).unwrap().position;
+
+        // Each round is long enough for checkpoints and the scrub to fall due too.
+        let mut now = clock::now();
+        for round in 1..=2 {
+            for _ in 0..100 {
+                now += tuning.scrub_interval / 10;
+                leader.seal(now);
+            }
+            assert_eq!(sequencer.assigned(), written + round);
+            leader.publish(sequencer.assigned());
+        }
     }
 
     #[test]

@@ -167,8 +167,8 @@ impl Node {
 
     /// Has every member digest its whole state at one position.
     pub async fn verify(&self) -> Result<Verification, RequestError> {
-        let position = requests::mark_verify_point(&self.shared).await?;
-        Ok(requests::gather_digests(&self.shared, position).await)
+        let point = requests::mark_verify_point(&self.shared).await?;
+        Ok(requests::gather_digests(&self.shared, point).await)
     }
 
     /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.

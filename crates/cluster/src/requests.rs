@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, CommandError, MemberStatus, Name, Report, StoreHealth};
+use abreast_replication::{Command, CommandError, LogId, MemberStatus, Name, Report, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::digests::{Bulletin, Verdict};
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
-use crate::{DigestCheck, RequestError, chores, clock, slow_disk};
+use crate::{DigestCheck, RequestError, Service, chores, clock, slow_disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
@@ -36,8 +36,8 @@ pub(crate) enum Request {
     ResetClock,
 }
 
-/// With the position of the record, if the request logged one.
-type Reply = Result<Option<Position>, CommandError>;
+/// With the record, if the request logged one. It has committed.
+type Reply = Result<Option<LogId>, CommandError>;
 
 /// Every member's digest of its whole state at one position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ impl Verification {
 pub(crate) async fn ask_primary(
     shared: &Arc<Shared>,
     request: Request,
-) -> Result<Option<Position>, RequestError> {
+) -> Result<Option<LogId>, RequestError> {
     ask(shared, primary(shared).await?, request).await
 }
 
@@ -89,7 +89,7 @@ pub(crate) async fn ask(
     shared: &Arc<Shared>,
     name: Name,
     request: Request,
-) -> Result<Option<Position>, RequestError> {
+) -> Result<Option<LogId>, RequestError> {
     if name == shared.name {
         return Ok(perform(shared, request).await?);
     }
@@ -128,14 +128,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             })?;
             finished.await.unwrap_or(Err(CommandError::Unfinished)).map(|()| None)
         }
-        Request::Verify => shared.drive(|driver| {
-            if !driver.leadership.as_mut().is_some_and(|l| l.ask_to_verify()) {
-                return Err(CommandError::NotPrimary);
-            }
-            driver.seal_and_log(shared);
-            shared.outlets.digests.lock().expect_whole(driver.end.position);
-            Ok(Some(driver.end.position))
-        }),
+        Request::Verify => mark_point(shared).await,
         Request::ResetClock => reset_clock(shared).await,
         Request::Judge(health, verdict) => {
             let shared = Arc::clone(shared);
@@ -158,14 +151,30 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
     }
 }
 
-/// Answers once the new offset is committed, since until then a failover could undo it.
+/// Only a commit shows that no other primary had acknowledged anything when the point was marked.
+async fn mark_point(shared: &Arc<Shared>) -> Reply {
+    let (service, point) = shared.drive(|driver| {
+        let service = driver.leadership.as_mut().and_then(|l| l.ask_to_verify());
+        let service = service.ok_or(CommandError::NotPrimary)?;
+        driver.seal_and_log(shared);
+        shared.outlets.digests.lock().expect_whole(driver.end.position);
+        Ok((service, driver.end.into()))
+    })?;
+    await_commit(shared, &service, point).await
+}
+
 async fn reset_clock(shared: &Arc<Shared>) -> Reply {
-    let (service, position) = shared.drive(|driver| driver.reset_clock(shared))?;
-    let Some(position) = position else { return Ok(None) };
-    let mut progress = service.progress();
+    let (service, record) = shared.drive(|driver| driver.reset_clock(shared))?;
+    let Some(record) = record else { return Ok(None) };
+    await_commit(shared, &service, record).await
+}
+
+/// Answers once `service` has committed its `record`, since until then a failover could undo it.
+async fn await_commit(shared: &Shared, service: &Service, record: LogId) -> Reply {
+    let (mut progress, position) = (service.progress(), record.position);
     let settled = progress.wait_for(|progress| progress.readable >= position || progress.ended);
     match tokio::time::timeout(shared.options.tuning.timing.patience, settled).await {
-        Ok(Ok(progress)) if progress.readable >= position => Ok(Some(position)),
+        Ok(Ok(progress)) if progress.readable >= position => Ok(Some(record)),
         _ => Err(CommandError::Unfinished),
     }
 }
@@ -237,12 +246,13 @@ fn healths(members: &[MemberStatus]) -> impl Iterator<Item = (Name, StoreHealth)
     members.iter().filter(|m| m.reachable).filter_map(|m| Some((m.name, m.report?.store)))
 }
 
-pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<Position, RequestError> {
+/// A committed record that comes after every write acknowledged before the call.
+pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<LogId, RequestError> {
     Ok(ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?)
 }
 
 /// Waits for each member's digest for as long as it is at work on it, or moving towards it.
-pub(crate) async fn gather_digests(shared: &Shared, position: Position) -> Verification {
+pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verification {
     let mut waits: Vec<_> = members(shared).iter().map(|m| (Wait::new(m.name), None)).collect();
     while shared.is_running() && waits.iter().any(|(_, outcome)| outcome.is_none()) {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -252,14 +262,14 @@ pub(crate) async fn gather_digests(shared: &Shared, position: Position) -> Verif
             let bulletin =
                 shared.outlets.digests.lock().of(wait.name, shared.name).map(Bulletin::latest);
             let report = member.and_then(|member| member.report);
-            *outcome = wait.look(position, report, &bulletin.unwrap_or_default());
+            *outcome = wait.look(point, report, &bulletin.unwrap_or_default());
         }
     }
     let members = waits.into_iter().map(|(wait, outcome)| {
         let digest = outcome.unwrap_or(Err("the node that was asked is stopping"));
         MemberDigest { name: wait.name.to_string(), digest: digest.map_err(str::to_owned) }
     });
-    Verification { position, members: members.collect() }
+    Verification { position: point.position, members: members.collect() }
 }
 
 fn members(shared: &Shared) -> Vec<MemberStatus> {
@@ -283,11 +293,12 @@ impl Wait {
     /// Call it every [`POLL_INTERVAL`], with the member's report if it can be reached.
     fn look(
         &mut self,
-        position: Position,
+        point: LogId,
         report: Option<Report>,
         bulletin: &Bulletin,
     ) -> Option<Result<Digest, &'static str>> {
-        if let Some(digest) = bulletin.whole_at(position) {
+        let position = point.position;
+        if let Some(digest) = bulletin.whole_at(point) {
             return Some(Ok(digest));
         }
         let Some(report) = report else {

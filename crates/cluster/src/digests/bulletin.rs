@@ -47,8 +47,9 @@ impl Bulletin {
         Self { lineage, scrub, ..Self::default() }
     }
 
-    pub(crate) fn whole_at(&self, position: Position) -> Option<Digest> {
-        self.states.at(position).filter(|entry| entry.slice == Slice::ALL).map(|entry| entry.digest)
+    pub(crate) fn whole_at(&self, point: LogId) -> Option<Digest> {
+        let entry = self.states.at(point.position)?;
+        (entry.at == point && entry.slice == Slice::ALL).then_some(entry.digest)
     }
 
     /// As much as is announced.
@@ -120,5 +121,24 @@ impl List {
 
     fn search(&self, position: Position) -> Result<usize, usize> {
         self.0.binary_search_by_key(&position, |entry| entry.at.position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Epoch;
+
+    use super::*;
+
+    fn id(epoch: u64, position: u64) -> LogId {
+        LogId { epoch: Epoch(epoch), position: Position(position) }
+    }
+
+    #[test]
+    fn another_epochs_record_does_not_stand_in_for_a_point() {
+        let mut bulletin = Bulletin::default();
+        bulletin.states.remember(Entry { at: id(2, 7), slice: Slice::ALL, digest: Digest(1) });
+        assert_eq!(bulletin.whole_at(id(2, 7)), Some(Digest(1)));
+        assert_eq!(bulletin.whole_at(id(1, 7)), None);
     }
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_cluster::{Service, Timing, Tuning, Unavailable};
+use abreast_cluster::{BackupError, Service, Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
 use abreast_store::Pace;
 use abreast_vfs::BLOCK;
@@ -141,4 +141,18 @@ fn damage_in_the_log_behind_the_checkpoint_does_not_stop_the_primary() {
     cluster.launch(backup);
     cluster.check();
     assert!(!service.has_ended() && !segments[2].exists());
+}
+
+/// For all that it knows, another primary has acknowledged writes that its log lacks.
+#[test]
+fn a_point_that_does_not_commit_is_neither_verified_nor_backed_up() {
+    let timing = Timing { patience: Duration::from_secs(2), ..unsuspecting().timing };
+    let mut cluster = Cluster::start_with(Tuning { timing, ..small() }, None);
+    let primary = cluster.primary().0;
+    (0..4).filter(|index| *index != primary).for_each(|index| cluster.kill(index));
+    let node = cluster.node(primary);
+    let (verified, archived) =
+        cluster.runtime.block_on(async { tokio::join!(node.verify(), node.backup()) });
+    assert!(verified.is_err(), "{verified:?}");
+    assert!(matches!(archived, Err(BackupError::Request(_))), "{archived:?}");
 }
