@@ -3,7 +3,9 @@
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.commands import CoreCommands
+from redis.utils import str_if_bytes as text
 
+from .errors import Declined
 from .node import Node
 
 if TYPE_CHECKING:
@@ -53,6 +55,8 @@ class Block(CoreCommands):
     def __init__(self, session: Session):
         self._session = session
         self._commands: list[tuple[tuple, dict]] = []
+        # Those of the last `execute`, until they are known to have run.
+        self._pending: list[tuple[tuple, dict]] = []
 
     def execute_command(self, *args, **options) -> "Block":
         self._commands.append((args, options))
@@ -64,15 +68,26 @@ class Block(CoreCommands):
         A block that only reads goes to a backup, unless it is `on_primary`, where it sees every
         write that anyone has had acknowledged. As in Redis, a command that fails, say for a wrong
         type, does not stop the others. The first such error is raised afterwards.
+
+        After any other error, such as `Unavailable`, calling this again sends the same commands,
+        once, whether or not they have been added again. For different ones, start a new block.
         """
-        commands, self._commands = self._commands, []
+        commands = self._commands or self._pending
+        if commands[: len(self._pending)] != self._pending:
+            raise RuntimeError("this block's last commands may not have run: start a new block")
+        self._pending, self._commands = commands, []
         session, cluster = self._session, self._session.cluster
         writes = not all(cluster.only_reads(args[0]) for args, _ in commands)
         at = ("AT", session.position, int(cluster.catch_up * 1000))
-        requests = [("MULTI",), *(args for args, _ in commands), (*at, "EXEC")]
+        # A node that is no longer the primary refuses a write by itself, but would serve a read.
+        proof = [("ROLE",)] if on_primary and not writes else []
+        requests = [("MULTI",), *(args for args, _ in commands), *proof, (*at, "EXEC")]
 
         def attempt(node: Node) -> Result:
             position, replies = node.ask(requests, writes)
+            if proof and text(replies.pop()[0]) != "master":
+                raise Declined(f"{node.address}: it is not the primary")
+            self._pending = []
             session.position = max(session.position, position)
             for reply in replies:
                 if isinstance(reply, Exception):

@@ -110,6 +110,40 @@ class Resp2(unittest.TestCase):
                 self.assertEqual(impostor.blocks, 1)
                 self.assertEqual(self.session.block().get("n").execute(on_primary=True).value, [None])
 
+    def test_a_block_that_failed_can_be_executed_again(self):
+        self.session.get("n")
+        for count, error in enumerate([abreast.Unavailable, abreast.UncertainWrite], 1):
+            block = self.session.block().incr("n")
+            with patch.object(self.cluster, "run", side_effect=error), self.assertRaises(error):
+                block.execute()
+            self.assertEqual(block.execute().value, [count])
+            self.assertEqual(block.execute().value, [])
+
+    def test_a_block_that_failed_neither_doubles_nor_drops_its_commands(self):
+        self.session.get("n")
+        refilled, changed = self.session.block().incr("n"), self.session.block().incr("n")
+        with patch.object(self.cluster, "run", side_effect=abreast.Unavailable):
+            for block in [refilled, changed]:
+                self.assertRaises(abreast.Unavailable, block.execute)
+        self.assertEqual(refilled.incr("n").execute().value, [1])
+        self.assertRaises(RuntimeError, changed.set("other", 1).execute)
+
+    def test_a_block_for_the_primary_is_not_answered_by_a_backup(self):
+        self.session.set("a", 1)
+        primary, backups = self.cluster._roles
+        # As after a switchover that the client has not heard of.
+        self.cluster._roles = (backups[:1], primary + backups[1:])
+        self.cluster._refresh_at = float("inf")
+        asked, ask = [], Node.ask
+
+        def noting(node, requests, writes=False):
+            asked.append(node.address)
+            return ask(node, requests, writes)
+
+        with patch.object(Node, "ask", noting):
+            self.assertEqual(self.session.block().get("a").execute(on_primary=True).value, ["1"])
+        self.assertEqual(asked[-1], PRIMARY)
+
 
 class Resp3(Resp2):
     protocol = 3

@@ -83,4 +83,4 @@ pub use node::Node;
 pub use options::{Options, Storage, Tuning};
 pub use requests::{MemberDigest, Verification};
 pub use service::{Progress, Service, Unavailable};
-pub use status::{MemberStatus, Status};
+pub use status::{Holding, MemberStatus, Status};

@@ -25,7 +25,8 @@ use crate::shared::Shared;
 use crate::tail::Tail;
 use crate::worker::{Launcher, Worker, block_on};
 use crate::{
-    ClusterClock, CommandError, Error, Options, RequestError, Secret, Service, Status, Verification,
+    ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
+    Verification,
 };
 use crate::{callers, chores, clock, coordination, slow_disk, writing};
 
@@ -163,6 +164,11 @@ impl Node {
     /// The cluster as this node sees it. It does no I/O.
     pub fn status(&self) -> Status {
         Status::gather(&self.shared)
+    }
+
+    /// What each backup that is in touch is known to have. It does no I/O.
+    pub fn holdings(&self) -> Vec<Holding> {
+        Holding::gather(&self.shared)
     }
 
     /// Has every member digest its whole state at one position.

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// The timer keeps to no shorter pause.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+pub(crate) const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 /// A request is starving if it has waited this long, and this many slow requests have ended meanwhile.
 const STARVING_AFTER: Duration = Duration::from_millis(10);
@@ -47,7 +47,12 @@ impl Backoff {
 
 fn pause(waited: Duration, overtaken_by: u64) -> Option<Duration> {
     let is_starving = waited >= STARVING_AFTER && overtaken_by >= STARVING_BEHIND;
-    (!is_starving).then(|| (waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
+    (!is_starving).then(|| poll_interval(waited))
+}
+
+/// How soon to look again for what has not come in the time `waited`.
+pub(crate) fn poll_interval(waited: Duration) -> Duration {
+    (waited / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
 }
 
 #[cfg(test)]

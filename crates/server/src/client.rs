@@ -43,6 +43,8 @@ pub(crate) struct Client {
     pub(crate) protocol: Protocol,
     /// Where the last data command ran. None if that is a position that may never commit.
     pub(crate) position: Option<Position>,
+    /// Where the last write ran.
+    pub(crate) written: Position,
     /// None until the client has signed in.
     pub(crate) role: Option<Role>,
     /// How many wrong passwords it has given.
@@ -72,6 +74,7 @@ impl Client {
             port,
             protocol,
             position,
+            written: Position::ZERO,
             role,
             failures,
             entry,

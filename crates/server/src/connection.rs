@@ -25,6 +25,7 @@ use crate::naps::Visitor;
 use crate::relay::Listener;
 use crate::runner::{Pause, wait_or_refuse};
 use crate::session::Session;
+use crate::subscriptions::next_message;
 use crate::worker::Worker;
 use crate::{REQUEST_LIMITS, admin, errors};
 
@@ -83,7 +84,8 @@ pub(crate) async fn serve(
             }
         }
         let State { input, session } = &mut *state;
-        session.publish_activity(input.backlog(), matches!(pause, Pause::Position(..)));
+        let blocked = matches!(pause, Pause::Position(..) | Pause::Backups(_));
+        session.publish_activity(input.backlog(), blocked);
         session.output.waits.begin(&pause);
         session.output.set_aside();
         let unread_for = time_unread(&mut unread_since, &pause, session);
@@ -110,7 +112,8 @@ pub(crate) async fn serve(
             Pause::Close => closing = true,
             Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
-            Pause::Lock(until) => deadline = Some(until),
+            Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
+            Pause::NextService => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
         }
@@ -129,6 +132,7 @@ pub(crate) async fn serve(
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = has_room || input.backlog() < FREE_BYTES;
         let ready = session.output.ready();
+        let on_end = session.used_primary && !input_ended || matches!(pause, Pause::NextService);
         tokio::select! {
             biased;
             sent = send(&mut writer, ready) => {
@@ -137,7 +141,7 @@ pub(crate) async fn serve(
                 tenure.note_traffic(sent);
                 unread_since = None;
             }
-            () = wake(listener.as_mut(), wanted, session.used_primary && !input_ended) => {}
+            () = wake(listener.as_mut(), wanted, on_end) => {}
             read = input.read_from(&mut reader), if listening && !input_ended => {
                 let read = read?;
                 input_ended = read == 0;
@@ -151,7 +155,7 @@ pub(crate) async fn serve(
             () = poll_fn(|context| session.account.poll_room(context)),
                 if matches!(pause, Pause::Memory) => {}
             () = sleep_until(deadline) => {}
-            Ok(message) = announcements.recv(), if session.client.is_subscribed() => {
+            message = next_message(&mut announcements), if session.client.is_subscribed() => {
                 let reply = &mut session.output.reply(session.client.protocol);
                 session.client.subscriptions.deliver(&message, reply);
             }

@@ -13,6 +13,7 @@ use crate::client::{Client, Settings, changed};
 use crate::execute::Job;
 use crate::input::{ARG_BYTES, Request};
 use crate::memory::{KEEP_BYTES, trim};
+use crate::sentinel;
 
 fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
     if command.needs_whole_keyspace() {
@@ -67,11 +68,10 @@ pub(crate) enum Life {
 
 impl Seen {
     fn has_changed(self, view: &mut dyn Versioned, key: &[u8]) -> Result<bool, Interrupted> {
-        let now = life(view, key)?;
-        Ok(match self.life {
-            // Sweeping it away is a write, but no change.
-            Life::Expired => now == Life::Alive,
-            then => now != then || view.changed_since(&stored_key(key), self.position)?,
+        Ok(match (self.life, life(view, key)?) {
+            // Sweeping away what was watched is a write, but no change.
+            (Life::Expired, Life::Absent) => view.came_and_went(&stored_key(key), self.position)?,
+            (then, now) => now != then || view.changed_since(&stored_key(key), self.position)?,
         })
     }
 }
@@ -218,6 +218,8 @@ pub(crate) struct Block<'a> {
     pub(crate) queue: &'a Queue,
     pub(crate) watched: &'a Watched,
     pub(crate) client: &'a Client,
+    /// Whether it runs on a primary's service.
+    pub(crate) on_primary: bool,
 }
 
 impl Job for Block<'_> {
@@ -328,6 +330,11 @@ impl Block<'_> {
                 continue;
             }
             request.with_args(|args| match command.access {
+                Access::Server if command.name == "role" => {
+                    let Client { server, port, .. } = self.client;
+                    sentinel::role(&server.node.status(), *port, !self.on_primary, reply);
+                    Ok(abreast_budget::step()?)
+                }
                 Access::Server => {
                     self.client.answer_on(&mut draft, command, args, reply);
                     Ok(abreast_budget::step()?)

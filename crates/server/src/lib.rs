@@ -11,6 +11,7 @@ mod backoff;
 mod client;
 mod client_command;
 mod connection;
+mod copies;
 mod errors;
 mod execute;
 mod gate;
@@ -85,6 +86,7 @@ struct Server {
     node: Arc<Node>,
     budget: &'static Budget,
     primary_watch: PrimaryWatch,
+    holdings: copies::Holdings,
     started: Instant,
     port: u16,
     memory: u64,
@@ -110,6 +112,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
         node,
         budget: memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
+        holdings: copies::Holdings::default(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
         memory: options.memory,

@@ -7,6 +7,7 @@ use abreast_commands::{Command, describe, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
+use crate::copies::Question;
 use crate::sentinel::Port;
 use crate::{auth, client_command, errors, info, sentinel};
 
@@ -17,7 +18,9 @@ impl Client {
             ("auth", words) => self.auth(words, reply),
             ("hello", options) => self.hello(options, reply),
             ("client|kill", _) => self.client_kill(&args[2..], reply),
-            (name @ ("subscribe" | "psubscribe"), to) => self.subscriptions.add(name, to, reply),
+            (name @ ("subscribe" | "psubscribe"), to) => {
+                self.subscriptions.add(name, to, self.server.primary_watch.published(), reply)
+            }
             (name @ ("unsubscribe" | "punsubscribe"), from) => {
                 self.subscriptions.remove(name, from, reply)
             }
@@ -63,26 +66,21 @@ impl Client {
             ("command", _) => describe(args, reply),
             ("config", _) => info::config(&self.server, args, reply),
             ("info", sections) => reply.verbatim(&info::text(&self.server, sections)),
-            ("role", _) => sentinel::role(&self.server.node.status(), self.port, reply),
+            ("role", _) => sentinel::role(&self.server.node.status(), self.port, false, reply),
             ("sentinel", _) => sentinel::answer(&self.server, self.port, args, reply),
             (name, _) => wrong_arity(name, reply),
         }
     }
 
-    /// Every write is on the primary's disk and a backup's before it is acknowledged, so that is
-    /// what `WAIT` and `WAITAOF` report, and they have nothing more to wait for.
-    fn wait(&self, numbers: &[&[u8]], reply: &mut Reply<'_>) {
-        if numbers.iter().any(|number| parse_integer(number).is_none()) {
-            return reply.error(errors::NOT_AN_INTEGER);
+    /// `WAIT` or `WAITAOF` in a block, where as in Redis it does not wait.
+    fn wait(&self, words: &[&[u8]], reply: &mut Reply<'_>) {
+        match Question::parse(words) {
+            Err(error) => reply.error(error),
+            Ok(_) if self.position.is_none() => reply.error(errors::UNCERTAIN),
+            Ok(question) => {
+                question.answer(question.count(&self.server.node.holdings(), self.written), reply);
+            }
         }
-        if self.position.is_none() {
-            return reply.error(errors::UNCERTAIN);
-        }
-        if numbers.len() == 3 {
-            reply.array(2);
-            reply.integer(1);
-        }
-        reply.integer(1);
     }
 
     fn hello(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) {

@@ -42,6 +42,10 @@ pub(crate) enum Pause {
     Turn,
     /// The next request waits for a position to be readable, for a time at most.
     Position(Position, Option<Instant>),
+    /// The next request met the end of the session's service, and runs again on the next.
+    NextService,
+    /// The next request waits for more backups to have some writes, and counts again at this time.
+    Backups(Instant),
     /// The next request asks who is primary, which is being decided.
     Election,
     /// The last request's reply is the result of this.
@@ -62,6 +66,8 @@ impl Pause {
                 | Self::Thread
                 | Self::Disk(_)
                 | Self::Position(..)
+                | Self::NextService
+                | Self::Backups(_)
                 | Self::Election
         )
     }
@@ -80,6 +86,8 @@ pub(crate) struct Manner {
     pub(crate) late: bool,
     /// It came inside an `AT`, so its reply goes out with its position.
     pub(crate) wrapped: bool,
+    /// If the service ends, the connection goes on with the node's next, rather than close.
+    pub(crate) outlasts_service: bool,
 }
 
 /// When a connection's requests began to be held back, for each reason that still applies.
@@ -109,6 +117,20 @@ pub(crate) struct Load {
     pub(crate) bytes: usize,
     /// It is too much work for a thread that has other clients.
     pub(crate) large: bool,
+}
+
+/// The memory and the CPU time that a job may use at `pace`.
+#[inline]
+fn limits(
+    pace: Pace,
+    account: &Account,
+    load: Load,
+    max_cpu: Option<Duration>,
+) -> (usize, Option<Duration>) {
+    match pace {
+        Pace::Patient => (account.budget().request_limit().saturating_sub(load.bytes), max_cpu),
+        Pace::Quick => (QUICK_LIMIT, Some(QUICK_CPU)),
+    }
 }
 
 /// The parts of a session that running a job needs.
@@ -143,12 +165,7 @@ impl Runner<'_> {
         }
         let mut attempt = |pace| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
-            let (limit, max_cpu) = match pace {
-                Pace::Patient => {
-                    (self.account.budget().request_limit().saturating_sub(load.bytes), self.max_cpu)
-                }
-                Pace::Quick => (QUICK_LIMIT, Some(QUICK_CPU)),
-            };
+            let (limit, max_cpu) = limits(pace, self.account, load, self.max_cpu);
             let run = || {
                 abreast_budget::limit_cpu(max_cpu);
                 execute(job, service, own_writes.is_some(), pace, &mut reply)
@@ -191,6 +208,11 @@ impl Runner<'_> {
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),
             (Outcome::Tentative(position, effect), _) => (position, effect, true),
+            (Outcome::Refused(_), None)
+                if how.outlasts_service && self.service.is_some_and(Service::has_ended) =>
+            {
+                return Err(Pause::NextService);
+            }
             // Its reply cannot leave before theirs. By then the lease is back, or the role has gone.
             (Outcome::Refused(errors::STALE), Some(last)) => {
                 return Err(Pause::Position(last, None));

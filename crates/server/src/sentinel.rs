@@ -4,6 +4,8 @@
 //! sleep for a second on hearing that, which is longer than a failover takes. So a question about
 //! the master that comes just after its loss waits for the election.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{MemberStatus, Node, Status};
@@ -153,8 +155,8 @@ fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
     }
 }
 
-/// `ROLE`.
-pub(crate) fn role(status: &Status, port: Port, reply: &mut Reply<'_>) {
+/// `ROLE`. In a block that reads as a backup does, it says so even if the node has been promoted since.
+pub(crate) fn role(status: &Status, port: Port, reads_as_backup: bool, reply: &mut Reply<'_>) {
     let own = status.member(&status.name);
     let position = own.map_or(0, |own| own.readable.0 as i64);
     if port == Port::Sentinel {
@@ -162,7 +164,7 @@ pub(crate) fn role(status: &Status, port: Port, reply: &mut Reply<'_>) {
         reply.bulk("sentinel");
         reply.array(1);
         reply.bulk(SERVICE);
-    } else if is_primary(status) {
+    } else if is_primary(status) && !reads_as_backup {
         let connected = || backups(status).filter(|(member, _)| member.reachable);
         reply.array(3);
         reply.bulk("master");
@@ -192,12 +194,18 @@ pub(crate) struct PrimaryWatch {
     /// Fires at each look, unless questions should go on waiting.
     settled: Notify,
     events: broadcast::Sender<Message>,
+    published: AtomicU64,
 }
 
 impl PrimaryWatch {
     pub(crate) fn new() -> Self {
-        let (last_seen, settled) = Default::default();
-        Self { last_seen, settled, events: broadcast::Sender::new(64) }
+        let (last_seen, settled, published) = Default::default();
+        Self { last_seen, settled, events: broadcast::Sender::new(64), published }
+    }
+
+    /// How many messages there have been.
+    pub(crate) fn published(&self) -> u64 {
+        self.published.load(SeqCst)
     }
 
     pub(crate) fn subscribe(&self) -> broadcast::Receiver<Message> {
@@ -236,8 +244,11 @@ impl PrimaryWatch {
 
     /// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
     fn publish_switch(&self, status: &Status, old: &str, new: &str) {
-        // It is no error if nobody is listening.
-        let publish = |channel, text| drop(self.events.send(Message { channel, text }));
+        let publish = |channel, text| {
+            let number = self.published.fetch_add(1, SeqCst);
+            // It is no error if nobody is listening.
+            _ = self.events.send(Message { number, channel, text });
+        };
         let words = |address| <[&str; 2]>::from(split(address)).join(" ");
         publish("+switch-master", format!("{SERVICE} {} {}", words(old), words(new)));
         for (_, at) in backups(status) {

@@ -13,7 +13,9 @@ use abreast_resp::{Reply, parse_integer};
 use abreast_store::{Misses, Pace};
 
 use crate::admin::{self, HeldBackup};
+use crate::backoff::{SHORTEST_PAUSE, poll_interval};
 use crate::client::Client;
+use crate::copies::Question;
 use crate::input::{Input, Request};
 use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::misses::{DryRuns, MAX_PARKS};
@@ -34,7 +36,7 @@ const QUICK_TURN: Duration = Duration::from_micros(400);
 const PATIENT_TURN: Duration = Duration::from_millis(1);
 /// A connection's turn also ends once it has this much more to send.
 const TURN_BYTES: usize = 256 << 10;
-/// `AT` waits no longer than this, whatever it is told.
+/// `AT` and `WAIT` wait no longer than this, whatever they are told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A block may be run more than once, has one user, and gives one reply for each command.
@@ -71,8 +73,10 @@ pub(crate) struct Session {
     queue: Queue,
     watched: Watched,
     backup: HeldBackup,
-    /// When the current request, an `AT`, gives up.
+    /// When the current request, an `AT` or a `WAIT`, gives up.
     deadline: Option<Instant>,
+    /// When it began, if it is a `WAIT`.
+    waiting_since: Option<Instant>,
     /// How often the current request has been parked for the disk.
     parks: u8,
     max_wait: Duration,
@@ -106,6 +110,7 @@ impl Session {
             watched,
             backup: HeldBackup::default(),
             deadline: None,
+            waiting_since: None,
             parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
@@ -126,7 +131,8 @@ impl Session {
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
-        let manner = Manner { patience, slow, may_park, late, wrapped: false };
+        let manner =
+            Manner { patience, slow, may_park, late, wrapped: false, outlasts_service: false };
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         match self.take_turn(input, manner, now + turn) {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
@@ -155,11 +161,13 @@ impl Session {
                 return Pause::Close;
             };
             self.output.make_room();
+            manner.outlasts_service = !self.used_primary;
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
                 (self.deadline, self.parks, manner.may_park) = (None, 0, true);
+                self.waiting_since = None;
                 if self.account.is_queued() {
                     self.end_turn_at_reserve();
                 }
@@ -265,7 +273,7 @@ impl Session {
         self.service.as_ref().is_some_and(|service| service.sequencer.is_some())
     }
 
-    /// Cuts short the wait of every `AT` from now on, and of one that is waiting.
+    /// Cuts short the wait of every `AT` or `WAIT` from now on, and of one that is waiting.
     pub(crate) fn wait_at_most(&mut self, limit: Duration) {
         self.max_wait = limit;
         self.deadline = self.deadline.map(|deadline| deadline.min(Instant::now() + limit));
@@ -296,7 +304,7 @@ impl Session {
         }
         let has_unread = !self.output.ready().is_empty();
         let waits_for_client = match pause {
-            Pause::Input | Pause::Position(_, Some(_)) => true,
+            Pause::Input | Pause::Position(_, Some(_)) | Pause::Backups(_) => true,
             Pause::Output | Pause::Turn => has_unread,
             _ => false,
         };
@@ -433,6 +441,7 @@ impl Session {
                 self.watched.clear();
                 self.ok()
             }
+            ("wait" | "waitaof", false) => self.wait(&args[1..]),
             ("abreast", false) => {
                 Err(Pause::Errand(admin::errand(&self.client.server, &self.backup, &args[1..])))
             }
@@ -503,11 +512,45 @@ impl Session {
             }
             return self.error(wait_or_refuse(&self.account, why)?);
         }
-        // These speak of the last data command, so they share its fate.
-        let speaks_of_it = matches!(command.name, "position" | "wait" | "waitaof");
-        if speaks_of_it && let Some(position) = self.output.last_held() {
+        if command.name == "position" {
+            self.share_last_fate(offset);
+        }
+        Ok(())
+    }
+
+    /// Holds the reply at `offset` with that of the last data command, of which it speaks.
+    fn share_last_fate(&mut self, offset: usize) {
+        if let Some(position) = self.output.last_held() {
             self.output.hold(offset, position, errors::UNCERTAIN);
         }
+    }
+
+    /// `WAIT` or `WAITAOF`.
+    fn wait(&mut self, words: &[&[u8]]) -> Handled {
+        let question = match Question::parse(words) {
+            Err(error) => return self.error(error),
+            Ok(_) if self.client.position.is_none() => return self.error(errors::UNCERTAIN),
+            Ok(question) => question,
+        };
+        // A reply that is held leaves only once a backup has the writes.
+        let mut count = usize::from(self.output.last_held().is_some());
+        if count == 0 || question.backups > count {
+            let (now, server) = (Instant::now(), &self.client.server);
+            let began = *self.waiting_since.get_or_insert(now);
+            let since = began.max(now - SHORTEST_PAUSE);
+            let holders =
+                server.holdings.count(&server.node, since, &question, self.client.written);
+            count = count.max(holders);
+            let deadline = *self.deadline.get_or_insert(now + question.timeout.min(self.max_wait));
+            let leads =
+                self.is_on_primary() && !self.service.as_ref().is_some_and(|it| it.has_ended());
+            if count < question.backups && now < deadline && leads {
+                return Err(Pause::Backups(deadline.min(now + poll_interval(now - began))));
+            }
+        }
+        let offset = self.output.end();
+        question.answer(count, &mut self.reply());
+        self.share_last_fate(offset);
         Ok(())
     }
 
@@ -587,7 +630,7 @@ impl Session {
         manner: Manner,
     ) -> Handled {
         let ran = self.runner().run(&Single { command, args }, load_of(request), manner)?;
-        self.note_data_command(ran.map(|(position, ())| position));
+        self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
         Ok(())
     }
 
@@ -600,7 +643,8 @@ impl Session {
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
-        let job = Block { queue: &self.queue, watched: &self.watched, client: &self.client };
+        let (client, on_primary) = (&self.client, self.is_on_primary());
+        let job = Block { queue: &self.queue, watched: &self.watched, client, on_primary };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
@@ -608,7 +652,7 @@ impl Session {
         if let Some(settings) = settings.flatten() {
             self.client.adopt(settings);
         }
-        self.note_data_command(position);
+        self.note_data_command(position, self.queue.writes());
         self.end_block();
         Ok(())
     }
@@ -626,12 +670,13 @@ impl Session {
             for (key, life) in keys.iter().zip(lives) {
                 self.watched.add(key, Seen { position, life });
             }
-            self.note_data_command(None);
+            self.note_data_command(None, false);
         }
         Ok(())
     }
 
-    fn note_data_command(&mut self, position: Option<Position>) {
+    fn note_data_command(&mut self, position: Option<Position>, writes: bool) {
+        self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
         self.client.position = position.or(self.client.position);
         self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
     }

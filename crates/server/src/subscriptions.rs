@@ -1,9 +1,11 @@
 //! `SUBSCRIBE` and its relatives. Any channel may be named, but only Sentinel's ever have messages.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use abreast_commands::glob_matches;
 use abreast_resp::Reply;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
 
 use crate::client::MAX_NAME_BYTES;
 
@@ -13,15 +15,31 @@ const MAX_SUBSCRIPTIONS: usize = 64;
 /// Something published.
 #[derive(Clone, Debug)]
 pub(crate) struct Message {
+    /// How many were published before it.
+    pub(crate) number: u64,
     pub(crate) channel: &'static str,
     pub(crate) text: String,
 }
 
+/// Waits for the next message. A receiver that has fallen behind goes on with those that are kept.
+pub(crate) async fn next_message(receiver: &mut Receiver<Message>) -> Message {
+    loop {
+        match receiver.recv().await {
+            Ok(message) => return message,
+            Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => return std::future::pending().await,
+        }
+    }
+}
+
+/// Names or patterns, each with the number of the first message that it is for.
+type Names = BTreeMap<Vec<u8>, u64>;
+
 /// What one connection listens to.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
-    pub(crate) channels: BTreeSet<Vec<u8>>,
-    pub(crate) patterns: BTreeSet<Vec<u8>>,
+    pub(crate) channels: Names,
+    pub(crate) patterns: Names,
 }
 
 impl Subscriptions {
@@ -29,13 +47,19 @@ impl Subscriptions {
         self.channels.len() + self.patterns.len()
     }
 
-    /// `command` is `subscribe` or `psubscribe`.
-    pub(crate) fn add(&mut self, command: &str, names: &[&[u8]], reply: &mut Reply<'_>) {
+    /// `command` is `subscribe` or `psubscribe`. The messages `published` so far are not for these.
+    pub(crate) fn add(
+        &mut self,
+        command: &str,
+        names: &[&[u8]],
+        published: u64,
+        reply: &mut Reply<'_>,
+    ) {
         for name in names {
             if self.count() == MAX_SUBSCRIPTIONS || name.len() > MAX_NAME_BYTES {
                 return reply.error("ERR too many channels, or too long a name");
             }
-            self.set_for(command).insert(name.to_vec());
+            self.set_for(command).entry(name.to_vec()).or_insert(published);
             self.confirm(command, Some(name), reply);
         }
     }
@@ -43,7 +67,7 @@ impl Subscriptions {
     /// `command` is `unsubscribe` or `punsubscribe`. No names means all.
     pub(crate) fn remove(&mut self, command: &str, names: &[&[u8]], reply: &mut Reply<'_>) {
         let names: Vec<Vec<u8>> = match names {
-            [] => self.set_for(command).iter().cloned().collect(),
+            [] => self.set_for(command).keys().cloned().collect(),
             names => names.iter().map(|name| name.to_vec()).collect(),
         };
         if names.is_empty() {
@@ -56,21 +80,27 @@ impl Subscriptions {
     }
 
     /// Passes `message` on, once for each subscription that it matches.
-    pub(crate) fn deliver(&self, Message { channel, text }: &Message, reply: &mut Reply<'_>) {
+    pub(crate) fn deliver(
+        &self,
+        Message { number, channel, text }: &Message,
+        reply: &mut Reply<'_>,
+    ) {
         let mut push = |parts: &[&[u8]]| {
             reply.push(parts.len());
             parts.iter().for_each(|part| reply.bulk(part));
         };
         let (channel, text) = (channel.as_bytes(), text.as_bytes());
-        if self.channels.contains(channel) {
+        if self.channels.get(channel).is_some_and(|first| first <= number) {
             push(&[b"message", channel, text]);
         }
-        for pattern in self.patterns.iter().filter(|p| glob_matches(p, channel) == Some(true)) {
-            push(&[b"pmessage", pattern, channel, text]);
+        for (pattern, first) in &self.patterns {
+            if first <= number && glob_matches(pattern, channel) == Some(true) {
+                push(&[b"pmessage", pattern, channel, text]);
+            }
         }
     }
 
-    fn set_for(&mut self, command: &str) -> &mut BTreeSet<Vec<u8>> {
+    fn set_for(&mut self, command: &str) -> &mut Names {
         if command.starts_with('p') { &mut self.patterns } else { &mut self.channels }
     }
 
@@ -82,5 +112,23 @@ impl Subscriptions {
             None => reply.null(),
         }
         reply.integer(self.count() as i64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    #[test]
+    fn a_receiver_that_has_fallen_behind_still_hears() {
+        let (sender, mut receiver) = tokio::sync::broadcast::channel(2);
+        for number in 0..5 {
+            sender.send(Message { number, channel: "news", text: String::new() }).unwrap();
+        }
+        let next = std::pin::pin!(next_message(&mut receiver));
+        let next = next.poll(&mut Context::from_waker(Waker::noop()));
+        assert_eq!(next.map(|message| message.number), Poll::Ready(3));
     }
 }

@@ -74,10 +74,12 @@ impl Worker {
     /// This thread's relay for the node's current service, if it has one.
     pub(crate) fn relay(&self) -> Option<Rc<Relay>> {
         let mut relay = self.relay.borrow_mut();
-        if relay.as_ref().is_none_or(|relay| relay.progress().ended) {
+        // A service that ends just as it is taken has been replaced already.
+        while relay.as_ref().is_none_or(|relay| relay.progress().ended) {
             let changes = self.server.node.changes();
             *relay = self.server.node.service().map(|service| Relay::start(service, changes));
+            relay.as_ref()?;
         }
-        relay.clone().filter(|relay| !relay.progress().ended)
+        relay.clone()
     }
 }

@@ -157,3 +157,31 @@ fn positions_grow_across_failovers_and_restarts() {
         assert!(read.list()[0].int() >= last && read.list()[1].int() == round, "{read}");
     }
 }
+
+#[test]
+fn wait_counts_the_backups_that_have_the_writes_and_waits_for_more() {
+    let mut cluster = Cluster::start(4);
+    let mut client = cluster.connect(0);
+    let replies = client.pipeline(&["SET a 1", "WAIT 3 0", "WAITAOF 1 3 0", "WAIT 4 20"]);
+    assert_eq!(replies, "[OK 3 [1 3] 3]");
+    for backup in 1..4 {
+        assert_eq!(cluster.connect(backup).ask("GET a"), "1");
+    }
+    assert_eq!(client.pipeline(&["MULTI", "WAIT 4 0", "EXEC"]), "[OK QUEUED [3]]");
+    assert_eq!(client.ask("WAIT 1 -1"), "-ERR timeout is negative");
+
+    cluster.pause(3);
+    let replies = client.pipeline(&["SET a 2", "WAIT 2 0", "WAIT 3 50", "WAITAOF 1 3 50"]);
+    assert_eq!(replies, "[OK 2 2 [1 2]]");
+    client.queue("WAIT 3 0").flush().unwrap();
+    let mut other = cluster.connect(0);
+    wait_until("it waits", || other.ask("CLIENT LIST").to_string().contains("flags=b"));
+    cluster.resume(3);
+    assert_eq!(client.receive(), "3");
+
+    // The end of the primary's role ends the wait.
+    client.queue("WAIT 4 0").flush().unwrap();
+    wait_until("it waits", || other.ask("CLIENT LIST").to_string().contains("flags=b"));
+    cluster.admin("switchover", &[]).success();
+    assert!(client.receive().int() < 4);
+}

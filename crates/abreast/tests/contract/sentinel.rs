@@ -1,6 +1,10 @@
-//! Sentinel's answers between two primaries.
+//! What clients are told between two primaries, and by Sentinel above all.
 
-use crate::common::{Cluster, Value, eventually, wait_until};
+use std::io::Write;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::common::{Cluster, Connection, Value, eventually, wait_until};
 
 fn field(description: &Value, name: &str) -> String {
     let mut pairs = description.list().chunks(2);
@@ -37,4 +41,55 @@ fn with_no_primary_the_last_one_is_flagged_as_down() {
     wait_until("it is down", || field(&master(), "flags").contains("s_down"));
     assert_eq!(field(&master(), "port"), cluster.ports.client(old).port().to_string());
     assert_eq!(sentinel.ask("SENTINEL master other"), "-ERR No such master with that name");
+}
+
+/// Hands the role to `node`, and waits until `listener` has been told so.
+fn switch(cluster: &Cluster, node: usize, listener: &mut Connection) -> Value {
+    cluster.admin("switchover", &["--to", &format!("n{node}")]).success();
+    listener.receive()
+}
+
+#[test]
+fn a_subscriber_hears_only_what_is_published_later() {
+    let cluster = Cluster::start(3);
+    cluster.wait_acquainted();
+    let [mut listener, mut pooled] = [(); 2].map(|()| cluster.connect(2));
+    listener.ask("SUBSCRIBE +switch-master");
+    assert_eq!(pooled.ask("PING"), "PONG");
+    // A node announces a change only from a primary that it has seen.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    switch(&cluster, 1, &mut listener);
+    assert_eq!(pooled.ask("SUBSCRIBE +switch-master"), "[subscribe +switch-master 1]");
+    let news = switch(&cluster, 0, &mut listener);
+    assert_eq!(pooled.receive().to_string(), news.to_string());
+}
+
+#[test]
+fn a_backup_serves_reads_while_it_is_promoted() {
+    let cluster = Cluster::start(3);
+    let fill = (0..100).fold("SADD set".to_owned(), |request, n| format!("{request} {n}"));
+    cluster.connect_primary().ask(&fill);
+    for node in [1, 2, 0, 1, 2, 0] {
+        cluster.wait_ready();
+        let (mut reader, done) = (cluster.connect(node), AtomicBool::new(false));
+        let mut sender = reader.socket().try_clone().unwrap();
+        std::thread::scope(|threads| {
+            // The node always has requests in hand, so its role changes under one of them.
+            threads.spawn(|| {
+                let requests = "SINTERCARD 2 set set\r\n".repeat(100);
+                while !done.load(Relaxed) {
+                    sender.write_all(requests.as_bytes()).unwrap();
+                }
+                _ = sender.write_all(b"PING\r\n");
+            });
+            let refusals = threads.spawn(|| {
+                let replies = std::iter::repeat_with(|| reader.receive());
+                replies.take_while(|r| *r != "PONG").filter(|r| r.code() == "TRYAGAIN").count()
+            });
+            let switched = cluster.admin("switchover", &["--to", &format!("n{node}")]);
+            done.store(true, Relaxed);
+            switched.success();
+            assert_eq!(refusals.join().unwrap(), 0);
+        });
+    }
 }

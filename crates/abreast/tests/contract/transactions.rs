@@ -104,6 +104,38 @@ fn watch_notices_expiry() {
 }
 
 #[test]
+fn watch_of_an_expired_key_notices_writes_that_are_gone_again() {
+    let cluster = Cluster::start(2);
+    let mut other = cluster.connect_primary();
+    let cases: [(&[&str], bool); 7] = [
+        (&["SET k token", "GETDEL k"], false),
+        (&["MULTI", "SET k token", "DEL k", "EXEC"], false),
+        (&["SET k token", "FLUSHALL"], false),
+        (&["SET k token PX 1"], false),
+        (&["SADD k a b c d e f g h i j", "DEL k"], false),
+        (&[], true),
+        (&["DEL k"], true),
+    ];
+    for (meanwhile, expected) in cases {
+        for on_primary in [true, false].into_iter().filter(|&primary| primary || !expected) {
+            let mut watcher =
+                if on_primary { cluster.connect_primary() } else { cluster.connect_backup() };
+            wait_until("it is watched before the sweeper comes", || {
+                other.ask("SET k 1 PX 1");
+                after(&mut other, &mut watcher, "DBSIZE");
+                sleep(Duration::from_millis(25));
+                watcher.pipeline(&["UNWATCH", "WATCH k", "EXISTS k", "DBSIZE"]) == "[OK OK 0 1]"
+            });
+            other.pipeline(meanwhile);
+            wait_until("it is gone", || other.ask("DBSIZE") == "0");
+            after(&mut other, &mut watcher, "DBSIZE");
+            let ran = watcher.pipeline(&["MULTI", "EXEC"]) == "[OK []]";
+            assert_eq!(ran, expected, "{meanwhile:?}, on the primary: {on_primary}");
+        }
+    }
+}
+
+#[test]
 fn watch_outlasts_checkpoints_and_eviction() {
     let cluster = Cluster::start_with(2, &["--memory", "32MiB"]);
     let [mut quiet, mut changed, mut other] = [(); 3].map(|()| cluster.connect_primary());

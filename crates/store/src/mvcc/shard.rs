@@ -36,6 +36,8 @@ pub(crate) struct Shard {
     pub(crate) on_disk: Filter,
     /// Nothing that has been evicted was written after this.
     pub(crate) evicted_newest: Position,
+    /// No header that has been deleted, or wiped, was written after this.
+    deleted_newest: Position,
     /// The size that the store's total was last told of.
     pub(crate) reported_bytes: usize,
 }
@@ -57,6 +59,7 @@ impl Shard {
             wipes: Vec::new(),
             on_disk,
             evicted_newest: checkpointed,
+            deleted_newest: checkpointed,
             reported_bytes: 0,
         }
     }
@@ -144,10 +147,28 @@ impl Shard {
             || has_forgotten && self.on_disk.may_have_evicted(key.tag().for_members())
     }
 
+    /// Whether some header may have been written after `position`, and then deleted.
+    pub(crate) fn deleted_newer_than(&self, position: Position) -> bool {
+        self.deleted_newest > position
+    }
+
+    /// Runs `delete`, which is known to delete only the newest version of `key` that is installed.
+    /// Any other deletion may hide a write that its record, or its batch, made first.
+    pub(crate) fn delete_installed(&mut self, key: Key<'_>, delete: impl FnOnce(&mut Self)) {
+        let header = self.headers.get(key, Position::MAX);
+        let written = header.map_or(self.evicted_newest, |version| version.links.position);
+        let deleted_newest = self.deleted_newest.max(written);
+        delete(self);
+        self.deleted_newest = deleted_newest;
+    }
+
     /// Adds a version of an object.
     #[inline]
     pub(crate) fn insert(&mut self, key: Key<'_>, row: Row<'_>, context: Context<'_>) {
         if row.field == HEADER {
+            if row.value.is_none() {
+                self.deleted_newest = self.deleted_newest.max(row.position);
+            }
             self.headers.insert(key, (row.position, row.value), context.batch);
         } else {
             let number = self.collection_for(key, context.prefix);
@@ -170,6 +191,7 @@ impl Shard {
                 self.wipes.remove(index - 1);
             }
         }
+        self.deleted_newest = self.deleted_newest.max(position);
         self.wipes.insert(self.wipes.partition_point(|wipe| *wipe < position), position);
         for number in self.collections.numbers() {
             self.collections.write(number, |collection| collection.clear(position, prefix));

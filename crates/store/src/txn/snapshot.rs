@@ -67,6 +67,10 @@ impl Versioned for Snapshot<'_> {
     fn changed_since(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
         self.reader.changed_since(self.reader.key(key), position)
     }
+
+    fn came_and_went(&self, key: &[u8], position: Position) -> Result<bool, Interrupted> {
+        self.reader.came_and_went(self.reader.key(key), position)
+    }
 }
 
 const READ_ONLY: &str = "a snapshot cannot be written to";

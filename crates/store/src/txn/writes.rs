@@ -14,6 +14,7 @@ use crate::key::Key;
 use crate::mvcc::install::apply;
 use crate::mvcc::pages::Field;
 use crate::mvcc::rows::Context;
+use crate::mvcc::shard::Shard;
 use crate::txn::scope::Locks;
 
 /// Buffers are kept for the next transaction unless this one had more keys, or a larger record.
@@ -38,6 +39,8 @@ pub(crate) struct KeyWrites {
     /// If the header has been written, whether there is one. If so, it is `header_value`.
     pub(crate) has_header: Option<bool>,
     header_value: Vec<u8>,
+    /// A header has been put, even if it was deleted afterwards.
+    was_put: bool,
     /// The members that the key had before the transaction are gone.
     pub(crate) cleared: bool,
     pub(crate) members: BTreeMap<Field, Value>,
@@ -63,6 +66,7 @@ impl KeyWrites {
         charge.reserve(&mut self.header_value, value.map_or(0, <[u8]>::len))?;
         self.header_value.extend_from_slice(value.unwrap_or_default());
         self.has_header = Some(value.is_some());
+        self.was_put |= value.is_some();
         Ok(())
     }
 
@@ -112,6 +116,7 @@ impl KeyWrites {
     fn reset(&mut self, key: Key<'_>) {
         key.bytes.clone_into(&mut self.key);
         (self.hash, self.has_header, self.cleared) = (key.hash, None, false);
+        self.was_put = false;
         if self.members.len() > NODE_MEMBERS {
             self.members.clear();
         }
@@ -197,7 +202,14 @@ impl Writes {
         locks.release(|index, shard| {
             let from = keys.partition_point(|(other, _)| *other < index);
             for (_, writes) in keys[from..].iter().take_while(|(other, _)| *other == index) {
-                writes.each(|write| apply(shard, writes.key(), position, write, context));
+                let install = |shard: &mut Shard| {
+                    writes.each(|write| apply(shard, writes.key(), position, write, context));
+                };
+                if writes.has_header == Some(false) && !writes.was_put {
+                    shard.delete_installed(writes.key(), install);
+                } else {
+                    install(shard);
+                }
             }
         });
     }

@@ -1,0 +1,24 @@
+# B42: a backup refused reads as it was promoted
+
+## How it showed
+
+A few plain reads got `-TRYAGAIN this node's role has changed` from a node that was fresh before and after
+(`tests/bugs/promoted_backup_refuses_reads.py`).
+
+## Cause
+
+A connection looks for the node's new service only between its turns. The rest of a turn ran on the one that had ended.
+
+## Fix
+
+A request that is refused by a service that has ended waits until the connection has the next, and runs again. A connection that
+has used the node as its primary is still refused and closed, so that its client looks for the new one.
+By reading, a thread that took a service just as it ended would have answered `-LOADING`; it now takes the next.
+
+## Test
+
+`a_backup_serves_reads_while_it_is_promoted`, in `crates/abreast/tests/contract/sentinel.rs`. Without the fix, 49 reads were refused in one switchover.
+
+## Cost
+
+None to speak of; not measured.
