@@ -109,13 +109,14 @@ pub struct Replay {
 impl Replay {
     /// Starts the workers. The first batch must follow the store's readable position.
     pub fn start(store: Arc<Store>, options: Options) -> Self {
+        let window = Arc::new(Window::new(store, options.threads));
         let mut workers = Workers::default();
         let scheduler: Box<dyn Scheduler> = match options.strategy {
             Strategy::Serial => Box::new(serial::start(options, &mut workers)),
             Strategy::Graph => Box::new(graph::start(options, &mut workers)),
             Strategy::Sharded => Box::new(sharded::start(options, &mut workers)),
         };
-        Self { window: Arc::new(Window::new(store)), scheduler, _workers: workers }
+        Self { window, scheduler, _workers: workers }
     }
 
     /// Takes the next batch, which must be committed and durable on this node. Blocks while replay

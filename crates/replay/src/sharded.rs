@@ -1,4 +1,4 @@
-//! Replay with no analyser, no graph and no barrier.
+//! Replay with no analyser and no graph.
 //!
 //! Dependency-graph replay orders the writes that touch the same object. Here the store does that
 //! itself: it keeps each object's versions sorted by position, so a write that is installed late
@@ -8,11 +8,18 @@
 //!
 //! A viral album is what is left to deal with. The worker sorts its batch by key, which gathers
 //! the album's writes under one taking of its shard's lock, and installs only the last write of
-//! each header, since nobody reads inside a batch. The album's chain has one link a batch. If
-//! another worker is at the album, its writes are left to that one, in the key's [`Claims`].
+//! each object and the last clear, since nobody reads inside a batch. The album's chain has one link
+//! a batch. If another worker is at the album, its writes are left to that one, in the key's [`Claims`].
+//!
+//! Order is not needed for the result, but it is for the cost: a write goes over its object's
+//! unpublished versions, and a clear has to move the later writes that were installed before it. So
+//! the window is short, and a claim serves its oldest batch first. A wipe is a clear of every key, and
+//! adds a generation to each that stays until it is published. So it is the one barrier: it waits for
+//! the batches before it, and those after it wait for it.
 //!
 //! A batch with a very large record is cut by key into pieces for several workers.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -26,6 +33,9 @@ use crate::{Hook, Options, Scheduler};
 
 /// With this many writes to one key in a batch, the key is worth a [claim](crate::claims).
 const BUSY_WRITES: usize = 16;
+/// The most writes that are sorted together. A large record has millions, each of which takes many
+/// times its size in the log until it is installed.
+const WRITES_AT_ONCE: usize = 16 << 10;
 
 /// Each unfinished batch holds it too, so the workers end when the last has finished.
 pub(crate) struct Sharded {
@@ -54,7 +64,7 @@ struct Piece {
     of: u64,
 }
 
-/// A batch's writes to one busy key, copied out for the worker that has its claim.
+/// Some of a batch's writes to one busy key, copied out for the worker that has its claim.
 struct Run {
     whole: Arc<Whole>,
     key_hash: u64,
@@ -93,41 +103,70 @@ impl Whole {
 
 impl Piece {
     fn replay(self, before_write: Option<&Hook>) {
-        let changes = last_writes_by_key(&self.changes());
+        let ticket = &self.whole.ticket;
         if self.index == 0 {
-            self.whole.ticket.sample();
+            self.wipe(before_write);
+            ticket.sample();
         }
-        if let Some(hook) = before_write {
-            changes.iter().for_each(|change| hook(change.position()));
-        }
-        let (mut start, mut end) = (0, 0);
-        for run in changes.chunk_by(|a, b| a.key_hash() == b.key_hash()) {
-            end += run.len();
-            if run.len() >= BUSY_WRITES {
-                self.whole.ticket.install(&changes[start..end - run.len()]);
-                self.install_or_leave(run);
-                start = end;
+        ticket.pass_barriers();
+        let mut changes = Vec::with_capacity(ticket.batch.header().records as usize * 5);
+        for (position, record) in ticket.batch.records() {
+            for write in record.writes().filter(|write| *write != Write::ClearAll) {
+                let change = ticket.change(position, write);
+                if self.of == 1 || change.key_hash() % self.of == self.index {
+                    changes.push(change);
+                }
+                if changes.len() == WRITES_AT_ONCE {
+                    self.install(&changes, before_write);
+                    changes.clear();
+                }
             }
         }
-        self.whole.ticket.install(&changes[start..]);
+        self.install(&changes, before_write);
         self.whole.finish_part();
     }
 
-    fn changes(&self) -> Vec<Change<'_>> {
-        let batch = &self.whole.ticket.batch;
-        let mut changes = Vec::with_capacity(batch.header().records as usize * 5);
-        for (position, record) in batch.records() {
-            let all = record.writes().map(|write| self.whole.ticket.change(position, write));
-            changes.extend(all.filter(|c| self.of == 1 || c.key_hash() % self.of == self.index));
+    /// Installs the batch's last wipe, if it has any.
+    fn wipe(&self, before_write: Option<&Hook>) {
+        let ticket = &self.whole.ticket;
+        let is_wipe = |write| matches!(write, Write::ClearAll);
+        let wipes = ticket.batch.records().filter(|(_, record)| record.writes().any(is_wipe));
+        if let Some((position, _)) = wipes.last() {
+            ticket.as_barrier(|| {
+                before_write.inspect(|hook| hook(position));
+                ticket.install(&[ticket.change(position, Write::ClearAll)]);
+            });
         }
-        changes
+    }
+
+    fn install(&self, changes: &[Change<'_>], before_write: Option<&Hook>) {
+        let (changes, busy) = last_writes_by_key(changes);
+        if let Some(hook) = before_write {
+            changes.iter().for_each(|change| hook(change.position()));
+        }
+        let mut start = 0;
+        for run in busy {
+            self.install_quiet(&changes[start..run.start]);
+            start = run.end;
+            self.install_or_leave(&changes[run]);
+        }
+        self.install_quiet(&changes[start..]);
+    }
+
+    /// A key that has few writes in each batch may still be wanted by all workers. They do not wait at
+    /// its shard's lock, which would serve them in any order.
+    fn install_quiet(&self, changes: &[Change<'_>]) {
+        for left_out in self.whole.ticket.try_install(changes) {
+            let runs = left_out.chunk_by(|a, b| a.key_hash() == b.key_hash());
+            runs.for_each(|run| self.install_or_leave(run));
+        }
     }
 
     fn install_or_leave(&self, run: &[Change<'_>]) {
         let Whole { ticket, unfinished, sharded } = &*self.whole;
-        let key_hash = run[0].key_hash();
+        let (key_hash, first) = (run[0].key_hash(), ticket.batch.header().first());
         unfinished.fetch_add(1, Ordering::Relaxed);
-        if sharded.claims.take_or_leave(key_hash, || Run::copy(&self.whole, run)) {
+        if sharded.claims.take_or_leave(key_hash, first, || Run::copy(&self.whole, run)) {
             ticket.install(run);
             self.whole.finish_part();
             // What others have left meanwhile may never end, and this piece has to.
@@ -160,28 +199,45 @@ impl Run {
     }
 }
 
-/// Sorts `changes` by their keys' hashes, and leaves out each header's writes but the last.
-fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
+/// Sorts `changes` by their keys' hashes, and leaves out those that later ones undo. Also returns
+/// where the keys lie that were busy before that.
+fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> (Vec<Change<'a>>, Vec<Range<usize>>) {
     // Plain numbers sort fastest: the top of the hash, and then the change's place in the log.
     const PLACE: u64 = u32::MAX as u64;
     let number = |(place, change): (usize, &Change<'_>)| change.key_hash() & !PLACE | place as u64;
     let mut order: Vec<u64> = changes.iter().enumerate().map(number).collect();
     order.sort_unstable();
 
-    let mut kept: Vec<Change<'a>> = Vec::with_capacity(changes.len());
-    let mut last_header: Option<usize> = None;
-    for change in order.into_iter().map(|number| changes[(number & PLACE) as usize]) {
-        let is_header = matches!(change.write(), Write::Object { field: [], .. });
-        let same_key = |earlier: &Change<'_>| {
-            earlier.key_hash() == change.key_hash() && earlier.write().key() == change.write().key()
-        };
-        match last_header {
-            Some(earlier) if is_header && same_key(&kept[earlier]) => kept[earlier] = change,
-            _ => {
-                last_header = if is_header { Some(kept.len()) } else { last_header };
-                kept.push(change);
+    let (mut kept, mut busy) = (Vec::with_capacity(changes.len()), Vec::new());
+    let change = |number: &u64| &changes[(number & PLACE) as usize];
+    // A group is nearly always one key, but only its bytes can tell.
+    for group in order.chunk_by_mut(|a, b| a & !PLACE == b & !PLACE) {
+        let object = |number: &u64| object_of(change(number).write());
+        // This sort is stable, so each object's writes stay in the log's order.
+        group.sort_by_key(object);
+        let (start, mut clear) = (kept.len(), None::<&Change<'a>>);
+        for writes in group.chunk_by(|a, b| object(a) == object(b)) {
+            let last = change(&writes[writes.len() - 1]);
+            // A clear leaves the header, and the members that its own record writes.
+            let deletes_it = |clear: &Change<'_>| {
+                last.position() < clear.position() && last.write().key() == clear.write().key()
+            };
+            match last.write() {
+                Write::ClearMembers { .. } => clear = Some(last),
+                Write::Object { field: [_, ..], .. } if clear.is_some_and(deletes_it) => continue,
+                _ => {}
             }
+            kept.push(*last);
         }
+        busy.extend((group.len() >= BUSY_WRITES).then_some(start..kept.len()));
     }
-    kept
+    (kept, busy)
+}
+
+/// The key and the field that it writes. A key's clear has no field, and so sorts before its objects.
+fn object_of(write: Write<'_>) -> (Option<&[u8]>, Option<&[u8]>) {
+    match write {
+        Write::Object { key, field, .. } => (Some(key), Some(field)),
+        Write::ClearMembers { .. } | Write::ClearAll => (write.key(), None),
+    }
 }

@@ -81,6 +81,10 @@ impl Store {
         installed.push(batch.end.position);
     }
 
+    pub fn try_install<'a>(&self, _: &BatchHeader, _: &'a [Change<'a>]) -> Vec<&'a [Change<'a>]> {
+        unreachable!("it takes no part in the protocol")
+    }
+
     pub fn publish(&self, batch: &BatchHeader) {
         let (readable, installed) = &mut *self.0.lock().unwrap();
         assert_eq!(batch.first(), readable.position.next(), "published out of order");
@@ -114,7 +118,7 @@ fn batch(position: u64) -> Batch {
 /// Each batch has a worker of its own. A lost wake-up shows as a deadlock.
 fn replay(batches: u64) {
     let store = Arc::new(Store::default());
-    let window = Arc::new(Window::new(store.clone()));
+    let window = Arc::new(Window::new(store.clone(), 1));
     for position in 1..=batches {
         let ticket = window.admit(batch(position));
         shuttle::thread::spawn(move || {
@@ -137,6 +141,30 @@ fn eight_batches_in_many_orders() {
     shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| replay(8));
 }
 
+/// Two batches in three are barriers. Each must be the oldest while it works, and nobody may wait for ever.
+fn replay_with_barriers(batches: u64) {
+    let store = Arc::new(Store::default());
+    let window = Arc::new(Window::new(store.clone(), 1));
+    for position in 1..=batches {
+        let (ticket, store) = (window.admit(batch(position)), store.clone());
+        shuttle::thread::spawn(move || {
+            if position % 3 != 1 {
+                ticket.as_barrier(|| assert_eq!(store.readable().position.0, position - 1));
+            }
+            ticket.pass_barriers();
+            ticket.install(&[]);
+            ticket.finish();
+        });
+    }
+    window.wait_until_empty();
+}
+
+#[test]
+fn barriers_in_many_orders() {
+    let scheduler = shuttle::scheduler::RandomScheduler::new_from_seed(1, 20_000);
+    shuttle::Runner::new(scheduler, shuttle::Config::new()).run(|| replay_with_barriers(7));
+}
+
 /// Each worker has one piece of work for the same key. All of it must be done, once, and the claim
 /// must be free at the end.
 fn share_a_claim(workers: u64) {
@@ -144,7 +172,7 @@ fn share_a_claim(workers: u64) {
     let work = |own| {
         let claims = claims.clone();
         shuttle::thread::spawn(move || {
-            let has_claim = claims.take_or_leave(0, || own);
+            let has_claim = claims.take_or_leave(0, Position(own), || own);
             let first = has_claim.then_some(own);
             Vec::from_iter(std::iter::successors(first, |_| claims.next(0)))
         })
@@ -153,7 +181,7 @@ fn share_a_claim(workers: u64) {
     let mut done: Vec<_> = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
     done.sort_unstable();
     assert!(done.into_iter().eq(0..workers));
-    assert!(claims.take_or_leave(0, || 0));
+    assert!(claims.take_or_leave(0, Position::ZERO, || 0));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Every strategy, on a real store.
 
+mod backlog;
 mod digests;
 mod equivalence;
 mod held;

@@ -14,6 +14,7 @@ use abreast_view::prefetch::Intent;
 use crate::key::Key;
 use crate::mvcc::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
 use crate::mvcc::index::{Index, Place};
+use crate::mvcc::steps;
 
 #[cfg(test)]
 mod tests;
@@ -70,6 +71,7 @@ impl Headers {
         let (place, _, mut version) = self.find(key)?;
         self.index.touch(place);
         while version.links.position > position {
+            steps::take(1);
             version = self.chunks.read(version.links.older?);
         }
         Some(version)
@@ -81,6 +83,7 @@ impl Headers {
         let mut gap = Gap { place: found.map(|(place, ..)| place), older: None, newer: None };
         let mut next = found.map(|(_, at, version)| (at, version.links));
         while let Some((at, links)) = next {
+            steps::take(1);
             if links.position <= position {
                 gap.older = Some((at, links.position));
                 break;

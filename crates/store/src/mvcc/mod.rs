@@ -17,6 +17,7 @@ pub(crate) mod pair;
 pub(crate) mod prefix;
 pub(crate) mod rows;
 pub(crate) mod shard;
+pub(crate) mod steps;
 pub(crate) mod trail;
 pub(crate) mod tree;
 pub(crate) mod upcoming;

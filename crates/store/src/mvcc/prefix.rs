@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 #[derive(Debug)]
 pub(crate) struct Prefix {
     pub(crate) end: Mark,
-    /// Every position before `end` that anybody reads at, now or later.
+    /// Every position before `end` that anybody reads at, now or later, in order.
     older: SmallVec<[Position; 8]>,
 }
 
@@ -27,7 +27,8 @@ impl Prefix {
     #[inline]
     pub(crate) fn may_read(&self, from: Position, replaced: Option<Position>) -> bool {
         replaced.is_none_or(|until| {
-            until > self.end.position || self.older.iter().any(|at| (from..until).contains(at))
+            let first_reader = || self.older.get(self.older.partition_point(|at| *at < from));
+            until > self.end.position || first_reader().is_some_and(|at| *at < until)
         })
     }
 }

@@ -10,9 +10,9 @@ use std::ops::Range;
 use abreast_log::Position;
 use abreast_view::prefetch::Intent;
 
-use crate::mvcc::pair;
 use crate::mvcc::prefix::Prefix;
 use crate::mvcc::tree::head;
+use crate::mvcc::{pair, steps};
 
 /// One version of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,7 +179,7 @@ impl Rows {
     /// nobody can read any more. Of one batch's versions only the last stays.
     pub(crate) fn insert(&mut self, new: Row<'_>, context: Context<'_>) {
         let (first, last) = context.batch;
-        let place = self.locate(new.field);
+        let place = self.past_settled(self.locate(new.field), context);
         with_scratch(|scratch| {
             if place.is_empty() {
                 new.encode(scratch);
@@ -187,6 +187,7 @@ impl Rows {
             }
             let mut new = Some(new);
             for (old, replaced) in Iter(&self.bytes[place.clone()]).with_successors() {
+                steps::take(1);
                 if let Some(row) = new.take_if(|new| new.position < old.position) {
                     if old.position <= last {
                         return;
@@ -203,6 +204,21 @@ impl Rows {
         });
     }
 
+    /// Leaves out of a field's `place` the oldest versions, as far as a write does not change them.
+    /// Slow readers and unpublished batches may keep many, and copying those would be most of its cost.
+    #[inline]
+    fn past_settled(&self, mut place: Range<usize>, context: Context<'_>) -> Range<usize> {
+        let mut rows = Iter(&self.bytes[place.clone()]);
+        while let Some(old) = rows.next()
+            && old.position < context.batch.0
+            && context.prefix.may_read(old.position, rows.clone().next().map(|next| next.position))
+        {
+            steps::take(1);
+            place.start = place.end - rows.0.len();
+        }
+        place
+    }
+
     /// Adds a version read from the engine, unless one at least as old is here already.
     pub(crate) fn insert_base(&mut self, base: Row<'_>) {
         let place = self.locate(base.field);
@@ -216,6 +232,7 @@ impl Rows {
 
     fn splice(&mut self, place: Range<usize>, with: &[u8]) {
         let (old_len, new_len) = (self.bytes.len(), self.bytes.len() - place.len() + with.len());
+        steps::take((new_len - place.start) >> 10);
         if new_len > self.bytes.capacity() {
             self.bytes.reserve_exact(room_for(new_len) - old_len);
         }

@@ -172,17 +172,18 @@ impl Shard {
             self.headers.insert(key, (row.position, row.value), context.batch);
         } else {
             let number = self.collection_for(key, context.prefix);
-            self.collections.write(number, |collection| collection.insert(row, context));
+            self.collections.write_measured(number, |collection| collection.insert(row, context));
         }
     }
 
-    pub(crate) fn clear_members(&mut self, key: Key<'_>, position: Position, prefix: &Prefix) {
-        let number = self.collection_for(key, prefix);
-        self.collections.write(number, |collection| collection.clear(position, prefix));
+    pub(crate) fn clear_members(&mut self, key: Key<'_>, position: Position, context: Context<'_>) {
+        let number = self.collection_for(key, context.prefix);
+        self.collections.write(number, |collection| collection.clear(position, context));
     }
 
     /// Deletes everything written before `position`.
-    pub(crate) fn wipe(&mut self, position: Position, prefix: &Prefix) {
+    pub(crate) fn wipe(&mut self, position: Position, context: Context<'_>) {
+        let prefix = context.prefix;
         // A wipe is a few bytes of log and an entry in every shard, so those that no reader can
         // tell from the next are dropped now. Very many might come before a checkpoint does.
         let published = self.wipes.partition_point(|wipe| *wipe <= prefix.end.position);
@@ -194,7 +195,7 @@ impl Shard {
         self.deleted_newest = self.deleted_newest.max(position);
         self.wipes.insert(self.wipes.partition_point(|wipe| *wipe < position), position);
         for number in self.collections.numbers() {
-            self.collections.write(number, |collection| collection.clear(position, prefix));
+            self.collections.write(number, |collection| collection.clear(position, context));
         }
     }
 
@@ -240,7 +241,8 @@ impl Shard {
         let number = self.collections.insert(Collection::new(key, complete));
         // The engine still has what these wipes deleted.
         for &wipe in self.wipes.iter().filter(|wipe| **wipe > self.checkpointed) {
-            self.collections.write(number, |collection| collection.clear(wipe, prefix));
+            let context = Context { batch: (wipe, wipe), prefix };
+            self.collections.write(number, |collection| collection.clear(wipe, context));
         }
         number
     }
@@ -265,6 +267,7 @@ mod tests {
 
     use super::*;
     use crate::mvcc::prefix::Prefixes;
+    use crate::mvcc::steps;
 
     #[test]
     fn wipes_and_clears_that_nobody_can_read_do_not_pile_up() {
@@ -272,7 +275,7 @@ mod tests {
         let (key, prefixes, mut reader) = (Key::public(b"k"), Prefixes::new(Mark::default()), None);
         for position in (1..=1000).map(Position) {
             let prefix = &prefixes.current();
-            shard.wipe(position, prefix);
+            shard.wipe(position, Context { batch: (position, position), prefix });
             let row = Row { field: b"f", position, value: Some(&position.0.to_le_bytes()) };
             shard.insert(key, row, Context { batch: (position, position), prefix });
             let published = prefixes.publish(Mark { position, ..Mark::default() });
@@ -284,6 +287,42 @@ mod tests {
             assert_eq!(shard.wiped_at(Position(position)), Position(position));
             let value = shard.get(key, b"f", Position(position)).unwrap();
             assert_eq!(value, Some(&position.to_le_bytes()[..]));
+        }
+    }
+
+    #[test]
+    fn one_batch_leaves_one_generation_in_whatever_order_its_clears_come() {
+        let (key, prefixes) = (Key::public(b"k"), Prefixes::new(Mark::default()));
+        let prefix = &prefixes.current();
+        for stride in [1, 37, 99] {
+            let mut shard = Shard::new(Position::ZERO, Filter::new(1024, true), 1024);
+            for position in (0..200).map(|n| Position(n / 100 * 100 + n * stride % 100 + 1)) {
+                let first = Position((position.0 - 1) / 100 * 100 + 1);
+                let context = Context { batch: (first, first + 99), prefix };
+                let field = position.0.to_be_bytes();
+                shard.insert(key, Row { field: &field, position, value: Some(b"") }, context);
+                shard.clear_members(key, position, context);
+                assert!(shard.collections.find(key).unwrap().1.generations.len() <= 3);
+            }
+            for end in [0, 100, 200] {
+                let is_member =
+                    |n: &u64| shard.get(key, &n.to_be_bytes(), Position(end)).unwrap().is_some();
+                assert!((1..=200).filter(is_member).eq((end > 0).then_some(end)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_write_does_not_copy_the_versions_that_slow_readers_keep() {
+        let mut shard = Shard::new(Position::ZERO, Filter::new(1024, true), 1024);
+        let (key, prefixes) = (Key::public(b"k"), Prefixes::new(Mark::default()));
+        let mut readers = Vec::new();
+        for position in (1..=100).map(Position) {
+            let (prefix, before) = (&prefixes.current(), steps::so_far());
+            let row = Row { field: b"f", position, value: Some(&[0; 64 << 10]) };
+            shard.insert(key, row, Context { batch: (position, position), prefix });
+            assert!(steps::so_far() - before < 300);
+            readers.push(prefixes.publish(Mark { position, ..Mark::default() }));
         }
     }
 

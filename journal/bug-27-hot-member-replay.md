@@ -1,0 +1,37 @@
+# B27: one busy member made replay quadratic
+
+## How it showed
+
+With one field of a large hash counted up 50,000 times a second, a backup that was paused for 6 s fell further behind for as long as the load lasted.
+A restart took 273 s and a failover 65. A score, a growing ranking, a stack and a string's piece did the same. The scripts are in `tests/bugs/`, under B27.
+
+## Cause
+
+A member keeps a version for each unpublished batch, and each write copied them all. Nothing is published while the oldest batch waits, and nothing favoured it:
+claims were served in order of arrival, and a shard's lock in none. The window was bounded only in bytes, which is tens of thousands of small batches.
+
+## Fix
+
+Replay is still parallel, and `sharded` is still the default.
+
+- The window holds at most 128 batches, or four for each worker. This alone makes catching up linear; the rest keeps its factor small.
+- A worker installs only a batch's last write of each member, as it did for headers.
+- A claim is served in the log's order. A worker that finds a shard taken twice goes through the key's claim too, where it used to queue at the lock.
+- A write steps over the old versions that stay, and no longer copies them.
+
+The scripts' backups now served reads again 0.2 to 0.8 s after their pause, a restart took 1.6 s, and a failover 0.6 (one run each, on a busy machine).
+
+## Test
+
+`replay/tests/replay/backlog.rs` runs real commands on a primary's store, and replays its log with the oldest batch of each window held. It counts the store's steps and compares digests.
+Before the fix, twice the backlog took 3.5 to 4.5 times the steps for each kind of key. Taking out the cap, the coalescing or the order of claims each fails it.
+`a_write_does_not_copy_the_versions_that_slow_readers_keep` (`store/src/mvcc/shard.rs`) fails without the last point.
+
+## Cost
+
+Behind one slow record, the other workers stop after 128 batches, where they went on for 128 MiB. The readable position waited for that record before too, but more is now left to do after it.
+A worker sorts each key's writes by field, and the store counts its steps. Speed is not measured here. No format or protocol has changed.
+
+## What remains
+
+One key is still installed by one worker at a time.
