@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Command;
 
-/// Microseconds since recording began, on a monotonic clock that all clients share; or, in a
+/// Microseconds since recording began, on a monotonic clock that all clients share and that counts pauses; or, in a
 /// [`Window`], since 1970.
 pub(crate) type Micros = u64;
 pub(crate) const MILLISECOND: Micros = 1000;
@@ -40,7 +40,7 @@ pub(crate) struct Operation {
     pub(crate) sent: Micros,
     /// No earlier than the reply came, or the client gave up.
     pub(crate) done: Micros,
-    /// The same two moments by the time of day. That can jump, and deadlines go by it.
+    /// The same two moments on the same clock, counted from 1970 as some deadlines are.
     pub(crate) time_of_day: Window,
     /// The node said that it was primary in this epoch, both just before and just after.
     pub(crate) primary_in: Option<u64>,

@@ -280,6 +280,13 @@ impl Driver {
         }
     }
 
+    /// The machine may have been paused for any time, so the lease and the freshness are void.
+    pub(crate) fn wake(&mut self, shared: &Shared) {
+        self.machine.handle(clock::now(), Input::Paused);
+        self.fresh = self.fresh.map(|_| Time::ZERO);
+        shared.outlets.services.void();
+    }
+
     fn stop_serving(&mut self, shared: &Shared) {
         self.stopped = true;
         self.commander = None;

@@ -26,6 +26,10 @@ pub enum Unavailable {
     /// A backup is too far behind, or a primary has no lease.
     #[error("this node cannot show that it is up to date")]
     Stale,
+    /// The machine may have been paused, and the next heartbeats will tell. Ask again soon: this
+    /// lasts no longer than the lease or the freshness would have.
+    #[error("this node's time of day has jumped, so it may have been paused")]
+    Waking,
     /// No backup has confirmed this primary lately.
     #[error("the primary has no backup to save a write on")]
     NoReplicas,
@@ -60,6 +64,8 @@ pub struct Service {
     pub sequencer: Option<Arc<Sequencer>>,
     /// When the lease or the freshness runs out, in nanoseconds of [`clock::now`].
     valid_until: AtomicU64,
+    /// There has been a pause since that was renewed.
+    is_void: AtomicBool,
     ended: AtomicBool,
     read_only: AtomicBool,
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
@@ -73,11 +79,16 @@ impl Service {
     /// Whether to serve a read. Call it after the request has arrived, and before taking the
     /// readable position.
     pub fn may_read(&self) -> Result<(), Unavailable> {
+        let is_void = self.clock.may_have_paused() || self.is_void.load(SeqCst);
         let valid = (clock::now().as_nanos() as u64) < self.valid_until.load(SeqCst);
         if self.has_ended() {
             return Err(Unavailable::Ended);
         }
-        valid.then_some(()).ok_or(Unavailable::Stale)
+        match (valid, is_void) {
+            (false, _) => Err(Unavailable::Stale),
+            (true, true) => Err(Unavailable::Waking),
+            (true, false) => Ok(()),
+        }
     }
 
     /// Whether to take a write. Call it after the request has arrived.
@@ -110,6 +121,7 @@ impl Service {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
+            Err(Unavailable::Waking) => Err(Unavailable::Waking),
             Err(_) => Err(Unavailable::NoReplicas),
             _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
             _ if !self.is_gate_open() || self.store.is_congested() => Err(Unavailable::Overloaded),
@@ -134,6 +146,7 @@ impl Service {
 
     pub(crate) fn renew(&self, until: Time) {
         self.valid_until.fetch_max(until.as_nanos() as u64, SeqCst);
+        self.is_void.store(false, SeqCst);
     }
 
     pub(crate) fn refuse_writes(&self) {
@@ -205,6 +218,13 @@ impl Services {
         }
     }
 
+    /// Serves nothing until the lease or the freshness is renewed.
+    pub(crate) fn void(&self) {
+        if let Some(service) = &*self.current.load() {
+            service.is_void.store(true, SeqCst);
+        }
+    }
+
     pub(crate) fn withdraw(&self) {
         self.replace(None);
     }
@@ -231,6 +251,7 @@ impl Services {
             read_only: sequencer.is_none().into(),
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),
+            is_void: false.into(),
             ended: false.into(),
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),

@@ -47,7 +47,7 @@ pub(crate) struct Shared {
 impl Shared {
     /// Lets `work` use the driver, and then carries out the state machine's outputs.
     pub(crate) fn drive<T>(self: &Arc<Self>, work: impl FnOnce(&mut Driver) -> T) -> T {
-        let mut driver = self.driver.lock();
+        let mut driver = self.lock_driver();
         let outcome = work(&mut driver);
         self.carry_out(driver, None);
         outcome
@@ -63,9 +63,16 @@ impl Shared {
         input: Input,
         peer: Option<Name>,
     ) -> Vec<Envelope> {
-        let mut driver = self.driver.lock();
+        let mut driver = self.lock_driver();
         driver.machine.handle(clock::now(), input);
         self.carry_out(driver, peer)
+    }
+
+    /// The state machine must hear of a pause before anything that arrived during it.
+    fn lock_driver(&self) -> MutexGuard<'_, Driver> {
+        let mut driver = self.driver.lock();
+        self.clock.watch_for_pauses(|| driver.wake(self));
+        driver
     }
 
     fn carry_out(

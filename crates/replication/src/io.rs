@@ -38,6 +38,10 @@ pub struct Start {
 pub enum Input {
     /// Time has passed. Give it every [`Timing::TICK`], from a thread that never waits for a disk.
     Tick,
+    /// Any amount of time may have passed that the clock did not count. Give it before anything that
+    /// arrived meanwhile. The driver serves nothing more on the [`Output::Lease`] and
+    /// [`Output::Fresh`] that it has had, and later ones rest only on later readings of the clock.
+    Paused,
     /// A peer's [`Output::Send`] arrived.
     Message(Envelope),
     /// The control connection to this peer was closed or refused. Only a hint, to act sooner.

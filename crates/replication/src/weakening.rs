@@ -30,6 +30,8 @@ pub enum Weakening {
     IgnoreLease,
     /// Vouch for a backup's freshness without a lease.
     VouchWithoutLease,
+    /// After a pause that the clock missed, go on trusting its earlier readings.
+    IgnorePause,
     /// Force an election among whichever nodes answer at that moment.
     ForceAtOnce,
     /// Tell the operator that nothing is lost before the end of the best log.
@@ -41,7 +43,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -53,6 +55,7 @@ impl Weakening {
         Self::LeadWithoutBestLog,
         Self::IgnoreLease,
         Self::VouchWithoutLease,
+        Self::IgnorePause,
         Self::ForceAtOnce,
         Self::NameLogEnd,
         Self::BelieveZeroFloor,

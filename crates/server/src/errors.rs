@@ -36,7 +36,7 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::ReadOnly => READ_ONLY,
         Unavailable::Ended if writes => READ_ONLY,
         Unavailable::Ended => ROLE_CHANGED,
-        Unavailable::Stale => STALE,
+        Unavailable::Stale | Unavailable::Waking => STALE,
         Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
         Unavailable::Overloaded => OVERLOADED,
         Unavailable::Full => {

@@ -70,6 +70,8 @@ pub(crate) enum Outcome<E> {
     Refused(&'static str),
     /// It has to wait until the primary takes writes again.
     Overloaded,
+    /// It has to wait until the node knows whether it was paused, which is soon.
+    Waking,
     /// It was refused memory, and wrote nothing.
     OverBudget(OverBudget),
     /// It needs these from the disk. It wrote nothing, and holds no lock.
@@ -104,6 +106,7 @@ pub(crate) fn execute<J: Job>(
         let is_disk_full = match admit(job, service) {
             Ok(is_disk_full) => is_disk_full,
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
+            Err(Unavailable::Waking) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
         let (store, clock) = (&*service.store, service.clock.trust());

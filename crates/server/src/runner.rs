@@ -28,7 +28,7 @@ pub(crate) enum Pause {
     Input,
     /// Its replies have piled up.
     Output,
-    /// The next request writes, and the primary is overloaded.
+    /// The next request writes, and the primary is overloaded. Or the node is waking from a pause.
     Overload,
     /// The next request needs memory that other clients hold.
     Memory,
@@ -228,6 +228,7 @@ impl Runner<'_> {
                 reply.error(errors::OVERLOADED);
                 return Ok(None);
             }
+            (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {
                 reply.error(wait_or_refuse(self.account, why)?);
                 return Ok(None);

@@ -35,7 +35,7 @@ impl World {
     pub(crate) fn serve_read(&mut self, machine: usize, expectation: Expectation) {
         let (clock, primary) = (self.clock(machine), self.has_lease(machine));
         let process = self.process(machine);
-        let (state, fresh) = (process.store, process.fresh);
+        let (state, fresh) = (process.store, process.fresh.filter(|_| !process.has_stepped));
         if primary || fresh.is_some_and(|as_of| clock < as_of + MAX_LAG) {
             let shown = std::mem::replace(&mut self.machines[machine].shown, state.id.position);
             self.checker.read(state, primary, shown, expectation);

@@ -22,6 +22,10 @@ pub(crate) struct Process {
     /// Zero unless it leads.
     pub(crate) lease: Time,
     pub(crate) fresh: Option<Time>,
+    /// Its time of day has stepped forward, and the node has yet to be told.
+    pub(crate) has_stepped: bool,
+    /// It has been told, and the lease has not been renewed since.
+    is_lease_void: bool,
     /// What reads see.
     pub(crate) store: State,
     committed: Position,
@@ -33,6 +37,12 @@ pub(crate) struct Process {
     unanswered: VecDeque<Record>,
     /// The first is under way.
     pub(crate) disk_jobs: VecDeque<DiskJob>,
+}
+
+impl Process {
+    pub(crate) fn may_have_paused(&self) -> bool {
+        self.has_stepped || self.is_lease_void
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +96,8 @@ impl World {
             paused: None,
             lease: Time::ZERO,
             fresh: None,
+            has_stepped: false,
+            is_lease_void: false,
             store: machine.disk.checkpoint,
             committed: machine.disk.checkpoint.id.position,
             replay_due: false,
@@ -107,6 +119,10 @@ impl World {
         if let Some(waiting) = &mut process.paused {
             return waiting.push(step);
         }
+        if !matches!(step, Step::Read(_) | Step::Write) {
+            self.watch_for_pauses(machine);
+        }
+        let process = self.process(machine);
         match step {
             Step::Tick => {
                 let readable = process.store.id.position;
@@ -131,6 +147,14 @@ impl World {
             Step::Write => self.serve_write(machine),
         }
         self.carry_out(machine);
+    }
+
+    pub(crate) fn watch_for_pauses(&mut self, machine: usize) {
+        let process = self.process(machine);
+        if std::mem::take(&mut process.has_stepped) {
+            (process.is_lease_void, process.fresh) = (true, None);
+            self.tell(machine, Input::Paused);
+        }
     }
 
     fn tell(&mut self, machine: usize, input: Input) {
@@ -205,6 +229,7 @@ impl World {
         self.checker.require(other.is_none(), Promise::OneWriter, how);
         let process = self.process(machine);
         let readable = process.store.id.position;
+        process.is_lease_void = false;
         if std::mem::replace(&mut process.lease, until) == Time::ZERO {
             trace!(self, "{} serves as primary from {readable}", self.machines[machine].name);
             assert_eq!(readable, self.machines[machine].disk.end().position);

@@ -27,6 +27,10 @@ pub enum Fault {
     Twin(usize),
     /// The process stops running. Its clock does not.
     Pause(usize),
+    /// The machine is paused, clock and all. Only its time of day will show that, when it resumes.
+    Freeze(usize),
+    /// Its time of day steps forward, which it cannot tell from the end of a freeze.
+    StepTimeOfDay(usize),
     /// It runs on, with all that has been waiting.
     Resume(usize),
     /// The disk finishes nothing new for this long.
@@ -99,6 +103,16 @@ impl World {
                     process.paused.get_or_insert_default();
                 }
             }
+            Fault::Freeze(machine) => {
+                if let Some(process) = &mut self.machines[machine].process {
+                    process.paused.get_or_insert_default();
+                    process.has_stepped = true;
+                    self.machines[machine].frozen_since.get_or_insert(self.now);
+                }
+            }
+            Fault::StepTimeOfDay(machine) => {
+                self.machines[machine].process.iter_mut().for_each(|it| it.has_stepped = true);
+            }
             Fault::Resume(machine) => self.resume(machine),
             Fault::StickDisk(machine, span) => {
                 self.machines[machine].disk_stuck_until = self.now + span
@@ -133,6 +147,7 @@ impl World {
 
     /// Ends the process, perhaps halfway through a cut or an install.
     fn stop(&mut self, index: usize) {
+        self.thaw(index);
         let machine = &mut self.machines[index];
         let Some(process) = machine.process.take() else { return };
         machine.run += 1;
@@ -163,7 +178,13 @@ impl World {
         }
     }
 
+    fn thaw(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.missed += machine.frozen_since.take().map_or(Duration::ZERO, |at| self.now - at);
+    }
+
     fn resume(&mut self, index: usize) {
+        self.thaw(index);
         let machine = &mut self.machines[index];
         let waiting = machine.process.as_mut().and_then(|process| process.paused.take());
         let run = machine.run;
@@ -192,6 +213,7 @@ impl World {
 
     fn command(&mut self, machine: usize, command: Command) {
         if self.is_awake(machine) {
+            self.watch_for_pauses(machine);
             let clock = self.clock(machine);
             self.outcome = self.process(machine).node.command(clock, command).err().map(Err);
             self.carry_out(machine);

@@ -158,6 +158,10 @@ impl World {
                 }
             }
             Kind::LoseDisk | Kind::Twin | Kind::Corrupt => self.strike_disk(kind, machine, span),
+            // Half of them, chosen without a draw that would change the rest of the seed's faults.
+            Kind::Pause if span.as_micros().is_multiple_of(2) => {
+                self.for_a_while(Fault::Freeze(machine), span, Fault::Resume(machine));
+            }
             Kind::Pause => self.for_a_while(Fault::Pause(machine), span, Fault::Resume(machine)),
             Kind::StickDisk => self.inject(Fault::StickDisk(machine, span * 2)),
             Kind::FailSync => self.inject(Fault::FailSync(machine)),

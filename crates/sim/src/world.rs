@@ -36,6 +36,9 @@ pub(crate) struct Machine {
     pub(crate) retired: bool,
     /// How many microseconds its clock counts in a millisecond.
     pub(crate) rate: u64,
+    /// The time that its clock has not counted, and since when it has stood still.
+    pub(crate) missed: Duration,
+    pub(crate) frozen_since: Option<Duration>,
     pub(crate) disk_stuck_until: Duration,
     pub(crate) streams_held_until: Duration,
     /// The highest position that a client has seen here.
@@ -163,6 +166,8 @@ impl World {
             run: 0,
             retired: false,
             rate: if self.rng.random() { 1000 - drift } else { 1000 + drift },
+            missed: Duration::ZERO,
+            frozen_since: None,
             disk_stuck_until: Duration::ZERO,
             streams_held_until: Duration::ZERO,
             shown: Position::ZERO,
@@ -173,7 +178,8 @@ impl World {
     }
 
     pub(crate) fn clock(&self, machine: usize) -> Time {
-        let micros = self.now.as_micros() as u64 * self.machines[machine].rate / 1000;
+        let Machine { rate, missed, frozen_since, .. } = self.machines[machine];
+        let micros = (frozen_since.unwrap_or(self.now) - missed).as_micros() as u64 * rate / 1000;
         Duration::from_secs(machine as u64 * 1000) + Duration::from_micros(micros)
     }
 
@@ -271,7 +277,9 @@ impl World {
 
     pub(crate) fn has_lease(&self, machine: usize) -> bool {
         let process = self.machines[machine].process.as_ref();
-        process.is_some_and(|process| self.clock(machine) < process.lease)
+        process.is_some_and(|process| {
+            !process.may_have_paused() && self.clock(machine) < process.lease
+        })
     }
 
     /// Stops holding the cluster to anything after `position`, as when a loss is accepted.

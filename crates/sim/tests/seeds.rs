@@ -78,7 +78,12 @@ fn leading_without_the_best_log_loses_a_write() {
 
 #[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
-    breaks(Weakening::IgnoreLease, Promise::OneWriter, 459);
+    breaks(Weakening::IgnoreLease, Promise::OneWriter, 1086);
+}
+
+#[test]
+fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
+    breaks(Weakening::IgnorePause, Promise::Fresh, 755);
 }
 
 #[test]

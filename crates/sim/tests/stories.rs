@@ -53,6 +53,41 @@ fn writes_resume_within_a_second_of_a_kill_and_no_read_is_refused() {
     });
 }
 
+/// A backup that is cut off with the primary would believe it, if it vouched.
+#[test]
+fn a_machine_whose_clock_missed_a_pause_serves_and_vouches_for_nothing_stale() {
+    for (frozen, cut_off) in [(0, 0), (1, 0), (0, 0b11)] {
+        story(4, |world| {
+            if cut_off != 0 {
+                // It leaves the sync set, and comes back while the primary cannot record that.
+                world.inject(Kill(1));
+                world.run_until(|world| world.config().sync_set.len() == 3)?;
+                [HideCoordinator(1), Start(1)].into_iter().for_each(|it| world.inject(it));
+                world.run_for(ms(2000))?;
+                [HideCoordinator(cut_off), Isolate(cut_off)]
+                    .into_iter()
+                    .for_each(|it| world.inject(it));
+            }
+            world.inject(Freeze(frozen));
+            world.run_for(ms(6000))?;
+            world.inject(Resume(frozen));
+            world.run_for(ms(3000))?;
+            world.inject(Heal);
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_step_of_the_time_of_day_costs_a_few_heartbeats_and_no_election() {
+    story(4, |world| {
+        (0..4).for_each(|machine| world.inject(StepTimeOfDay(machine)));
+        assert!(world.run_until_whole()? < ms(250));
+        assert_eq!(world.config().epoch, Epoch(1));
+        Ok(())
+    });
+}
+
 #[test]
 fn writes_resume_within_one_and_a_half_of_a_freeze_or_a_cut() {
     for fault in [Pause(0), PowerCut(0), Isolate(1), CutOneWay(1, !1), CutOneWay(!1, 1)] {

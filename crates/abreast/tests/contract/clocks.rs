@@ -168,6 +168,22 @@ fn survives_one_wrong_clock(size: usize, error: i64) {
     cluster.on_every_node("TTL session").into_iter().for_each(|ttl| assert_near(ttl, HOUR));
 }
 
+/// To a node, a step of its time of day is all that shows of a pause. With its only peer stopped, it
+/// has no way to learn that there was none.
+#[test]
+fn after_its_time_of_day_has_jumped_a_node_serves_nothing_until_it_hears_from_another() {
+    let mut cluster = Skewed::start(&[0, 0]);
+    for node in [1, 0] {
+        let mut reader = cluster.0.connect(node);
+        wait_until("it serves", || reader.ask("EXISTS k") == "0");
+        cluster.0.pause(1 - node);
+        cluster.set(node, 6);
+        assert_eq!(reader.ask("EXISTS k").code(), "MASTERDOWN");
+        cluster.0.resume(1 - node);
+        wait_until("it serves again", || reader.ask("EXISTS k") == "0");
+    }
+}
+
 #[test]
 fn one_clock_of_three_is_ahead() {
     survives_one_wrong_clock(3, DAY);

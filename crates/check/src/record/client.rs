@@ -71,7 +71,7 @@ impl Client<'_> {
                 operation.at = least.filter(|_| self.uses_at(operation));
             }
             let ask_role = self.rng.random_bool(0.5);
-            let result = exchange(&mut connection, &mut operations, ask_role, || self.shared.now());
+            let result = exchange(&mut connection, &mut operations, ask_role, &self.shared.clock);
             operations.iter().for_each(|operation| self.shared.note(operation));
             let refused =
                 |op: &Operation| matches!(&op.outcome, Outcome::Refused(why) if why != "WATCH");

@@ -1,9 +1,9 @@
 //! Sends operations down a connection in one pipeline, and notes what became of each.
 
 use std::io;
-use std::time::UNIX_EPOCH;
 
-use crate::history::{Micros, Operation, Outcome, Window};
+use super::stopwatch::Stopwatch;
+use crate::history::{Operation, Outcome, Window};
 use crate::wire::{Connection, Reply};
 
 /// The errors that the contract says mean "nothing was written".
@@ -18,7 +18,7 @@ pub(super) fn exchange(
     connection: &mut Connection,
     operations: &mut [Operation],
     ask_role: bool,
-    now: impl Fn() -> Micros,
+    clock: &Stopwatch,
 ) -> io::Result<()> {
     if ask_role {
         connection.queue(&INFO);
@@ -27,7 +27,8 @@ pub(super) fn exchange(
     if ask_role {
         connection.queue(&INFO);
     }
-    let (sent, earliest) = (now(), time_of_day());
+    let sent = clock.now();
+    let earliest = clock.time_of_day(sent);
     for operation in operations.iter_mut() {
         (operation.sent, operation.done) = (sent, sent);
         operation.time_of_day = Window { earliest, latest: earliest };
@@ -38,7 +39,8 @@ pub(super) fn exchange(
     let before = if ask_role { primary_epoch(&connection.receive()?) } else { None };
     for operation in operations.iter_mut() {
         let received = receive(connection, operation);
-        (operation.done, operation.time_of_day.latest) = (now(), time_of_day());
+        operation.done = clock.now();
+        operation.time_of_day.latest = clock.time_of_day(operation.done);
         if let Err(error) = &received
             && error.kind() == io::ErrorKind::InvalidData
         {
@@ -50,10 +52,6 @@ pub(super) fn exchange(
         operations.iter_mut().for_each(|operation| operation.primary_in = before);
     }
     flushed
-}
-
-pub(super) fn time_of_day() -> Micros {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 
 fn primary_epoch(info: &Reply) -> Option<u64> {

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::exchange::time_of_day;
+use super::stopwatch::time_of_day;
 use super::workload::{LARGE, any_life};
 use crate::command::{Command, Filler, Key, Span, Verb, score};
 use crate::history::MILLISECOND;

@@ -5,6 +5,7 @@ mod census;
 mod client;
 mod exchange;
 mod large;
+mod stopwatch;
 mod workload;
 
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -18,6 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::stopwatch::Stopwatch;
 use crate::history::{History, Micros, Operation, Outcome};
 use crate::wire::{Connection, Reply, ask};
 use client::{Client, Habit};
@@ -54,7 +56,7 @@ pub struct Load {
 struct Shared {
     nodes: Vec<SocketAddr>,
     think: Duration,
-    start: Instant,
+    clock: Stopwatch,
     workload: Workload,
     ids: AtomicU64,
     /// The highest position that anyone has been told.
@@ -66,7 +68,7 @@ struct Shared {
 
 impl Shared {
     fn now(&self) -> Micros {
-        self.start.elapsed().as_micros() as Micros
+        self.clock.now()
     }
 
     fn next_id(&self) -> u64 {
@@ -104,7 +106,7 @@ impl Recorder {
         let shared = Arc::new(Shared {
             nodes,
             think: Duration::from_micros(load.think_micros),
-            start: Instant::now(),
+            clock: Stopwatch::start(),
             workload: Workload::new(load.large),
             ids: AtomicU64::new(1),
             highest: AtomicU64::new(0),
@@ -213,7 +215,7 @@ fn read_back(shared: &Shared, node: usize) -> Result<Vec<Operation>> {
             let (mut connection, id) = link.take().or_else(open)?;
             let read = workload::read_back(shared.next_id(), album);
             let mut read = [Operation { node, connection: id, at, ..read }];
-            exchange::exchange(&mut connection, &mut read, false, || shared.now()).ok()?;
+            exchange::exchange(&mut connection, &mut read, false, &shared.clock).ok()?;
             link = Some((connection, id));
             let [read] = read;
             (!matches!(read.outcome, Outcome::Refused(_))).then_some(read)

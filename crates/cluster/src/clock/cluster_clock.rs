@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::agreement::{
     Agreement, LocalClocks, LogState, MAX_SKEW, MAX_STRIDE, MILLISECOND, Micros, Reading,
 };
+use super::pauses::{Clocks, PauseWatch};
 
 /// The time that keys expire by. No single node's wall clock can move it or stop it.
 #[derive(Debug)]
@@ -25,6 +26,7 @@ pub struct ClusterClock {
     accuracy: AtomicU8,
     /// The latest that the true time can be before the next update.
     latest: AtomicI64,
+    pauses: PauseWatch,
 }
 
 /// How far the cluster clock can be trusted, at one moment.
@@ -56,7 +58,7 @@ impl ClusterClock {
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
         let (origin, limit, accuracy, latest) = Default::default();
-        let clock = Self { agreement, origin, limit, accuracy, latest };
+        let clock = Self { agreement, origin, limit, accuracy, latest, pauses: PauseWatch::new() };
         clock.change(Agreement::update);
         clock
     }
@@ -82,6 +84,17 @@ impl ClusterClock {
     pub fn time_of_day(&self) -> Duration {
         let time = self.reading().time_of_day().unwrap_or_else(|| local_clocks().wall);
         Duration::from_micros(time.max(0) as u64)
+    }
+
+    /// Whether the machine may have been paused since the last [`Self::watch_for_pauses`].
+    #[inline]
+    pub(crate) fn may_have_paused(&self) -> bool {
+        self.pauses.is_pending(&Machine)
+    }
+
+    /// Calls `void` if the machine may have been paused. Call it often, under the driver's lock.
+    pub(crate) fn watch_for_pauses(&self, void: impl FnOnce()) {
+        self.pauses.update(&Machine, void);
     }
 
     pub(crate) fn reading(&self) -> Reading {
@@ -148,8 +161,26 @@ fn monotonic() -> Micros {
     super::now().as_micros() as Micros
 }
 
+#[inline]
+fn wall() -> Micros {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
+}
+
 /// The wall clock is read first, so that a pause between the two makes it seem behind, not ahead.
 fn local_clocks() -> LocalClocks {
-    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
-    LocalClocks { wall, monotonic: monotonic() }
+    LocalClocks { wall: wall(), monotonic: monotonic() }
+}
+
+struct Machine;
+
+impl Clocks for Machine {
+    #[inline]
+    fn monotonic(&self) -> Micros {
+        monotonic()
+    }
+
+    #[inline]
+    fn wall(&self) -> Micros {
+        wall()
+    }
 }

@@ -3,6 +3,7 @@
 mod agreement;
 mod cluster_clock;
 mod holdover;
+mod pauses;
 
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +15,7 @@ pub(crate) use self::cluster_clock::troubles;
 pub use self::cluster_clock::{ClockTrust, ClusterClock};
 
 /// For leases, freshness and timeouts. It counts suspension, so a machine that sleeps loses its lease.
+/// What it does not count is left to [`pauses`].
 pub(crate) fn now() -> Time {
     let time = clock_gettime(ClockId::Boottime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

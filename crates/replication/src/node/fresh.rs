@@ -47,7 +47,7 @@ impl Node {
         let reached =
             expected.iter().take_while(|(_, needed)| *needed <= self.log.readable).count();
         let newest = expected.drain(..reached).map(|(time, _)| time).max();
-        if let Some(time) = newest.filter(|_| newest > *as_of) {
+        if let Some(time) = newest.filter(|time| newest > *as_of && *time > self.woke) {
             *as_of = newest;
             self.outbox.push_back(Output::Fresh(time));
         }

@@ -47,7 +47,12 @@ impl Node {
     }
 
     pub(super) fn has_lease(&self) -> bool {
-        self.leader().is_some_and(|leader| self.now < leader.lease)
+        self.leader().is_some_and(|leader| self.is_lease_valid(leader.lease))
+    }
+
+    /// Whether a lease `until` has yet to end, and began after the last pause.
+    fn is_lease_valid(&self, until: Time) -> bool {
+        until > self.now.max(self.woke + self.timing.lease)
     }
 
     /// Whether clients are waiting for this leader to begin or to end.
@@ -166,7 +171,7 @@ impl Node {
         }
         let counted = self.peers.iter().filter(|peer| peer.counts);
         let until = counted.map(|peer| peer.backs_lease_until()).max().unwrap_or_default();
-        if until > self.leader_mut().lease.max(self.now) {
+        if until > self.leader_mut().lease && self.is_lease_valid(until) {
             self.leader_mut().lease = until;
             self.outbox.push_back(Output::Lease(until));
         }

@@ -57,6 +57,8 @@ pub struct Node {
     timing: Timing,
     /// The time of the latest input. Never goes back.
     now: Time,
+    /// The last [`Input::Paused`]. A reading of the clock up to this may be of any age.
+    woke: Time,
     phase: Phase,
     /// Zero while starting.
     incarnation: Incarnation,
@@ -126,6 +128,7 @@ impl Node {
             epoch_id: start.epoch_id,
             timing: start.timing,
             now,
+            woke: Time::ZERO,
             phase: Phase::Starting,
             incarnation: Incarnation::default(),
             config: Config::empty(),
@@ -172,6 +175,7 @@ impl Node {
         };
         match input {
             Input::Tick => {}
+            Input::Paused => return self.on_paused(),
             Input::Message(envelope) => self.on_envelope(envelope),
             Input::Unreachable(name) => self.on_unreachable(name),
             Input::StreamFailed(stream) => self.on_stream_failed(stream),
@@ -226,6 +230,13 @@ impl Node {
         self.now += gap;
         if gap > self.timing.silence {
             self.stirred = self.now;
+        }
+    }
+
+    /// Bonds are left alone: a pause only makes them last longer.
+    fn on_paused(&mut self) {
+        if !self.is_weakened(Weakening::IgnorePause) {
+            self.woke = self.now;
         }
     }
 
