@@ -6,7 +6,8 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Cluster, Finished, cli, wait_until};
+use common::{Cluster, Connection, Finished, cli, wait_until};
+use rand::prelude::*;
 use tempfile::TempDir;
 
 fn text(path: &Path) -> &str {
@@ -130,6 +131,19 @@ fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
     is_refused(&manifest, Some(json.to_string().into()), "should have");
     json["hash_secret"] = "1-2-3".into();
     is_refused(&manifest, Some(json.to_string().into()), "hash secret");
+    let listed: serde_json::Value = serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
+    let spoilers: [fn(&mut Vec<serde_json::Value>); 5] = [
+        |files| drop(files.remove(0)),
+        |files| files.push(files[0].clone()),
+        |files| files[0][0] = "other.run".into(),
+        |files| files[0][1] = (files[0][1].as_u64().unwrap() + 1).into(),
+        |files| files[0][1] = 0.into(),
+    ];
+    for spoil in spoilers {
+        let mut json = listed.clone();
+        spoil(json["files"].as_array_mut().unwrap());
+        is_refused(&manifest, Some(json.to_string().into()), "damaged");
+    }
     let paths = fs::read_dir(&backup).unwrap().map(|entry| entry.unwrap().path());
     let tables: Vec<_> = paths.filter(|path| text(path).ends_with(".run")).collect();
     assert!(!tables.is_empty());
@@ -144,4 +158,47 @@ fn a_backup_that_is_damaged_or_unfinished_creates_no_cluster() {
     assert!(restore(&new, &backup).failure().contains("not empty"));
     fs::remove_file(new.node_dir(0).join("precious")).unwrap();
     restore(&new, &backup).success();
+}
+
+#[test]
+fn damage_in_a_deleted_collection_is_reported_and_is_not_restored() {
+    let shelf = TempDir::new().unwrap();
+    let backup = shelf.path().join("backup");
+    let old = Cluster::start(2);
+    let mut client = old.connect_primary();
+    let value = |n: u32| Vec::from_iter(StdRng::seed_from_u64(n.into()).random_iter().take(100));
+    let fill = |client: &mut Connection, fields: std::ops::Range<u32>| {
+        let pairs = fields.flat_map(|n| [n.to_string().into_bytes(), value(n)]);
+        let words: Vec<_> = ["HSET".into(), "album".into()].into_iter().chain(pairs).collect();
+        client.queue_words(&words).receive().int()
+    };
+    fill(&mut client, 0..1000);
+    old.admin("verify", &[]).success();
+    assert_eq!(client.ask("DEL album").int(), 1);
+    // So much that the deleted members are not worth a compaction.
+    fill(&mut client, 1000..21_000);
+    old.admin("backup", &[text(&backup)]).success();
+    drop(old);
+
+    let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
+    let files_in = |dir: &Path| {
+        let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (fs::read(&path).unwrap(), path))
+    };
+    let (mut bytes, path) = files_in(&backup).find(|it| find(&it.0, &value(0)).is_some()).unwrap();
+    let mut places: Vec<_> = (0..1000).map(|n| (find(&bytes, &value(n)).unwrap(), n)).collect();
+    places.sort_unstable();
+    let (at, field) = places[500];
+    bytes[at] ^= 1;
+    fs::write(path, &bytes).unwrap();
+    assert!(cli(&["check-backup", text(&backup)]).failure().contains("can still be restored"));
+
+    let mut new = vacant();
+    restore(&new, &backup).success();
+    let spoilt = &bytes[at..at + 100];
+    assert!(files_in(&new.node_dir(0).join("store")).all(|it| find(&it.0, spoilt).is_none()));
+    new.start_all();
+    let mut client = new.connect_primary();
+    assert_eq!(client.ask(&format!("HEXISTS album {field}")).int(), 0);
+    assert_eq!(client.ask("HLEN album").int(), 20_000);
 }

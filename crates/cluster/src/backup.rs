@@ -6,6 +6,7 @@
 //! goes with the files. It is one that the primary also found, and it is worked out again from the
 //! files after they are fetched and after they are restored.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
 use std::path::Path;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::{Folder, write_json};
 use crate::shared::Shared;
+use crate::transfer::send::wait_until_mended;
 use crate::{
     Error, RequestError, Storage, Tuning, Url, Verification, clock, coordination, format, requests,
 };
@@ -53,6 +55,12 @@ pub enum BackupError {
     /// The files do not hold what the manifest says.
     #[error("the backup is damaged: {0}")]
     Damaged(String),
+    /// A file has damage, but only where it held data that had been deleted or replaced.
+    #[error(
+        "the backup is damaged in {0}, though only where no data depends on it: it can still be \
+        restored, but take another"
+    )]
+    Blemished(String),
     /// A restore never replaces anything.
     #[error("the data folder is not empty")]
     NotEmpty,
@@ -112,17 +120,27 @@ impl Manifest {
         files.filter(|(name, _)| Path::new(name).file_name() == Some(name.as_ref()))
     }
 
-    /// Digests the files in `dir`, and changes none.
+    /// Reads every byte of the files in `dir`, and changes none. A restore makes the same check of
+    /// its copy, which has only the files that are listed here, so the list is checked too.
     pub fn check(&self, storage: &Storage, dir: &Path) -> Result<(), BackupError> {
         let found = abreast_store::inspect(&*storage.engine, dir, &self.hash_secret)
             .map_err(|e| BackupError::Damaged(e.to_string()))?;
-        if found == (self.mark, self.digest) {
-            return Ok(());
+        if (found.mark, found.digest) != (self.mark, self.digest) {
+            return Err(BackupError::Damaged(format!(
+                "it has the digest {} at position {}, and should have {} at {}",
+                found.digest, found.mark.position, self.digest, self.mark.position
+            )));
         }
-        Err(BackupError::Damaged(format!(
-            "it has the digest {} at position {}, and should have {} at {}",
-            found.1, found.0.position, self.digest, self.mark.position
-        )))
+        let mut unlisted: BTreeSet<_> = found.files.keys().collect();
+        for (name, size) in &self.files {
+            if !unlisted.remove(name) || storage.vfs.size(&dir.join(name))? != *size {
+                return Err(BackupError::Damaged(format!("{MANIFEST} is wrong about {name}")));
+            }
+        }
+        if let Some(name) = unlisted.first() {
+            return Err(BackupError::Damaged(format!("{MANIFEST} does not list {name}")));
+        }
+        found.damaged_file().map_or(Ok(()), |name| Err(BackupError::Blemished(name.to_owned())))
     }
 
     /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
@@ -134,12 +152,13 @@ impl Manifest {
         fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
         self.copy_files(storage, dir, fetch)?;
+        self.check(storage, dir)?;
         let vfs = &storage.vfs;
         let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
         Ok(finish.map_err(BackupError::from)?)
     }
 
-    /// Copies the files into `dir`, durably, and checks them.
+    /// Copies the files into `dir`, durably.
     fn copy_files<E: From<BackupError>>(
         &self,
         storage: &Storage,
@@ -148,6 +167,9 @@ impl Manifest {
     ) -> Result<(), E> {
         let vfs = &storage.vfs;
         for (name, size) in self.files() {
+            if vfs.exists(&dir.join(name)).map_err(BackupError::from)? {
+                return Err(BackupError::Damaged(format!("{name} is listed twice")).into());
+            }
             let file = vfs.open(&dir.join(name), Open::CreateNew).map_err(BackupError::from)?;
             let mut offset = 0;
             while offset < size {
@@ -160,10 +182,7 @@ impl Manifest {
             }
             file.sync().map_err(BackupError::from)?;
         }
-        // Its source need not be kept for as long as the check takes.
-        drop(fetch);
-        vfs.sync_dir(dir).map_err(BackupError::from)?;
-        Ok(self.check(storage, dir)?)
+        Ok(vfs.sync_dir(dir).map_err(BackupError::from)?)
     }
 }
 
@@ -202,6 +221,13 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             let (digest, confirmed_by) = confirm(verification, shared.name, primary)
                 .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))
                 .ok_or(BackupError::Unconfirmed)?;
+            // The digest has read every byte, and so may have found a file that is to be rewritten.
+            if files.iter().any(ExportedFile::is_damaged) {
+                drop(files);
+                let store = Arc::clone(&shared.driver.lock().store);
+                wait_until_mended(&store).await.map_err(Error::from)?;
+                continue;
+            }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
             let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
             return Ok(Backup { manifest, files });
@@ -274,6 +300,14 @@ pub(crate) fn restore_folder(
         let chunk = file.and_then(|file| read_chunk(&*file, offset));
         chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
     })?;
+    match manifest.check(storage, copy.path()) {
+        // It may be the only backup, and has lost nothing.
+        Err(BackupError::Blemished(_)) => {
+            let (engine, secret) = (&*storage.engine, &manifest.hash_secret);
+            abreast_store::mend(engine, copy.path(), secret).map_err(Error::from)?;
+        }
+        outcome => outcome?,
+    }
 
     folder.claim(config.cluster, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use crate::Result;
 
@@ -20,6 +20,7 @@ pub struct ExportedFile {
     pub is_immutable: bool,
     read: Box<Reader>,
     copies: Arc<CopyCount>,
+    is_damaged: Arc<AtomicBool>,
 }
 
 /// How many [`CopyGuard`]s a file has.
@@ -42,9 +43,10 @@ impl ExportedFile {
         name: String,
         size: u64,
         copies: Arc<CopyCount>,
+        is_damaged: Arc<AtomicBool>,
         read: impl Fn(&mut [u8], u64) -> Result<()> + Send + Sync + 'static,
     ) -> Self {
-        Self { name, size, is_immutable: true, read: Box::new(read), copies }
+        Self { name, size, is_immutable: true, read: Box::new(read), copies, is_damaged }
     }
 
     pub(crate) fn mutable(name: &str, bytes: Vec<u8>) -> Self {
@@ -59,7 +61,13 @@ impl ExportedFile {
             is_immutable: false,
             read: Box::new(read),
             copies: Arc::default(),
+            is_damaged: Arc::default(),
         }
+    }
+
+    /// Whether a [check](crate::Snapshot::check) has found damage in it, before the export or since.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
     }
 
     /// See [`CopyGuard`]. The guard may outlive this file.

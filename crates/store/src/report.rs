@@ -47,6 +47,13 @@ pub struct Export {
     pub files: Vec<ExportedFile>,
 }
 
+impl Export {
+    /// Whether a file is known to be damaged. A later export will have a rewritten one in its place.
+    pub fn has_damage(&self) -> bool {
+        self.files.iter().any(ExportedFile::is_damaged)
+    }
+}
+
 /// What the store tells its owner, from any thread.
 #[derive(Debug)]
 pub enum Event {

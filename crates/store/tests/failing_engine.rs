@@ -102,7 +102,7 @@ fn checkpoint_collections(backend: &InMemory) -> Vec<Digest> {
     digests.push(
         abreast_store::inspect(backend, "/store".as_ref(), &abreast_view::HashSecret::PUBLIC)
             .unwrap()
-            .1,
+            .digest,
     );
     digests
 }

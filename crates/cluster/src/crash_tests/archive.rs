@@ -28,7 +28,12 @@ fn manifest_of(files: &[(String, Vec<u8>)]) -> Manifest {
     let found =
         abreast_store::inspect(&*storage.engine, dir, &Member::first().hash_secret).unwrap();
     let sizes = files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
-    Manifest::new(found, Vec::new(), Member::first().hash_secret, sizes.collect())
+    Manifest::new(
+        (found.mark, found.digest),
+        Vec::new(),
+        Member::first().hash_secret,
+        sizes.collect(),
+    )
 }
 
 #[test]

@@ -57,7 +57,8 @@ impl Member {
             Recovery { folder: &folder, config: &self.config, segment_bytes: SEGMENT_BYTES };
         let (checkpoint, writer) = recovery.run(|dir| {
             engine.open(dir, abreast_store::hasher(self.hash_secret))?;
-            abreast_store::end_of(&*engine, dir, &self.hash_secret).map(|mark| (mark, mark))
+            abreast_store::end_of(&*engine, dir, &self.hash_secret, &Default::default())
+                .map(|mark| (mark, mark))
         })?;
         Ok(Started { folder, checkpoint, writer })
     }

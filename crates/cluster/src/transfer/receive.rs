@@ -1,5 +1,6 @@
 //! The receiving end, which checks the files and puts them in the store's place.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -77,7 +78,7 @@ async fn take_rounds(
     dir: &Path,
 ) -> io::Result<Mark> {
     let (mut rounds, mut held, mut whole) = (0, 0, None);
-    let vfs = shared.folder.vfs();
+    let (vfs, mut new) = (shared.folder.vfs(), BTreeSet::new());
     loop {
         // Whatever comes now, but for the order to install, changes the files.
         match (link.receiver.receive().await?, whole.take()) {
@@ -93,10 +94,12 @@ async fn take_rounds(
             }
             (Part::File { name, size }, _) => {
                 held += save_file(shared, stream, link, &plain_file(dir, &name)?, size).await?;
+                new.insert(name);
             }
             (Part::End(mark), _) => {
                 rounds += 1;
-                if !keep_alive(shared, stream, is_whole(shared, dir, mark, rounds == 1)).await? {
+                let new = Some(std::mem::take(&mut new)).filter(|_| rounds > 1);
+                if !keep_alive(shared, stream, is_whole(shared, dir, mark, new)).await? {
                     link.sender.send(&Receipt::Damaged).await?;
                     return Err(io::Error::other("its files are damaged"));
                 }
@@ -151,17 +154,23 @@ async fn save_file(
     file.sync().map(|()| written)
 }
 
-/// The sender only copies its files, and may not know that they have rotted. So the first round
-/// reads every block. Later ones bring tables that were only just written, and have to be short.
-async fn is_whole(shared: &Shared, dir: &Path, mark: Mark, is_first: bool) -> io::Result<bool> {
+/// The sender only copies its files, and may not know that they have rotted. So every byte is read:
+/// all after the first round, and after a later one, which has to be short, the files that are `new`.
+async fn is_whole(
+    shared: &Shared,
+    dir: &Path,
+    mark: Mark,
+    new: Option<BTreeSet<String>>,
+) -> io::Result<bool> {
     let (engine, dir) = (Arc::clone(&shared.options.storage.engine), dir.to_owned());
     let secret = shared.hash_secret;
-    let inspect = move || match is_first {
-        true => abreast_store::inspect(&*engine, &dir, &secret).map(|(found, _)| found),
-        false => abreast_store::end_of(&*engine, &dir, &secret),
+    let inspect = move || match new {
+        None => abreast_store::inspect(&*engine, &dir, &secret)
+            .map(|found| found.mark == mark && found.damaged_file().is_none()),
+        Some(new) => abreast_store::end_of(&*engine, &dir, &secret, &new).map(|end| end == mark),
     };
     match tokio::task::spawn_blocking(inspect).await? {
-        Ok(found) => Ok(found == mark),
+        Ok(is_whole) => Ok(is_whole),
         Err(error) if error.is_damage() => Ok(false),
         Err(error) => Err(io::Error::other(error)),
     }

@@ -16,6 +16,8 @@ use crate::peers::Contact;
 use crate::shared::Shared;
 use crate::worker::Worker;
 
+const MENDING_PAUSE: Duration = Duration::from_millis(100);
+
 /// One round of a transfer, which must not take the disk and the network that writes need.
 struct Round<'a> {
     store: &'a Store,
@@ -67,6 +69,7 @@ async fn send(
     store: &Store,
     lineage: Lineage,
 ) -> io::Result<()> {
+    wait_until_mended(store).await.map_err(io::Error::other)?;
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
     link.sender.send(&(stream, lineage)).await?;
     link.receiver.receive::<Receipt>().await?;
@@ -89,6 +92,14 @@ async fn send(
     link.sender.send(&Part::Install).await?;
     // Until the receiver has taken it, a broken link must still be reported from this end.
     link.receiver.receive::<Receipt>().await.map(drop)
+}
+
+/// Waits while the store rewrites files that it has found damaged, of which no copy is wanted.
+pub(crate) async fn wait_until_mended(store: &Store) -> Result<(), abreast_store::Error> {
+    while store.export()?.has_damage() {
+        tokio::time::sleep(MENDING_PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Turns the files that the receiver has `held` so far into the last checkpoint of `store`.

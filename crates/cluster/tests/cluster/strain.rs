@@ -124,6 +124,48 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     assert!(!cluster.dir(backup).join("kept").exists());
 }
 
+/// Spoils the last byte of a node's largest run, which is read only at a start. Returns the run's name.
+fn spoil_an_index(cluster: &Cluster, node: usize) -> String {
+    let run = cluster.largest_run(node);
+    let start = (run.size - 1) / BLOCK as u64 * BLOCK as u64 - BLOCK as u64;
+    let (end, pool) = (run.read(start, run.size).unwrap(), cluster.dir(node).join("store/pool"));
+    let bytes = fs::read(&pool).unwrap();
+    let at = (0..bytes.len()).step_by(BLOCK).find(|at| bytes[*at..].starts_with(&end));
+    let last = at.expect("the run is in one extent of the pool") + end.len() - 1;
+    let pool = File::options().write(true).open(pool).unwrap();
+    pool.write_all_at(&[!bytes[last]], last as u64).unwrap();
+    run.name
+}
+
+#[test]
+fn a_run_with_a_rotten_index_is_rewritten_by_verify_for_an_archive_and_for_a_rebuild() {
+    let [checkpoint_interval, scrub_interval] = [Duration::from_secs(3600); 2];
+    let tuning = Tuning { checkpoint_interval, scrub_interval, ..unsuspecting() };
+    let mut cluster = Cluster::start_with(tuning, None);
+    cluster.write(2000);
+    cluster.check();
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+    eventually(|| (cluster.node(primary).status().log_bytes < 512 << 10).then_some(()));
+    let is_gone =
+        |cluster: &Cluster, run: &str| cluster.export(primary).iter().all(|it| it.name != run);
+
+    let run = spoil_an_index(&cluster, primary);
+    cluster.check();
+    eventually(|| is_gone(&cluster, &run).then_some(()));
+
+    let run = spoil_an_index(&cluster, primary);
+    let archive = cluster.runtime.block_on(cluster.node(primary).backup()).unwrap();
+    assert!(archive.manifest.files().all(|(name, _)| name != run));
+
+    let run = spoil_an_index(&cluster, primary);
+    cluster.kill(backup);
+    fs::remove_dir_all(cluster.dir(backup)).unwrap();
+    cluster.launch(backup);
+    cluster.settle();
+    assert!(is_gone(&cluster, &run) && !service.has_ended());
+    cluster.check();
+}
+
 #[test]
 fn damage_in_the_log_behind_the_checkpoint_does_not_stop_the_primary() {
     let mut cluster =

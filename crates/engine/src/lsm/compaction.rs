@@ -15,6 +15,9 @@
 //! [has copied](crate::CopyGuard) are therefore left alone until it ends, and newer runs are merged
 //! among themselves. The exceptions are runs that are nearly all garbage, a disk that is short of
 //! room, and a crowded partition.
+//!
+//! A run that is [known to be damaged](super::check) goes before all else. It is merged with all the
+//! newer ones, since those say which of its blocks need not be read.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -51,6 +54,8 @@ struct Plan {
     /// Their size, and how much of that it is expected to free.
     bytes: u64,
     freed_bytes: u64,
+    /// Whether any of them is damaged.
+    mends: bool,
 }
 
 impl Plan {
@@ -69,7 +74,7 @@ impl Plan {
         let runs = &partition.runs;
         let total: u64 = runs.iter().map(|run| run.about.size).sum();
         let (mut bytes, mut freed_bytes, mut weight, mut plan) = (0, 0, 0, None);
-        let mut resent_bytes = 0;
+        let (mut resent_bytes, mut mends) = (0, false);
         let idle = runs.iter().take_while(|run| !run.is_compacting.load(Relaxed));
         for (count, (run, garbage)) in (1..).zip(idle.zip(partition.garbage())) {
             // A run is padded by half an extent on average, so none counts as smaller than that.
@@ -87,8 +92,10 @@ impl Plan {
             let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
             let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 3).contains(&count);
             let is_worthwhile = (is_wasteful || fills_a_tier) && spares_transfers;
-            if bytes <= most_bytes && (is_worthwhile || frees_room || is_crowded) {
-                plan = Some(Self { partition: number, count, bytes, freed_bytes });
+            let is_damaged = run.file.is_damaged();
+            mends |= is_damaged;
+            if bytes <= most_bytes && (is_worthwhile || frees_room || is_crowded || is_damaged) {
+                plan = Some(Self { partition: number, count, bytes, freed_bytes, mends });
             }
         }
         plan
@@ -128,7 +135,9 @@ impl<'a> Job<'a> {
         let plan = |at, most| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, most);
         let due = |most| (0..PARTITIONS).filter_map(move |at| plan(at, most));
         // One that has found the disk full lets the others go first, since they may make its room.
-        let rank = |plan: &Plan| (state.disk_full_count[plan.partition], -plan.worth(is_short));
+        let rank = |plan: &Plan| {
+            (state.disk_full_count[plan.partition], !plan.mends, -plan.worth(is_short))
+        };
         let best =
             due(most_bytes).min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));
         let due_bytes: u64 = due(u64::MAX).map(|plan| plan.bytes).sum();

@@ -26,6 +26,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
@@ -135,7 +136,7 @@ impl Pool {
     }
 
     fn wrap(self: &Arc<Self>, place: Place) -> RunFile {
-        RunFile { pool: Arc::clone(self), place }
+        RunFile { pool: Arc::clone(self), place, is_damaged: Arc::default() }
     }
 
     pub(super) fn extent_bytes(&self) -> u64 {
@@ -266,9 +267,15 @@ pub(super) enum OnMiss {
 pub(super) struct RunFile {
     pool: Arc<Pool>,
     place: Place,
+    /// A [check](super::check) has failed, so compaction is to rewrite it. Its exports share this.
+    pub(super) is_damaged: Arc<AtomicBool>,
 }
 
 impl RunFile {
+    pub(super) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
     /// Where it lies in the pool. A run that has a file of its own has no extents.
     pub(super) fn extents(&self) -> &[Extent] {
         match &self.place {

@@ -2,11 +2,13 @@
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use super::check::check;
 use super::merge::Merge;
 use super::partition::Partition;
 use super::{PARTITIONS, Tree};
-use crate::{Hasher, KeyVisitor, ObjectVisitor, Result, Snapshot, hashes_of};
+use crate::{Error, Hasher, KeyVisitor, ObjectVisitor, Pacer, Result, Snapshot, hashes_of};
 
 pub(super) struct TreeSnapshot<'a> {
     /// Those that it covers.
@@ -64,5 +66,24 @@ impl Snapshot for TreeSnapshot<'_> {
         self.each_key(hashes, |merge| {
             Ok(if merge.has_header() { visit(merge.key()) } else { ControlFlow::Continue(()) })
         })
+    }
+
+    fn check(&self, hashes: Range<u64>, pacer: &mut Pacer<'_>) -> Result<()> {
+        for (number, partition) in self.partitions.iter().enumerate() {
+            let Some(wanted) = within(number, &hashes) else { continue };
+            let has_index = wanted.start == hashes_of(number, PARTITIONS).start;
+            for run in &partition.as_ref().expect("only what it covers is read").runs {
+                match check(run, run.index.blocks_starting_in(&wanted), has_index, pacer) {
+                    Ok(ControlFlow::Continue(())) => {}
+                    Ok(ControlFlow::Break(())) => return Ok(()),
+                    Err(Error::Corrupt(what)) => {
+                        tracing::warn!(run = run.about.file_name(), "a run is damaged: {what}");
+                        run.file.is_damaged.store(true, Relaxed);
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The LSM tree with each of its bytes flipped, and with files that are lost, cut short or mixed up.
 
 use abreast_vfs::Open;
+use abreast_vfs::sim::Restart;
 
 use super::*;
 
@@ -64,13 +65,17 @@ impl Specimen {
     /// Reads all of the store in `dir`, and says whether that met damage. No answer may be wrong.
     fn is_damaged(&self, dir: &str) -> bool {
         let backend = Lsm::with_tuning(self.vfs.clone(), TINY);
+        let mut has_lookup_failed = false;
         let state = backend.open_read_only(dir.as_ref(), hasher()).and_then(|engine| {
             for (lookup, right) in &self.answers {
-                assert!(engine.read(lookup).map_or_else(is_damage, |found| found == *right));
+                let found = engine.read(lookup);
+                has_lookup_failed |= found.is_err();
+                assert!(found.map_or_else(is_damage, |found| found == *right));
             }
             state_of(&*engine)
         });
         let is_damaged = state.is_err();
+        assert!(is_damaged || !has_lookup_failed, "a lookup has met damage that a scan does not");
         assert!(state.map_or_else(is_damage, |found| found == self.state));
         is_damaged
     }
@@ -121,6 +126,77 @@ fn a_flipped_byte_anywhere_is_an_error_and_never_an_answer() {
 #[test]
 fn a_flipped_byte_beneath_a_clear_is_an_error_or_changes_nothing() {
     Specimen::new(true).flip_every_byte();
+}
+
+/// Checks an engine in slices, as the scrub does, and names the files that it then knows to be damaged.
+fn damaged_files(engine: &dyn Engine) -> Vec<String> {
+    for slice in 0..3 {
+        let go_on = &mut |_| ControlFlow::Continue(());
+        engine.snapshot().check(hashes_of(slice, 3), go_on).unwrap();
+    }
+    runs_of(engine).into_iter().filter(|run| run.is_damaged()).map(|run| run.name).collect()
+}
+
+/// Each byte is flipped while the store is open, and so has its indexes in memory.
+#[test]
+fn a_check_meets_a_flipped_byte_anywhere_in_a_run() {
+    let Specimen { vfs, .. } = Specimen::new(true);
+    let open = || Lsm::new(vfs.clone()).open_read_only(COPY.as_ref(), hasher()).unwrap();
+    assert!(damaged_files(&*open()).is_empty());
+    for run in runs_of(&*open()) {
+        let (path, names) = (Path::new(COPY).join(&run.name), [run.name.clone()]);
+        open().check_files(&names.clone().into()).unwrap();
+        for offset in 0..run.size {
+            let engine = open();
+            flip(&*vfs, &path, offset, 1 << (offset % 8));
+            assert!(engine.check_files(&names.clone().into()).is_err_and(is_damage), "at {offset}");
+            assert_eq!(damaged_files(&*engine), names, "at {offset}");
+            flip(&*vfs, &path, offset, 1 << (offset % 8));
+        }
+    }
+}
+
+#[test]
+fn a_check_reads_a_large_value_in_pieces() {
+    let (disk, rng) = (SimDisk::new(1), &mut seeded());
+    let engine = placed::open(&disk, TINY);
+    placed::checkpoint(&*engine, 0..1, || placed::members(0..2, Some(700_000), rng));
+    let names = runs_of(&*engine).into_iter().map(|run| run.name).collect();
+    for offset in (0..1_400_000).step_by(100_000) {
+        engine.check_files(&names).unwrap();
+        flip(&*disk.vfs(), POOL.as_ref(), offset, 1);
+        assert!(engine.check_files(&names).is_err_and(is_damage), "at {offset}");
+        flip(&*disk.vfs(), POOL.as_ref(), offset, 1);
+    }
+}
+
+/// The run is too small to be worth a compaction, and a transfer has copied it.
+#[test]
+fn a_run_is_rewritten_if_no_object_depends_on_its_damage() {
+    for is_in_index in [false, true] {
+        let (disk, rng) = (SimDisk::new(1), &mut seeded());
+        let engine = placed::open(&disk, TINY);
+        placed::checkpoint(&*engine, 0..1, || placed::members(0..100, Some(100), rng));
+        let run = runs_of(&*engine).remove(0);
+        let (_guard, size) = (run.guard_copy(), run.size);
+        let objects = placed::members(100..2000, Some(100), rng);
+        let change = Change { key: placed::key_in(0), clears: true, objects };
+        ingest(&*engine, &[change], 1, false, true).unwrap();
+        compact_all(&*engine, false).unwrap();
+        let state = state_of(&*engine).unwrap();
+
+        flip(&*disk.vfs(), POOL.as_ref(), if is_in_index { size - 1 } else { size / 2 }, 1);
+        for field in (0..100_u32).map(u32::to_be_bytes) {
+            let key = placed::key_in(0);
+            let lookup = Lookup::new(borrowed(&key), Target::Object(field[..].into()));
+            assert_eq!(engine.read(&lookup).unwrap(), Found::Object(None));
+        }
+        assert_eq!(damaged_files(&*engine), [run.name]);
+        // One step must do, and must last.
+        assert!(engine.compact(false, &mut |_| ControlFlow::Continue(())).unwrap());
+        let engine = placed::open(&disk.restart(Restart::PowerLoss { survival: 0.0 }), TINY);
+        assert!(damaged_files(&*engine).is_empty() && state_of(&*engine).unwrap() == state);
+    }
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! Checks a copy of an [export](crate::Store::export), as a transfer or an archive leaves in a folder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use abreast_engine::{ALL_HASHES, Backend, Engine, ExportedFile};
+use abreast_log::Mark;
+use abreast_view::HashSecret;
+
+use super::digest::Digest;
+use super::digest_all;
+use super::metadata::Metadata;
+use crate::Error;
+use crate::key::hasher;
+
+/// What a copy holds, if all its objects can be read.
+#[derive(Debug)]
+pub struct Inspection {
+    /// Its end.
+    pub mark: Mark,
+    /// What [`Event::Verified`](crate::Event::Verified) would give there.
+    pub digest: Digest,
+    /// The files that it is made of, and whether each has damage. Then no object depends on the
+    /// damaged bytes, and [`mend`] removes them.
+    pub files: BTreeMap<String, bool>,
+}
+
+impl Inspection {
+    /// A file that has damage, if any has.
+    pub fn damaged_file(&self) -> Option<&str> {
+        self.files.iter().find(|(_, is_damaged)| **is_damaged).map(|(name, _)| name.as_str())
+    }
+}
+
+/// Reads every byte of the copy in `dir`, and changes nothing.
+pub fn inspect(
+    backend: &dyn Backend,
+    dir: &Path,
+    secret: &HashSecret,
+) -> Result<Inspection, Error> {
+    let engine = backend.open_read_only(dir, hasher(*secret))?;
+    let mark = Metadata::load(&*engine, secret)?.mark;
+    let digest = digest_all(&*engine.snapshot(), secret, &|| Ok(()))?;
+    let files = engine.export()?.into_iter().map(|file| (file.name.clone(), file.is_damaged()));
+    Ok(Inspection { mark, digest, files: files.collect() })
+}
+
+/// The end of the copy in `dir`. It opens every file, and fails if any byte of the `new` ones is damaged.
+pub fn end_of(
+    backend: &dyn Backend,
+    dir: &Path,
+    secret: &HashSecret,
+    new: &BTreeSet<String>,
+) -> Result<Mark, Error> {
+    let engine = backend.open_read_only(dir, hasher(*secret))?;
+    engine.check_files(new)?;
+    Ok(Metadata::load(&*engine, secret)?.mark)
+}
+
+/// Rewrites the damaged files of the copy in `dir`, durably, or fails if an object is lost.
+pub fn mend(backend: &dyn Backend, dir: &Path, secret: &HashSecret) -> Result<(), Error> {
+    let engine = backend.open(dir, hasher(*secret))?;
+    let go_on = &mut |_| ControlFlow::Continue(());
+    engine.snapshot().check(ALL_HASHES, go_on)?;
+    while has_damage(&*engine)? {
+        assert!(engine.compact(false, go_on)?, "a damaged file is due for compaction");
+    }
+    Ok(())
+}
+
+fn has_damage(engine: &dyn Engine) -> Result<bool, Error> {
+    Ok(engine.export()?.iter().any(ExportedFile::is_damaged))
+}
