@@ -206,7 +206,7 @@ fn a_run_that_is_compacted_away_while_it_is_sent_arrives_right() {
 fn damage_that_a_later_round_brings_is_not_installed() {
     let tuning = Tuning { scrub_interval: Duration::from_secs(3600), ..unsuspecting() };
     let cluster = Cluster::start_with(tuning, Some(32 << 20));
-    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
     let (run, _) = write_large_run(&cluster);
     let stall = cluster.link_gate.write();
     cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
@@ -214,15 +214,20 @@ fn damage_that_a_later_round_brings_is_not_installed() {
         let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
         scratches.next()?.path().join(&run).exists().then_some(())
     });
-    // More than the log keeps, so that there is another round.
     let late = noise(9, 4 << 20);
     put_in_checkpoint(&cluster, b"late", &late);
+    // The log that follows the first round cannot be kept, so there is another. Nobody can take over.
+    for index in (0..4).filter(|index| ![backup, primary].contains(index)) {
+        cluster.set_free_bytes(index, SHORT);
+        wait_for_trouble(&cluster, primary, &format!("the disk of {}", name(index)));
+    }
+    cluster.set_free_bytes(primary, SHORT);
+    wait_for_trouble(&cluster, primary, &format!("the disk of {}", name(primary)));
     let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
     let pool = cluster.dir(primary).join("store/pool");
     let offset = find(&fs::read(&pool).unwrap(), &late[1000..1032]).unwrap() as u64;
     let rot = b"these are not the bytes that were saved";
     File::options().write(true).open(pool).unwrap().write_all_at(rot, offset).unwrap();
-    let service = cluster.primary().1;
     drop(stall);
 
     eventually(|| (service.has_ended() || cluster.dir(backup).join("kept").exists()).then_some(()));
