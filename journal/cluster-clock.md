@@ -83,6 +83,7 @@ With one wrong clock that time has truly passed. With up to three nodes the majo
 | never step after an election | An outage of all nodes has to count as time, and cannot be told from a lag. |
 
 So a new primary still steps by whatever lag its predecessor had. Such a lag now takes a wrong clock: two nodes alone that differ by under 2 s, or most clocks stepping ahead.
+That was [B15](bug-15-lock-ends-early.md), and no deadline is set under such a lag any more.
 
 *The wrong guess* was again that a late reading is harmless. A second simulation now holds messages, delivers them after their sender's death, and elects as soon as
 one reading is fresh. The old rules fail its third seed. The new rules pass 60,000 seeds of it, and 5,000 of the first simulation.

@@ -205,7 +205,7 @@ A test may be replaced only by one as strict. Somebody who wrote none of these c
 | change | verdict | done about it |
 | --- | --- | --- |
 | A key is late only when a command meets it (4) | **Right, but less strict.** The old rule asked for what is not promised: in the three of the seven cases that its report prints, no command touched the late key. But it noticed a stalled log through any read, the new one needs a read of that very key, and neither fix in the store had a test. | `no_node_shows_a_key_that_expired_while_nothing_committed` stages the stall every time, for a primary and a backup. It fails with either fix taken out. |
-| Deadlines by the time of day (5) | As strict. The margins are the same, 250 ms and 3 s, and every other promise still goes by the monotonic clock. The histories that were judged again had the jump put in by hand, so they show less than a new run. | |
+| Deadlines by the time of day (5) | As strict. The margins are the same, 250 ms and 3 s, and every other promise still goes by the monotonic clock. The histories that were judged again had the jump put in by hand, so they show less than a new run. | A later review found it less strict after all: see [B16](bug-16-paused-machine.md). |
 | The proxy asks the kernel who is calling (1) | **A little less strict.** It asks once, on accepting, so a node that called before its process id was noted got a link that no cut held. | The lookup now waits for a node that is being started. |
 | An address for each node (2) | As strict. A node that exits no longer ends the run, but still fails it. | |
 | Switching over before a rebuild of the primary (3) | As strict for the promises, but nothing checked the refusal any more. | `a_sound_primary_is_not_rebuilt` does. |

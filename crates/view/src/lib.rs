@@ -69,7 +69,9 @@ pub enum ClockAccuracy {
     /// Nothing: it may be about to step forward.
     #[default]
     Unknown,
-    /// Times to live.
+    /// Telling a time to live. One that is set now could be cut short by a small step.
+    Lagging,
+    /// Setting times to live.
     Durations,
     /// Deadlines that are given as times of day.
     TimeOfDay,

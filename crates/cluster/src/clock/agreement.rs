@@ -12,11 +12,13 @@
 //! The primary's cluster clock is the one that the log records, and backups copy it. It runs by the
 //! monotonic clock and never goes back. It slews towards the *latest* time of the range, because a
 //! clock that lags has to step forward one day, and a step ends every time to live early. It steps
-//! only to the *earliest* time, and only if that is over [`MAX_SKEW`] ahead or no primary serves.
-//! Hence the refusals:
+//! only to the *earliest* time, and only if it may lag by over [`MAX_LAG`] or no primary serves.
+//! Nothing is lost by a step to a time that has truly come, unless a deadline was set by a clock that
+//! lagged. Hence the refusals:
 //!
-//! - While the latest time is over [`MAX_SKEW`] ahead, a step may be due. No deadline may be set, no
-//!   time to live is told, and a key whose deadline lies within that step may not be used.
+//! - While the latest time is over [`MAX_LAG`] ahead, a step may be due. No deadline may be set.
+//! - While it is over [`MAX_SKEW`] ahead, no time to live is told either, and a key whose deadline
+//!   lies within that step may not be used.
 //! - While the earliest time is over [`MAX_SKEW`] behind, no deadline may be set to a time of day.
 //!
 //! For example, two nodes start after an outage, and their clocks say 9:00 and 12:00. The cluster
@@ -32,10 +34,11 @@
 //!
 //! What is left out:
 //!
-//! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day, or a
-//!   time to live that spans an election, can be off by that much.
+//! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
+//!   by that much, and an outage of both can count that much too little.
+//! - A step can take [`MAX_LAG`] off a time to live, and as much more as the readings were late.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
-//!   clock counts for up to [`MAX_STRIDE`].
+//!   clock by up to [`MAX_STRIDE`] is believed.
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
 
 use std::collections::HashMap;
@@ -53,14 +56,17 @@ pub(crate) const MILLISECOND: Micros = 1000;
 const SECOND: Micros = 1000 * MILLISECOND;
 
 /// The most that the monotonic clock is believed to have advanced between two updates, since it
-/// can jump too. The rest of a real pause counts once a peer's clock confirms it.
-pub(crate) const MAX_STRIDE: Micros = SECOND;
+/// can jump too. A longer pause has ended the lease, and counts once a peer's clock confirms it.
+pub(crate) const MAX_STRIDE: Micros = 500 * MILLISECOND;
 /// How long a pause waits for that confirmation. After that it takes a majority, like any step.
 const CONFIRMATION_WAIT: Micros = 5 * SECOND;
 /// A peer that has been silent for this long has no vote.
 const MAX_SILENCE: Micros = SECOND;
 /// Clocks within this of each other count as agreeing. No message to a fresh backup takes longer.
 pub(crate) const MAX_SKEW: Micros = 2 * SECOND;
+/// The most that the clock may lag when a deadline is set. It allows for clocks that are kept well,
+/// and for the delay of the readings that a new primary starts from.
+const MAX_LAG: Micros = 100 * MILLISECOND;
 /// Peers that seem behind by up to this may only be far away.
 const MAX_DELAY: Micros = 500 * MILLISECOND;
 /// How much the delay of a message usually varies.
@@ -211,7 +217,7 @@ impl Agreement {
     pub(crate) fn note_log(&mut self, local: LocalClocks, log: LogState) {
         if log.is_primary && !self.log.is_primary {
             // The lease came with a fresh reading, and from now on a step could end a lock early.
-            // So this is the last update that may make a small one.
+            // So this is the last update that may make one of less than `MAX_LAG`.
             self.pause = None;
             self.heard.values_mut().for_each(|(reading, _)| reading.is_primary = false);
             self.note_log(local, LogState { is_primary: false, ..log });
@@ -239,6 +245,8 @@ impl Agreement {
         self.max_lag = Some((range.latest - self.time).max(0));
         self.accuracy = if range.latest > self.time + MAX_SKEW {
             ClockAccuracy::Unknown
+        } else if range.latest > self.time + MAX_LAG {
+            ClockAccuracy::Lagging
         } else if range.earliest < self.time - MAX_SKEW {
             ClockAccuracy::Durations
         } else {
@@ -257,8 +265,10 @@ impl Agreement {
         let stride = local.monotonic - self.local.monotonic;
         if stride > MAX_STRIDE {
             self.pause = Some((self.time - self.local.monotonic, local.monotonic));
+            // Earlier readings would be aged by this very stride, and so confirm it.
+            self.heard.retain(|_, (_, at)| *at == local.monotonic);
         }
-        let elapsed = stride.clamp(0, MAX_STRIDE);
+        let elapsed = if (0..=MAX_STRIDE).contains(&stride) { stride } else { 0 };
         (self.local, self.time) = (local, self.time + elapsed);
         self.holdover = self.holdover.after(stride, elapsed);
         self.heard.retain(|_, (_, at)| (0..MAX_SILENCE).contains(&(local.monotonic - *at)));
@@ -298,7 +308,7 @@ impl Agreement {
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.
     fn steer(&mut self, range: TimeRange, slew: Micros) {
-        if !self.log.is_primary || range.earliest > self.time + MAX_SKEW {
+        if !self.log.is_primary || range.latest > self.time + MAX_LAG {
             self.time = self.time.max(range.earliest);
         }
         // A slow network makes every peer seem behind, so a small lead may be no lead at all.

@@ -73,9 +73,9 @@ impl ClusterClock {
     /// What the clock is good for. That holds for times that are read afterwards, so ask this first.
     #[inline]
     pub fn trust(&self) -> ClockTrust {
-        use ClockAccuracy::{Durations, TimeOfDay, Unknown};
-        let accuracy =
-            [Unknown, Durations, TimeOfDay][usize::from(self.accuracy.load(Ordering::Acquire))];
+        use ClockAccuracy::{Durations, Lagging, TimeOfDay, Unknown};
+        let accuracy = [Unknown, Lagging, Durations, TimeOfDay]
+            [usize::from(self.accuracy.load(Ordering::Acquire))];
         let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
         ClockTrust { accuracy, doubtful_until_ms: (latest / MILLISECOND) as u64 }
     }

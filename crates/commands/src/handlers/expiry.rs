@@ -59,7 +59,7 @@ impl Clock {
     fn read(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
         let entry = Entry::load(view, args[1])?;
         if self.from_now && entry.deadline.is_some() {
-            view.require_clock(ClockAccuracy::Durations);
+            view.require_clock(ClockAccuracy::Lagging);
         }
         let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
         reply.integer(match entry.deadline {

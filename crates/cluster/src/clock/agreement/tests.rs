@@ -149,6 +149,54 @@ fn two_nodes_that_start_in_disagreement_take_the_earlier_time_and_keep_running()
     assert_eq!(world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
 }
 
+/// The clock begins with a lag that is too small to count as a disagreement, from a wrong clock or
+/// from an outage that it hides. Whenever the lock is granted, a third node and an election follow.
+#[test]
+fn a_lock_lasts_its_time_though_the_clock_began_by_lagging() {
+    let starts =
+        [(-1900 * MILLISECOND, DAY), (-300 * MILLISECOND, DAY), (-DAY, 1500 * MILLISECOND)];
+    for (error, outage) in starts {
+        for (is_third_first, restarts) in
+            [(true, false), (false, false), (true, true), (false, true)]
+        {
+            let mut world = World::new(&[0, 0, 0]);
+            (world.now, world.errors[1].wall, world.nodes[2]) = (world.now + outage, error, None);
+            (0..2).for_each(|node| world.restart(node));
+            world.elect(0);
+            assert_eq!(world.node(0).accuracy(), ClockAccuracy::Lagging);
+            if is_third_first {
+                world.restart(2);
+                world.run(STEP);
+                assert_eq!(world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
+            }
+            let began = world.now;
+            while world.node(0).accuracy() < ClockAccuracy::Durations {
+                assert!(world.now < began + 20 * MAX_SKEW, "it slews until it can set deadlines");
+                world.run(STEP);
+            }
+            let (granted, granted_at) = (world.log.time, world.now);
+            (if restarts { 0 } else { 2 }..3).for_each(|node| world.restart(node));
+            world.elect(2);
+            let early = (world.log.time - granted) - (world.now - granted_at);
+            assert!((0..=MAX_LAG).contains(&early), "{error}: it ends {early} early");
+        }
+    }
+}
+
+#[test]
+fn a_primary_whose_monotonic_clock_missed_a_pause_catches_up_before_it_sets_a_deadline() {
+    for size in 2..=4 {
+        let mut world = World::new(&vec![0; size]);
+        world.now += 800 * MILLISECOND;
+        world.errors[0].monotonic -= 800 * MILLISECOND;
+        world.run(STEP);
+        assert_eq!(
+            (world.log.time, world.node(0).accuracy()),
+            (world.now, ClockAccuracy::TimeOfDay)
+        );
+    }
+}
+
 #[test]
 fn a_node_that_has_heard_nobody_doubts_every_deadline() {
     let mut world = World::new(&[0, 0]);
@@ -193,12 +241,12 @@ fn a_restarted_primary_whose_clock_is_behind_takes_over_its_only_backups() {
 
 #[test]
 fn a_jump_of_the_primarys_monotonic_clock_is_not_believed() {
-    for jump in [DAY, -DAY] {
+    for jump in [DAY, -DAY, MAX_STRIDE + STEP] {
         let mut world = World::new(&[0, 0, 0]);
         world.errors[0] = LocalClocks { monotonic: jump, wall: jump };
         world.run(STEP);
-        assert!(world.log.time <= world.now + MAX_STRIDE);
-        world.run(20 * SECOND);
+        assert!(world.log.time <= world.now);
+        world.run(15 * SECOND);
         world.assert_error(0);
     }
 }
@@ -237,10 +285,13 @@ fn a_pause_counts_as_soon_as_one_peer_confirms_it() {
 fn a_small_step_back_of_all_clocks_is_followed_without_stopping() {
     let mut world = World::new(&[0, 0, 0]);
     world.set_walls(-5 * SECOND);
-    world.run(19 * SECOND);
-    world.assert_error(-SECOND);
-    world.run(80 * SECOND);
-    world.assert_error(-5 * SECOND);
+    // At every step it goes back by the 5% that a time to live may be off: no faster and no slower.
+    for step in 0..100 * SECOND / STEP {
+        world.run(STEP);
+        let (error, expected) = (world.log.time - world.now, -step * (STEP / 19));
+        assert_eq!(error, expected.max(-5 * SECOND));
+        world.assert_error(error);
+    }
 }
 
 #[test]

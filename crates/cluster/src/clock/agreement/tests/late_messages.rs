@@ -73,7 +73,7 @@ fn a_primary_takes_deadlines_only_at_the_true_time() {
             world.tick(primary);
             world.log.time = world.node(primary).time();
             served += 1;
-            if world.node(primary).accuracy() == ClockAccuracy::Unknown {
+            if world.node(primary).accuracy() < ClockAccuracy::Durations {
                 refused += 1;
                 continue;
             }

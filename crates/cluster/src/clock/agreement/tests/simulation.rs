@@ -25,7 +25,7 @@ struct Simulation {
     /// The log's time must lie in this range for every time to live so far to last that long.
     allowed: Option<TimeRange>,
     /// How many steps the primary spent at each accuracy.
-    steps_at: [u64; 3],
+    steps_at: [u64; 4],
 }
 
 impl Simulation {
@@ -45,7 +45,7 @@ impl Simulation {
             faulty,
             drift,
             allowed: None,
-            steps_at: [0; 3],
+            steps_at: [0; 4],
         }
     }
 
@@ -112,8 +112,8 @@ impl Simulation {
         }
     }
 
-    /// A new primary may take the time from the wall clocks, and so drop the old primary's error,
-    /// though no more of a lag than clocks may differ by. Two nodes may miss that much of an outage.
+    /// A new primary may take the time from the wall clocks, and so drop the old primary's lead. Two
+    /// nodes may miss as much of an outage as clocks may differ by. Neither ends a key early.
     fn allow_for_election(&mut self) {
         if self.world.primary.is_none() {
             return;
@@ -122,7 +122,6 @@ impl Simulation {
         let error = self.error();
         let Some(allowed) = &mut self.allowed else { return };
         allowed.earliest -= error.max(0) + missed;
-        allowed.latest += (-error).clamp(0, MAX_SKEW + self.world.delay);
     }
 
     /// How far the log's last time was ahead of the true time.
@@ -178,6 +177,10 @@ impl Simulation {
         }
         let late = allowed.earliest - time;
         assert!(late <= 0, "seed {seed}: a key ends {late} late");
+        if accuracy == ClockAccuracy::Lagging {
+            assert!(self.present().count() == 2, "seed {seed}: a majority's clocks are right");
+            return;
+        }
         self.allowed = Some(TimeRange {
             earliest: allowed.earliest.max(time - slack),
             latest: allowed.latest.min(time + slack),
@@ -196,7 +199,7 @@ fn wall_error(rng: &mut SmallRng) -> Micros {
 
 #[test]
 fn with_one_wrong_clock_every_deadline_is_kept_or_refused() {
-    let mut steps_at = [0; 3];
+    let mut steps_at = [0; 4];
     for seed in 0..SEEDS {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut simulation = Simulation::new(seed, rng);
@@ -215,11 +218,14 @@ fn with_one_wrong_clock_every_deadline_is_kept_or_refused() {
         simulation.run(20 * lead.abs(), rng);
         let primary = simulation.world.node(simulation.world.primary.unwrap());
         assert_eq!(primary.accuracy(), ClockAccuracy::TimeOfDay, "seed {seed}");
-        (0..3).for_each(|level| steps_at[level] += simulation.steps_at[level]);
+        (0..4).for_each(|level| steps_at[level] += simulation.steps_at[level]);
     }
-    let [unknown, durations, time_of_day] = steps_at;
+    let [unknown, lagging, durations, time_of_day] = steps_at;
     assert!(
-        unknown > 0 && durations > 0 && time_of_day > 4 * (unknown + durations),
+        unknown > 0
+            && lagging > 0
+            && durations > 0
+            && time_of_day > 4 * (unknown + lagging + durations),
         "{steps_at:?}"
     );
 }
