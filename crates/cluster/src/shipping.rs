@@ -81,7 +81,7 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
     let ended = io::Error::other(error.to_string());
     match error {
         DiskError::NotHeld(_) => {}
-        DiskError::Damaged { .. } if shed_log(shared, after).is_ok_and(|gone| gone) => {
+        DiskError::Damaged { .. } if shed_log(shared, after) => {
             tracing::error!("{error}; members that need that part will get a checkpoint instead");
         }
         _ => shared.fail(error.into()),
@@ -89,12 +89,11 @@ fn give_up_reading(shared: &Arc<Shared>, after: Position, error: DiskError) -> i
     ended
 }
 
-/// Gives up all the log that only others need, and says whether what follows `after` went with it.
-fn shed_log(shared: &Arc<Shared>, after: Position) -> io::Result<bool> {
+/// Gives up damaged log that only others need, and says whether what follows `after` went with it.
+fn shed_log(shared: &Arc<Shared>, after: Position) -> bool {
     let _swapping = shared.swapping.lock();
-    let checkpointed = shared.driver.lock().store.checkpointed().position;
-    shared.tail.log.trim(checkpointed, checkpointed, 0)?;
-    let start = shared.tail.log.history().start.position;
-    shared.handle(Input::Trimmed(start));
-    Ok(start > after)
+    let checkpoint = shared.driver.lock().store.checkpointed();
+    let is_gone = shared.tail.log.pass_damage(after, checkpoint);
+    shared.handle(Input::Trimmed(shared.tail.log.history().start.position));
+    is_gone
 }

@@ -4,7 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_log::{Batch, Epoch, Mark, Point, Position, RecordBuilder, Write, Writer};
-use abreast_vfs::sim::{Fault, Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
+use abreast_vfs::sim::{
+    Fault, Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery,
+    for_each_seed,
+};
 use abreast_vfs::{Open, Vfs};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -188,4 +191,40 @@ fn a_crash_leaves_no_gap_where_segments_are_deleted() {
         model.trim(&writer, Position(6))
     };
     for_each_seed(1, |seed| crash_at_every_operation(seed, &Model::empty(), workload, recover));
+}
+
+/// Two groups to a segment, so the damage meets every place: first, last, and before the last group.
+#[test]
+fn a_log_that_starts_past_damage_loses_nothing_after_the_checkpoint_in_any_crash() {
+    let open = |vfs: &Arc<dyn Vfs>, model: &mut Model, checkpoint: Mark| {
+        let writer = Writer::salvage(vfs, Path::new(DIR), SEGMENT_BYTES, checkpoint)?;
+        let (history, mut end) = (writer.log().history(), checkpoint);
+        assert!(model.ends.contains(&history.end), "{history:?}");
+        while end != history.end {
+            let batch = writer.log().read(end.position)?.remove(0);
+            assert!(model.batch_to(batch.end()) == Some(&(end, batch.clone())), "after {end:?}");
+            end = batch.end();
+        }
+        model.ends = vec![end];
+        Ok::<_, Box<dyn std::error::Error>>(writer)
+    };
+    for_each_seed(4, |seed| {
+        let (disk, mut model, damaged) = (SimDisk::new(seed), Model::empty(), seed % 4);
+        let vfs = disk.vfs();
+        let mut writer = model.open(&vfs).unwrap();
+        (0..4).for_each(|_| model.append(&mut writer, &[5000], Epoch(1)).unwrap());
+        let name = format!("{:020}.log", damaged / 2 * 2 + 1);
+        let file = vfs.open(&Path::new(DIR).join(name), Open::Write).unwrap();
+        file.write_all_at(b"rot", 6000 + damaged % 2 * 8192).and_then(|()| file.sync()).unwrap();
+        let checkpoint = model.written[damaged.min(2) as usize].1.end();
+        if damaged == 3 {
+            // The last group looks torn.
+            model.ends = vec![checkpoint];
+        }
+        crash_during_recovery(&disk, &model, |vfs, model| {
+            let mut writer = open(vfs, model, checkpoint)?;
+            model.append(&mut writer, &[5000], Epoch(2))?;
+            Ok(writer.log().trim(Position::ZERO, checkpoint.position, u64::MAX)?)
+        })
+    });
 }

@@ -92,6 +92,86 @@ fn the_log_behind_the_checkpoint_is_checked_only_when_it_is_read() {
     assert_eq!([12, 16].map(|after| writer.log().read(Position(after)).unwrap().len()), [2, 1]);
 }
 
+/// Nine groups of two batches, in three segments and three epochs. Gives the batches.
+fn fill_with_pairs(dir: &Path) -> Vec<Batch> {
+    let (mut writer, mut list) = (Writer::open(dir, SMALL_SEGMENTS).unwrap(), Vec::new());
+    for group in 0..9 {
+        let first = batch_after(writer.end(), Epoch(1 + group / 4), 3000);
+        let pair = [first.clone(), batch_after(first.end(), first.end().epoch, 3000)];
+        writer.append(&pair).unwrap();
+        list.extend(pair);
+    }
+    list
+}
+
+fn assert_holds_exactly(log: &Log, list: &[Batch]) {
+    let (history, start) = (log.history(), log.history().start);
+    let held = &list[start.position.0 as usize / 2..];
+    assert_eq!(read_all(log), held);
+    assert!(start == Mark::default() || list.iter().any(|batch| batch.end() == start));
+    let mut epochs: Vec<_> = held.iter().map(|b| (b.end().epoch, b.header().first())).collect();
+    epochs.dedup_by_key(|(epoch, _)| *epoch);
+    assert_eq!(history.epochs, epochs);
+}
+
+#[test]
+fn damage_behind_the_checkpoint_costs_nothing_after_it_wherever_it_lies() {
+    let places = (0..3).flat_map(|segment| [0, 1, 3, 5].map(|block| (segment, block)));
+    // Without the last header nothing says how far the log went, and the last group looks torn.
+    for (segment, block) in places.filter(|place| ![(2, 0), (2, 5)].contains(place)) {
+        let spoilt_batches = segment * 6 + if block == 0 { 6 } else { block + 1 };
+        for checkpointed in [0, spoilt_batches - 1, spoilt_batches, spoilt_batches + 1, 18] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut list = fill_with_pairs(dir.path());
+            flip(&files(dir.path())[segment], block * BLOCK + 200);
+            let checkpoint = list[..checkpointed].last().map_or(Mark::default(), Batch::end);
+            let open =
+                || Writer::salvage(&abreast_vfs::real(), dir.path(), SMALL_SEGMENTS, checkpoint);
+            if (1..spoilt_batches).contains(&checkpointed) {
+                assert!(matches!(open(), Err(DiskError::Damaged { .. })));
+                continue;
+            }
+            for _ in 0..3 {
+                let mut writer = open().unwrap();
+                let log = writer.log().clone();
+                let mut after = log.history().start.position;
+                while after < writer.end().position {
+                    after = match log.read(after) {
+                        Ok(batches) => batches[0].end().position,
+                        Err(_) if log.pass_damage(after, checkpoint) => {
+                            log.history().start.position
+                        }
+                        Err(error) => panic!("{error}"),
+                    };
+                }
+                let limit = if checkpointed == 0 { spoilt_batches + 1 } else { checkpointed };
+                assert!(log.history().start.position <= Position(limit as u64 * 2));
+                assert_holds_exactly(&log, &list);
+                list.push(batch_after(writer.end(), Epoch(3), 100));
+                writer.append(&list[list.len() - 1..]).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_running_log_passes_damage_in_the_segment_of_its_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = Writer::open(dir.path(), 1 << 20).unwrap();
+    append(&mut writer, 5);
+    let (log, list) = (writer.log().clone(), read_all(writer.log()));
+    flip(&files(dir.path())[0], 4 * BLOCK);
+    assert!(log.read(Position::ZERO).is_err() && log.pass_damage(Position::ZERO, list[2].end()));
+    assert!(matches!(log.read(Position(2)), Err(DiskError::NotHeld(_))));
+    assert!(!log.pass_damage(Position(6), list[2].end()));
+    assert_eq!(log.history().start, list[2].end());
+    assert_holds_exactly(&log, &list);
+    writer.cut(Position(6)).unwrap();
+    assert_holds_exactly(&log, &list[..3]);
+    writer.reset(list[0].end()).unwrap();
+    assert_holds_exactly(&log, &list[..1]);
+}
+
 #[test]
 fn a_missing_segment_is_damage() {
     let dir = tempfile::tempdir().unwrap();

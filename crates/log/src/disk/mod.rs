@@ -18,6 +18,9 @@
 //!
 //! Most of a long log lies behind the checkpoint and is kept only for other nodes. Opening reads
 //! just the headers there, and the rest of such a segment is checked when it is first asked for.
+//!
+//! Damage behind the checkpoint moves the log's start past it, even into the middle of a segment.
+//! That changes no file, so no crash can undo it by halves: the next start finds the same damage.
 
 mod file;
 mod format;
@@ -92,6 +95,8 @@ pub struct Log {
     dir: PathBuf,
     /// Never empty. Each starts where the one before ends. Not held across I/O.
     segments: Mutex<VecDeque<Segment>>,
+    /// Nothing up to here is read, because of damage. Changed only while `segments` is locked.
+    given_up: Mutex<Mark>,
     spares: Mutex<Spares>,
     /// Held while segments are removed, so that a trim and a cut do not meet.
     removing: Mutex<()>,
@@ -150,9 +155,31 @@ impl Log {
     /// Where the log starts and ends, and which epochs wrote it.
     pub fn history(&self) -> History {
         let segments = self.segments.lock();
+        let (start, end) = (self.start(&segments), segments[segments.len() - 1].end);
         let mut epochs: Vec<_> = segments.iter().flat_map(|s| s.epochs.iter().copied()).collect();
+        // Of the epochs that began before the start, only the last can go on after it.
+        let begun = epochs.iter().rposition(|(_, first)| *first <= start.position.next());
+        epochs.drain(..if start == end { epochs.len() } else { begun.unwrap_or(0) });
         epochs.dedup_by_key(|(epoch, _)| *epoch);
-        History { start: segments[0].start, end: segments[segments.len() - 1].end, epochs }
+        epochs.iter_mut().for_each(|(_, first)| *first = start.position.next().max(*first));
+        History { start, end, epochs }
+    }
+
+    fn start(&self, segments: &VecDeque<Segment>) -> Mark {
+        std::cmp::max_by_key(*self.given_up.lock(), segments[0].start, |mark| mark.position)
+    }
+
+    /// Moves the start past damage that reading from `after` has met: to the end of that segment,
+    /// but never beyond `checkpoint`, which the log must hold. Says whether `after` is gone now.
+    pub fn pass_damage(&self, after: Position, checkpoint: Mark) -> bool {
+        let segments = self.segments.lock();
+        if let Some(damaged) = segments.iter().find(|s| s.end.position > after) {
+            let start = std::cmp::min_by_key(damaged.end, checkpoint, |mark| mark.position);
+            if start.position > after.max(self.start(&segments).position) {
+                *self.given_up.lock() = start;
+            }
+        }
+        self.start(&segments).position > after
     }
 
     /// How many bytes of disk the segments that reach past `position` take.
@@ -173,7 +200,13 @@ impl Log {
 
     /// The mark at `position`, which must be the end of a batch or the log's start.
     pub fn mark_at(&self, position: Position) -> Result<Mark, DiskError> {
-        let start = self.history().start;
+        let segments = self.segments.lock();
+        // Where a segment begins, the one before need not be read, and may be damaged.
+        let start = self.start(&segments);
+        let known =
+            segments.iter().map(|segment| segment.start).find(|mark| mark.position == position);
+        let start = known.filter(|_| position > start.position).unwrap_or(start);
+        drop(segments);
         let mark = if position > start.position {
             let around = self.read_around(Position(position.0 - 1))?;
             around.iter().map(Batch::end).find(|end| end.position == position)
@@ -186,7 +219,7 @@ impl Log {
     /// The batches of some whole groups, the first of which holds the record after `after`.
     fn read_around(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
         let segments = self.segments.lock();
-        if after < segments[0].start.position {
+        if after < self.start(&segments).position {
             return Err(DiskError::NotHeld(after));
         }
         let Some(segment) = segments.iter().find(|s| s.end.position > after) else {
@@ -220,7 +253,10 @@ impl Log {
 
     /// Finds the groups of a segment that opening passed over.
     fn scan(&self, segment: Segment, end: Mark) -> Result<(), DiskError> {
-        let scanned = recover::scan_groups(&self.dir, segment, end)?;
+        let (scanned, gap) = recover::scan_groups(segment, end)?;
+        if let Some(gap) = gap {
+            return Err(gap.error(&self.dir, scanned.start));
+        }
         let mut segments = self.segments.lock();
         // It may have been trimmed in the meantime, or scanned by another reader.
         let is_it = |segment: &&mut Segment| segment.salt == scanned.salt;
@@ -242,6 +278,7 @@ impl Log {
     /// to `at_most`, while the log is larger than `max_bytes`. May take a while.
     pub fn trim(&self, through: Position, at_most: Position, max_bytes: u64) -> io::Result<()> {
         let _removing = self.removing.lock();
+        let through = through.max(self.given_up.lock().position);
         // One a call, since the disk may take a while over each.
         let needless = self.spares.lock().take_needless(Instant::now());
         needless.map_or(Ok(()), |path| self.vfs.remove_file(&path))?;

@@ -18,31 +18,109 @@ pub(super) fn list(vfs: &dyn Vfs, dir: &Path, extension: &str) -> io::Result<Vec
     Ok(paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect())
 }
 
+/// What the files hold.
+#[derive(Default)]
+pub(super) struct Found {
+    pub(super) segments: VecDeque<Segment>,
+    /// The log starts here, past some damage.
+    pub(super) given_up: Option<Mark>,
+    /// The log's last group is left out of its segment, since it may not be durable.
+    pub(super) last_group: Option<Vec<Batch>>,
+}
+
+/// Records that were synced, and cannot be read.
+pub(super) struct Gap {
+    offset: u64,
+    /// The last of them.
+    through: Position,
+    /// The first mark that is known from there on.
+    next: Mark,
+}
+
+impl Gap {
+    /// The gap that reaches from `offset` to the end of a segment.
+    fn to(end: Mark, offset: u64) -> Self {
+        Self { offset, through: end.position, next: end }
+    }
+
+    pub(super) fn error(&self, dir: &Path, segment_start: Mark) -> DiskError {
+        DiskError::Damaged { path: segment_path(dir, segment_start), offset: self.offset }
+    }
+
+    /// Where the log can start instead, and still have all that follows `checkpoint`.
+    fn passed(&self, checkpoint: Mark) -> Option<Mark> {
+        if self.next.position <= checkpoint.position || checkpoint.position == Position::ZERO {
+            return Some(self.next);
+        }
+        (self.through == checkpoint.position).then_some(checkpoint)
+    }
+}
+
 /// Checks every header, and every segment with records after `checkpoint`. It goes newest first,
-/// since each segment says where the one before ends.
-///
-/// The log's last group is left out of its segment and returned apart, since it may not be durable.
+/// since each segment says where the one before ends. Damage is an error, unless it can be
+/// [passed](Gap::passed) for the checkpoint `salvage`.
 pub(super) fn scan(
     vfs: &dyn Vfs,
     dir: &Path,
     checkpoint: Position,
-) -> Result<(VecDeque<Segment>, Vec<Batch>), DiskError> {
-    let (mut segments, mut last_group) = (VecDeque::<Segment>::new(), Vec::new());
+    salvage: Option<Mark>,
+) -> Result<Found, DiskError> {
+    let mut found = Found::default();
     for path in list(vfs, dir, "log")?.iter().rev() {
-        let mut segment = open_segment(vfs, dir, path)?;
-        match segments.front().map(|next| next.start) {
+        let end = found.segments.front().map(|next| next.start);
+        let (mut segment, gap) = match (open_segment(vfs, dir, path), end) {
+            (Err(DiskError::Damaged { .. }), Some(end)) if salvage.is_some() => {
+                (unreadable_segment(vfs, dir, path, end)?, Some(Gap::to(end, 0)))
+            }
+            (Err(error), _) => return Err(error),
             // Only its groups tell where an epoch begins in a segment.
-            Some(end) if end.position <= checkpoint && end.epoch == segment.start.epoch => {
+            (Ok(mut segment), Some(end))
+                if found.given_up.is_some()
+                    || (end.position <= checkpoint && end.epoch == segment.start.epoch) =>
+            {
                 segment.end = end;
                 segment.epochs.push((end.epoch, segment.start.position.next()));
                 segment.unscanned = Some(segment.file.size()?);
+                (segment, None)
             }
-            Some(end) => segment = scan_groups(dir, segment, end)?,
-            None => last_group = scan_last_segment(dir, &mut segment)?,
+            (Ok(segment), Some(end)) => scan_groups(segment, end)?,
+            (Ok(mut segment), None) => {
+                let gap;
+                (found.last_group, gap) = scan_last_segment(dir, &mut segment)?;
+                (segment, gap)
+            }
+        };
+        if let Some(gap) = gap.filter(|_| found.given_up.is_none()) {
+            let start = salvage.and_then(|checkpoint| gap.passed(checkpoint));
+            let start = start.ok_or_else(|| gap.error(dir, segment.start))?;
+            if end.is_none() && segment.end.position <= start.position {
+                // The last group follows the gap, and is copied from the new start on.
+                let group = found.last_group.as_mut().expect("a group follows a gap");
+                group.retain(|batch| batch.end().position > start.position);
+                segment.end = start;
+            }
+            found.given_up = Some(start);
         }
-        segments.push_front(segment);
+        found.segments.push_front(segment);
     }
-    Ok((segments, last_group))
+    Ok(found)
+}
+
+/// Stands for a segment whose header is damaged, until it is trimmed.
+fn unreadable_segment(
+    vfs: &dyn Vfs,
+    dir: &Path,
+    path: &Path,
+    end: Mark,
+) -> Result<Segment, DiskError> {
+    let first = path.file_stem().and_then(|name| name.to_str()?.parse::<u64>().ok());
+    let start = first.and_then(|first| first.checked_sub(1)).map(Position);
+    let start = start.map(|position| Mark { position, ..Mark::default() });
+    let start = start.filter(|start| segment_path(dir, *start) == path);
+    let start = start.ok_or_else(|| DiskError::Damaged { path: path.to_owned(), offset: 0 })?;
+    let file = BlockFile::open(vfs, path)?;
+    let unscanned = Some(file.size()?);
+    Ok(Segment { end, unscanned, ..Segment::new(file.into(), vfs.nonce(), start) })
 }
 
 /// Reads only the header.
@@ -61,47 +139,67 @@ fn open_segment(vfs: &dyn Vfs, dir: &Path, path: &Path) -> Result<Segment, DiskE
     Ok(Segment::new(file.into(), salt, start))
 }
 
-/// Reads a segment that must reach `end`.
-pub(super) fn scan_groups(
-    dir: &Path,
-    mut segment: Segment,
-    end: Mark,
-) -> Result<Segment, DiskError> {
+/// Reads a segment that must reach `end`, and gives its last gap too.
+pub(super) fn scan_groups(mut segment: Segment, end: Mark) -> io::Result<(Segment, Option<Gap>)> {
     let bytes = segment.file.read(0, segment.file.size()? as usize)?;
-    for (batches, size) in whole_groups(&bytes, segment.salt) {
+    let mut gap = None;
+    for (offset, batches, size) in whole_groups(&bytes, segment.salt) {
+        if batches[0].end().position > end.position {
+            break;
+        }
+        gap = skip_to(&mut segment, offset, &batches[0]).or(gap);
         segment.push_group(&batches, size);
         if batches.iter().any(|batch| batch.end() == end) {
             segment.end_at(end);
-            return Ok(segment);
+            return Ok((segment, gap));
         }
     }
-    Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset: segment.size() })
+    let gap = Gap::to(end, segment.size());
+    segment.end_at(end);
+    Ok((segment, Some(gap)))
 }
 
-/// Reads a segment as far as it goes. Adds every group but the last to it, and returns the last.
-fn scan_last_segment(dir: &Path, segment: &mut Segment) -> Result<Vec<Batch>, DiskError> {
+/// Reads a segment as far as it goes. Adds every group but the last to it, and returns the last,
+/// and the last gap.
+fn scan_last_segment(
+    dir: &Path,
+    segment: &mut Segment,
+) -> Result<(Option<Vec<Batch>>, Option<Gap>), DiskError> {
     let bytes = segment.file.read(0, segment.file.size()? as usize)?;
-    let mut groups = whole_groups(&bytes, segment.salt);
-    let mut last = groups.next().unwrap_or_default();
-    for group in groups {
-        let (batches, size) = std::mem::replace(&mut last, group);
-        segment.push_group(&batches, size);
+    let (mut last, mut gap) = (None::<(Vec<Batch>, usize)>, None);
+    for (offset, batches, size) in whole_groups(&bytes, segment.salt) {
+        if let Some((batches, size)) = last {
+            segment.push_group(&batches, size);
+        }
+        gap = skip_to(segment, offset, &batches[0]).or(gap);
+        last = Some((batches, size));
     }
 
     // If a group was begun behind the first bad one, then the bad one had been synced.
-    let offset = segment.size() + last.1 as u64;
+    let offset = segment.size() + last.as_ref().map_or(0, |(_, size)| *size as u64);
     let begun = |at: usize| decode_group_header(&bytes[at..], segment.salt, at as u64).is_some();
     if (offset as usize + BLOCK..bytes.len()).step_by(BLOCK).any(begun) {
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
-    Ok(last.0)
+    Ok((last.map(|(batches, _)| batches), gap))
 }
 
-/// The batches and the size of each group in a segment's `bytes`, up to the first bad group.
-fn whole_groups(bytes: &Bytes, salt: u64) -> impl Iterator<Item = (Vec<Batch>, usize)> {
-    let mut offset = BLOCK.min(bytes.len());
+/// Has the segment's next group lie at `offset` and begin with `first`. What is skipped for that
+/// counts as one group, which is never read.
+fn skip_to(segment: &mut Segment, offset: u64, first: &Batch) -> Option<Gap> {
+    let through = Position(first.header().first().0 - 1);
+    let gap = Gap { offset: segment.size(), through, next: first.end() };
+    (gap.offset < offset).then(|| segment.groups.push((through, offset))).map(|()| gap)
+}
+
+/// The offset, the batches and the size of each whole group in a segment's `bytes`.
+fn whole_groups(bytes: &Bytes, salt: u64) -> impl Iterator<Item = (u64, Vec<Batch>, usize)> {
+    let mut next = BLOCK;
     std::iter::from_fn(move || {
-        decode_group(&bytes.slice(offset..), salt, offset as u64)
-            .inspect(|(_, size)| offset += size)
+        (next..bytes.len()).step_by(BLOCK).find_map(|offset| {
+            let (batches, size) = decode_group(&bytes.slice(offset..), salt, offset as u64)?;
+            next = offset + size;
+            (!batches.is_empty()).then_some((offset as u64, batches, size))
+        })
     })
 }

@@ -49,24 +49,48 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Position,
     ) -> Result<Self, DiskError> {
+        Self::open_with(vfs, dir, segment_bytes, checkpoint, None)
+    }
+
+    /// The same, but damage that it finds up to `checkpoint` costs only the log up to there. With
+    /// a checkpoint at position 0 there is no store to go on from, and it keeps what follows the
+    /// last damage, wherever that is.
+    pub fn salvage(
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        segment_bytes: u64,
+        checkpoint: Mark,
+    ) -> Result<Self, DiskError> {
+        Self::open_with(vfs, dir, segment_bytes, checkpoint.position, Some(checkpoint))
+    }
+
+    fn open_with(
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        segment_bytes: u64,
+        checkpoint: Position,
+        salvage: Option<Mark>,
+    ) -> Result<Self, DiskError> {
         vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
         vfs.sync_dir(dir)?;
-        let (segments, last_group) = recover::scan(&**vfs, dir, checkpoint)?;
+        let recover::Found { segments, given_up, last_group } =
+            recover::scan(&**vfs, dir, checkpoint, salvage)?;
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
             dir: dir.to_owned(),
             segments: segments.into(),
+            given_up: given_up.unwrap_or_default().into(),
             spares: Spares::new(recover::list(&**vfs, dir, "spare")?, Instant::now()).into(),
             removing: Default::default(),
             is_short_of_space: false.into(),
         });
         let mut writer = Self { log, segment_bytes, file_size: 0, buffer: vec![], failed: false };
-        match file_size {
-            Some(size) if last_group.is_empty() => writer.file_size = size,
-            Some(_) => writer.begin_segment(writer.end(), &last_group)?,
-            None => writer.begin_segment(Mark::default(), &[])?,
+        match (file_size, last_group) {
+            (Some(size), None) => writer.file_size = size,
+            (Some(_), Some(group)) => writer.begin_segment(writer.end(), &group)?,
+            (None, _) => writer.begin_segment(Mark::default(), &[])?,
         }
         Ok(writer)
     }
@@ -122,13 +146,14 @@ impl Writer {
         let log = Arc::clone(&self.log);
         let _removing = log.removing.lock();
         self.change(|writer| {
-            let first = log.history().start;
+            let first = log.segments.lock()[0].start;
             writer.remove_segments_from(first.position.next())?;
             // A crash from here on leaves no segment, which is read as the empty log.
             log.vfs.remove_file(&segment_path(&log.dir, first))?;
             log.vfs.sync_dir(&log.dir)?;
             let segment = writer.create_segment(start, &[])?;
-            *log.segments.lock() = [segment].into();
+            let mut segments = log.segments.lock();
+            (*segments, *log.given_up.lock()) = ([segment].into(), Mark::default());
             Ok(())
         })
     }
