@@ -259,6 +259,12 @@ impl Folder {
         Ok(waste)
     }
 
+    /// Keeps the store that a swap has left in `waste`, if it has.
+    pub(crate) fn keep_replaced(&self, waste: &TempDir) -> io::Result<()> {
+        let old = waste.path().join(STORE);
+        if self.vfs.exists(&old)? { self.keep_as(&old, STORE) } else { Ok(()) }
+    }
+
     /// Has the next start set the store aside.
     pub(crate) fn condemn_store(&self) -> io::Result<()> {
         write_json(&self.vfs, &self.store().join(CONDEMNED), &())
@@ -298,13 +304,17 @@ impl Folder {
     }
 
     fn keep(&self, entry: &str) -> io::Result<()> {
+        self.keep_as(&self.dir.join(entry), entry)
+    }
+
+    fn keep_as(&self, old: &Path, entry: &str) -> io::Result<()> {
         let kept = self.dir.join(KEPT);
         self.vfs.ensure_dir(&kept)?;
         // The time alone may repeat, and the rename would fail.
         let path =
             kept.join(format!("{entry}-{}-{:08x}", clock::wall_ms(), self.vfs.nonce() as u32));
         tracing::warn!(path = %path.display(), "keeping old data for inspection");
-        self.vfs.rename(&self.dir.join(entry), &path)?;
+        self.vfs.rename(old, &path)?;
         self.vfs.sync_dir(&kept)
     }
 }

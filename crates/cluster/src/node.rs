@@ -16,7 +16,7 @@ use crate::driver::{self, Driver};
 use crate::folder::Folder;
 use crate::link::Identity;
 use crate::outlets::Outlets;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovered, Recovery};
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
 use crate::reserve::Reserve;
@@ -66,7 +66,7 @@ impl Node {
             config: &config,
             segment_bytes: options.tuning.segment_bytes,
         };
-        let (store, writer) = recovery.run(|dir| {
+        let Recovered { store, writer, proven } = recovery.run(|dir| {
             let store = outlets.open_store(dir, &options, &reserve, hash_secret)?;
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
@@ -76,6 +76,7 @@ impl Node {
             name,
             client_address: options.client_address.clone(),
             history: outline(&writer.log().history()),
+            proven,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             store: folder.health()?,

@@ -5,10 +5,15 @@
 //! would be served, and could win an election. So each mark also carries its epoch's random id, and
 //! the coordinator has the ids of this history. The check needs no other node, and comes before the
 //! node says a word.
+//!
+//! Whatever may be the last copy of a saved write stays where it is, even if this node cannot use
+//! it: a log whose store is gone, and data that is too old to be checked. The state machine knows
+//! what to do with those ([`Footing`](abreast_replication::Footing)). No file records either, since
+//! each start sees them afresh, so no crash can leave them looking sound.
 
 use std::path::Path;
 
-use abreast_log::{DiskError, Mark, Writer};
+use abreast_log::{DiskError, Mark, Position, Writer};
 use abreast_replication::{Config, LogId};
 
 use crate::Error;
@@ -21,83 +26,134 @@ pub(crate) struct Recovery<'a> {
     pub(crate) segment_bytes: u64,
 }
 
+/// What a node goes on with.
+pub(crate) struct Recovered<S> {
+    pub(crate) store: S,
+    /// Its log holds the store's checkpoint, or starts after it.
+    pub(crate) writer: Writer,
+    /// See [`Start::proven`](abreast_replication::Start::proven).
+    pub(crate) proven: bool,
+}
+
+/// Whose history something is from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    Own,
+    Unknown,
+    Foreign,
+}
+
 impl Recovery<'_> {
-    /// Returns a store, and a log that reaches its checkpoint. A damaged or foreign store is set
-    /// aside for an empty one.
+    /// Opens the store and the log. A damaged or foreign store is set aside for an empty one.
     ///
     /// `open_store` gives a store that closes when it is dropped, and its checkpoint. Crash tests
     /// open only the engine there, which is quick enough for many thousands of starts.
     pub(crate) fn run<S>(
         &self,
         open_store: impl Fn(&Path) -> Result<(S, Mark), abreast_store::Error>,
-    ) -> Result<(S, Writer), Error> {
+    ) -> Result<Recovered<S>, Error> {
         let dir = self.folder.store();
         if !self.folder.is_store_condemned()? {
             match open_store(&dir) {
-                Ok((store, checkpoint)) if self.is_own_checkpoint(checkpoint)? => {
-                    return Ok((store, self.open_log(checkpoint)?));
-                }
-                Ok((_, checkpoint)) => {
-                    tracing::error!(?checkpoint, "the store is not from this cluster's history");
-                }
+                Ok((store, checkpoint)) => match self.open_log(checkpoint)? {
+                    Some((writer, proven)) => return Ok(Recovered { store, writer, proven }),
+                    None => {
+                        tracing::error!(?checkpoint, "the store is not from this cluster's history")
+                    }
+                },
                 Err(error) if error.is_damage() => tracing::error!("{error}"),
                 Err(error) => return Err(error.into()),
             }
         }
         self.folder.give_up_store()?;
         let (store, checkpoint) = open_store(&dir)?;
-        Ok((store, self.open_log(checkpoint)?))
+        let (writer, proven) = self.open_log(checkpoint)?.expect("any history begins empty");
+        Ok(Recovered { store, writer, proven })
     }
 
-    /// If the coordinator has no record of the checkpoint's epoch, the log must vouch for it.
-    fn is_own_checkpoint(&self, checkpoint: Mark) -> Result<bool, Error> {
-        if let Some(is_own) = self.config.has_written(checkpoint) {
-            return Ok(is_own);
+    /// The log for the store at `checkpoint`, and whether the two are proven. A log that is damaged,
+    /// foreign or does not reach the checkpoint is set aside for an empty one. None if it is the
+    /// store that is foreign.
+    fn open_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
+        let is_recorded = self.config.has_written(checkpoint);
+        if is_recorded == Some(false) {
+            return Ok(None);
         }
-        let Some(writer) = self.open_own_log(checkpoint)? else { return Ok(false) };
-        match writer.log().mark_at(checkpoint.position) {
-            Ok(mark) => Ok(mark == checkpoint),
-            Err(DiskError::NotHeld(_) | DiskError::Damaged { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// A log that is damaged, foreign or does not reach `checkpoint` is set aside for an empty one.
-    fn open_log(&self, checkpoint: Mark) -> Result<Writer, Error> {
-        if let Some(writer) = self.open_own_log(checkpoint)? {
-            let history = writer.log().history();
-            if history.epoch_at(checkpoint.position) == Some(checkpoint.epoch) {
-                return Ok(writer);
+        match self.open_writer(checkpoint) {
+            Ok(writer) => {
+                let (history, origin) = (writer.log().history(), self.origin_of_log(&writer)?);
+                // If the coordinator has no record of the checkpoint's epoch, the log must vouch.
+                let holds_it = match (is_recorded, origin) {
+                    (Some(_), Origin::Own) => {
+                        history.epoch_at(checkpoint.position) == Some(checkpoint.epoch)
+                    }
+                    _ => mark_at(&writer, checkpoint.position)? == Some(checkpoint),
+                };
+                match origin {
+                    Origin::Own if holds_it => return Ok(Some((writer, true))),
+                    Origin::Own if history.start.position > checkpoint.position => {
+                        tracing::warn!(?history, "no store reaches the log, so a copy is needed");
+                        return Ok(Some((writer, true)));
+                    }
+                    Origin::Unknown if holds_it => return Ok(Some((writer, false))),
+                    Origin::Own | Origin::Foreign
+                        if is_recorded.is_none() && history.end.position > Position::ZERO =>
+                    {
+                        return Ok(None);
+                    }
+                    Origin::Foreign => {
+                        tracing::error!(?history, "the log is not from this cluster's history");
+                    }
+                    _ => tracing::warn!(?history, ?checkpoint, "the log misses the checkpoint"),
+                }
             }
-            tracing::warn!(?history, ?checkpoint, "the log does not hold the store's checkpoint");
+            Err(error @ DiskError::Damaged { .. }) => tracing::error!("{error}"),
+            Err(error) => return Err(error.into()),
         }
         self.folder.give_up_log()?;
         let mut writer = self.open_writer(checkpoint)?;
         writer.reset(checkpoint)?;
-        Ok(writer)
+        Ok(Some((writer, self.origin_of(checkpoint) == Origin::Own)))
     }
 
-    /// None if the log is damaged or foreign.
-    fn open_own_log(&self, checkpoint: Mark) -> Result<Option<Writer>, Error> {
-        let writer = match self.open_writer(checkpoint) {
-            Err(error @ DiskError::Damaged { .. }) => {
-                tracing::error!("{error}");
-                return Ok(None);
-            }
-            opened => opened?,
-        };
-        // A log that is too old to be checked ends before the floor, so no election needs it. One
-        // that is too new shows that the coordinator has gone back, and halts the state machine.
-        let end = writer.end();
-        let is_own = self.config.has_written(end).unwrap_or(LogId::from(end) >= self.config.floor);
-        if !is_own {
-            tracing::error!(?end, "the log cannot be shown to be from this cluster's history");
+    /// What is too new to be checked shows that the coordinator has gone back, and halts the state
+    /// machine, or that an operator has made its value anew.
+    fn origin_of(&self, mark: Mark) -> Origin {
+        match self.config.has_written(mark) {
+            Some(true) => Origin::Own,
+            Some(false) => Origin::Foreign,
+            None if LogId::from(mark) >= self.config.floor => Origin::Own,
+            None => Origin::Unknown,
         }
-        Ok(is_own.then_some(writer))
+    }
+
+    /// An epoch in which nobody took office is soon forgotten. It has only its leader's first
+    /// record, which writes nothing, so the log is judged by what comes before that.
+    fn origin_of_log(&self, writer: &Writer) -> Result<Origin, Error> {
+        let history = writer.log().history();
+        let mut end = history.end;
+        for (_, first) in history.epochs.iter().rev() {
+            if self.origin_of(end) != Origin::Unknown || *first != end.position || first.0 == 1 {
+                break;
+            }
+            let Some(before) = mark_at(writer, Position(first.0 - 1))? else { break };
+            if before.epoch == end.epoch {
+                break;
+            }
+            end = before;
+        }
+        Ok(self.origin_of(end))
     }
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
-        let (vfs, dir) = (self.folder.vfs(), self.folder.log());
-        Writer::open_after(vfs, &dir, self.segment_bytes, checkpoint.position)
+        Writer::salvage(self.folder.vfs(), &self.folder.log(), self.segment_bytes, checkpoint)
+    }
+}
+
+/// None if the log cannot tell.
+fn mark_at(writer: &Writer, position: Position) -> Result<Option<Mark>, DiskError> {
+    match writer.log().mark_at(position) {
+        Err(DiskError::NotHeld(_) | DiskError::Damaged { .. }) => Ok(None),
+        found => found.map(Some),
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, CommandError, LogId, MemberStatus, Name, Report, StoreHealth};
+use abreast_replication::{
+    Command, CommandError, Footing, LogId, MemberStatus, Name, Report, StoreHealth,
+};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -203,7 +205,10 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let status = shared.driver.lock().machine.status();
-    status.members.iter().find(|m| m.name == trusted).ok_or(CommandError::NotMember(trusted))?;
+    let member = status.members.iter().find(|m| m.name == trusted);
+    if member.ok_or(CommandError::NotMember(trusted))?.report.is_some_and(|it| !has_store(&it)) {
+        return Err(CommandError::NoStore(trusted).into());
+    }
     let unheard = |name: Name| {
         let reason = "it has not been heard from lately".to_owned();
         RequestError::Unreachable { name: name.to_string(), reason }
@@ -241,9 +246,16 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
 }
 
-/// The members that can be reached, and what each says of its store.
+fn has_store(report: &Report) -> bool {
+    report.footing == Footing::Whole
+}
+
+/// The members that can be reached and have a store to be judged, and what each says of it.
 fn healths(members: &[MemberStatus]) -> impl Iterator<Item = (Name, StoreHealth)> {
-    members.iter().filter(|m| m.reachable).filter_map(|m| Some((m.name, m.report?.store)))
+    members
+        .iter()
+        .filter(|m| m.reachable)
+        .filter_map(|m| Some((m.name, m.report.filter(has_store)?.store)))
 }
 
 /// A committed record that comes after every write acknowledged before the call.

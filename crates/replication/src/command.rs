@@ -59,6 +59,9 @@ pub enum CommandError {
     /// There is no backup that could take over, or that would be left.
     #[error("no backup is healthy and caught up enough for that")]
     NoBackup,
+    /// Its [`Footing`](crate::Footing) is not whole.
+    #[error("{0} has no store of this cluster to trust")]
+    NoStore(Name),
     /// There is no loss to accept.
     #[error("the cluster can go on without a loss")]
     NotBlocked,

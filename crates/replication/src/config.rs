@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::LogId;
 
-/// How many epochs' ids the coordinator keeps, beside the floor's.
+/// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
 
-/// How many floors it keeps, beside the present one.
+/// The same for earlier epochs in which a leader took office. The value must not grow for ever.
+const REMEMBERED_OFFICES: usize = 1024;
+
+/// How many floors it keeps, beside the present one. They must span the latest epochs.
 const REMEMBERED_FLOORS: usize = 64;
 
 /// A member's name. Made with `parse`.
@@ -102,7 +105,7 @@ pub struct Config {
     pub version: u64,
     /// Never goes down.
     pub epoch: Epoch,
-    /// The ids of the latest epochs, which tell this cluster's history from any other.
+    /// The ids of the latest epochs and offices, which tell this cluster's history from any other.
     pub epoch_ids: BTreeMap<Epoch, EpochId>,
     /// The only member that may lead `epoch`. It may still be campaigning, or be gone: to direct
     /// clients, use [`Node::primary`](crate::Node::primary).
@@ -158,8 +161,14 @@ impl Config {
     pub(crate) fn raise_epoch(&mut self, leader: Name, id: EpochId) {
         (self.epoch, self.leader) = (self.epoch.next(), Some(leader));
         self.epoch_ids.insert(self.epoch, id);
-        let forgotten = self.epoch.0.saturating_sub(REMEMBERED_EPOCHS);
-        self.epoch_ids.retain(|epoch, _| epoch.0 > forgotten || *epoch == self.floor.epoch);
+        // Failed elections can use up any number of epochs, and must push out none that has data.
+        let leaving = Epoch(self.epoch.0.saturating_sub(REMEMBERED_EPOCHS));
+        if self.floors().all(|floor| floor.epoch != leaving) {
+            self.epoch_ids.remove(&leaving);
+        }
+        if self.epoch_ids.len() > REMEMBERED_EPOCHS as usize + REMEMBERED_OFFICES {
+            self.epoch_ids.pop_first();
+        }
     }
 
     /// Notes that the leader whose first record is `first` has taken office.
@@ -220,6 +229,23 @@ mod tests {
         assert_eq!([has_written(3, 3), has_written(1000, 1000)], [Some(true); 2]);
         assert_eq!([has_written(3, 4), has_written(1000, 4)], [Some(false); 2]);
         assert_eq!([has_written(4, 4), has_written(1001, 1001)], [None; 2]);
+    }
+
+    #[test]
+    fn no_number_of_failed_elections_pushes_out_an_epoch_that_took_office() {
+        let mut config = Config::empty();
+        let mut elect = |offices, failures| {
+            for attempt in 0..offices + failures {
+                config.raise_epoch("a".parse().unwrap(), EpochId(7));
+                if attempt < offices {
+                    config.raise_floor(LogId { epoch: config.epoch, position: Position(1) });
+                }
+            }
+            (config.epoch_ids.first_key_value().unwrap().0.0, config.epoch_ids.len())
+        };
+        assert_eq!(elect(100, 5000), (1, 164));
+        assert_eq!(elect(900, 5000), (1, 1064));
+        assert_eq!(elect(100, 5000), (77, 1088));
     }
 
     #[test]

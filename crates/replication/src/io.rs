@@ -14,10 +14,13 @@ pub struct Start {
     /// `HOST:PORT` for clients, to be recorded in the coordinator.
     pub client_address: String,
     /// The log. **Sync it first**: all of it is taken to be durable, and a killed process leaves
-    /// writes in the page cache. It holds `checkpoint` or starts right after it; empty a log that
-    /// does neither, as a crash in the middle of an [`Install`] leaves it. The log and the store
-    /// must be of this cluster's history: see [`Config::has_written`].
+    /// writes in the page cache. It holds `checkpoint` or starts after it; empty a log that
+    /// does neither, as a crash in the middle of an [`Install`] leaves it. Neither the log nor the
+    /// store may be of another history: see [`Config::has_written`].
     pub history: History,
+    /// They are known to be of this one. If not, the log reaches `checkpoint` and ends before the
+    /// floor: see [`Footing::Unproven`](crate::Footing::Unproven).
+    pub proven: bool,
     /// Where the store stands. Replay nothing beyond it before [`Output::Commit`] says so.
     pub checkpoint: Position,
     /// Damage was found, and data that had been synced was dropped. A torn last write is no damage.
@@ -164,7 +167,8 @@ pub enum Output {
     StopLeading,
 
     /// The log through this batch end is committed, and durable here: acknowledge it, or replay it.
-    /// It only grows, except that an [`Install`] takes it to the checkpoint.
+    /// It only grows, except that an [`Install`] takes it to the checkpoint. None comes while the
+    /// log starts beyond the store.
     Commit(Position),
     /// What is readable holds every write that was acknowledged before this time. It only grows.
     /// The primary gets these too, so that it can go on serving as a backup.

@@ -52,7 +52,7 @@ pub use history::{History, LogId};
 pub use io::{Halt, Input, Install, Output, Start};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
-pub use status::{MemberStatus, Report, Role, Status, StoreHealth, Trouble};
+pub use status::{Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};
 pub use timing::{Time, Timing};
 #[cfg(feature = "weakenings")]
 pub use weakening::Weakening;

@@ -70,7 +70,8 @@ pub(crate) enum Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub(crate) epoch: Epoch,
-    pub(crate) history: History,
+    /// None if it may be another cluster's, whose numbers would pass for ours.
+    pub(crate) history: Option<History>,
     /// The follower may have replayed this far, and cannot undo it.
     pub(crate) committed: Position,
     pub(crate) want: Want,

@@ -47,6 +47,19 @@ pub enum StoreHealth {
     Wrong,
 }
 
+/// What a node's log stands on. Installing a checkpoint makes it whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// The store and the log after it are a prefix of this cluster's history.
+    Whole,
+    /// The log goes on from this record, which no store here reaches. The node replays nothing, and
+    /// counts as [`StoreHealth::Wrong`]. But another node's store may go on with this log.
+    LogOnly(LogId),
+    /// The coordinator has forgotten the epoch of this data, which may be of another history. It is
+    /// not served, matched or counted, unless an operator accepts a loss and there is no other.
+    Unproven,
+}
+
 /// What a node tells every other about itself, with each heartbeat. It is also the node's promise
 /// in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +80,8 @@ pub struct Report {
     pub stalled: bool,
     /// Whether its store can be believed.
     pub store: StoreHealth,
+    /// What its log stands on.
+    pub footing: Footing,
     /// It is taking a checkpoint from another node.
     pub rebuilding: bool,
     /// A primary may hold a lease on its word, so its promise does not count yet.
@@ -156,6 +171,18 @@ pub enum Trouble {
          right, and name that node to `abreast trust`"
     )]
     Diverged(Name),
+    /// See [`Footing::LogOnly`].
+    #[error(
+        "{0} has lost its store and kept its log, so it serves no reads until a primary has sent it \
+        a copy"
+    )]
+    NoStore(Name),
+    /// See [`Footing::Unproven`].
+    #[error(
+        "the data on {0} is too old to be told from another cluster's, so it serves no reads until a \
+        primary has sent it a copy. If no other data is left, accepting the loss goes on with it"
+    )]
+    Unproven(Name),
     /// A disk is full, hung or very slow.
     #[error("the disk of {0} is full or stuck: free it or replace it")]
     Stalled(Name),

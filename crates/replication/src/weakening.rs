@@ -38,12 +38,19 @@ pub enum Weakening {
     NameLogEnd,
     /// Take a floor of zero to mean that nobody has had data.
     BelieveZeroFloor,
+    /// Count a log as lost because the store before it is.
+    DropLogWithStore,
+    /// Count a log without a store, though no other node's reaches its start.
+    CountStrandedLog,
+    /// Take data whose epoch the coordinator has forgotten for this cluster's.
+    #[cfg(feature = "weakenings")]
+    BelieveUnproven,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 18] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -59,5 +66,8 @@ impl Weakening {
         Self::ForceAtOnce,
         Self::NameLogEnd,
         Self::BelieveZeroFloor,
+        Self::DropLogWithStore,
+        Self::CountStrandedLog,
+        Self::BelieveUnproven,
     ];
 }

@@ -36,6 +36,8 @@ pub(crate) struct Disk {
     pub(crate) health: StoreHealth,
     /// The next start will find that synced records are missing.
     pub(crate) damaged: bool,
+    /// The next start will not be able to tell whose data this is, unless it reaches the floor.
+    pub(crate) unproven: bool,
     /// Read only by the weakening that takes its promise from the disk.
     pub(crate) config: Option<Config>,
 }
@@ -77,10 +79,12 @@ impl Disk {
         self.synced = self.start.position;
     }
 
-    /// What a starting process does: sees to it that the log reaches the checkpoint, and reads it.
+    /// What a starting process does: sees to it that the log holds the checkpoint or starts after
+    /// it, and reads it.
     pub(crate) fn recover(&mut self) -> History {
         let mark = self.checkpoint.id;
-        if self.start != mark && self.records.iter().all(|record| record.id != mark) {
+        let is_held = self.start == mark || self.records.iter().any(|record| record.id == mark);
+        if !is_held && (self.unproven || self.start.position <= mark.position) {
             self.reset_log();
         }
         let mut history = History::new(self.start);

@@ -73,12 +73,13 @@ impl World {
     }
 
     pub(crate) fn start(&mut self, index: usize) {
-        let clock = self.clock(index);
+        let (clock, floor) = (self.clock(index), self.config().floor);
         let machine = &mut self.machines[index];
         let start = Start {
             name: machine.name,
             client_address: String::new(),
             history: machine.disk.recover(),
+            proven: !machine.disk.unproven || machine.disk.end() >= floor,
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged),
             store: machine.disk.health,
@@ -338,6 +339,7 @@ impl World {
         (disk.checkpoint, disk.health) = (state, StoreHealth::Sound);
         if install == Install::ResetLog {
             disk.reset_log();
+            disk.unproven = false;
         }
         let process = self.process(machine);
         (process.store, process.committed) = (state, state.id.position);

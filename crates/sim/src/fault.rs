@@ -70,6 +70,12 @@ pub enum Loss {
     Old,
     /// With its log cut short by damage that the node notices.
     Damaged,
+    /// With its log, and an empty store in the place of a damaged one.
+    Store,
+    /// As it was, but the coordinator has forgotten its epochs, if they are before the floor.
+    Forgotten,
+    /// The same, but its store is a fork's, with other writes under the same numbers.
+    Fork,
 }
 
 impl World {
@@ -174,6 +180,14 @@ impl World {
                 let disk = &mut machine.disk;
                 disk.cut(Position(self.rng.random_range(disk.start.position.0..=disk.synced.0)));
                 disk.damaged = true;
+            }
+            Loss::Store => {
+                (machine.disk.checkpoint, machine.disk.health) = Default::default();
+            }
+            Loss::Forgotten => machine.disk.unproven = true,
+            Loss::Fork => {
+                machine.disk.unproven = true;
+                machine.disk.checkpoint.digest ^= 2;
             }
         }
     }

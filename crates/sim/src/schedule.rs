@@ -206,6 +206,12 @@ impl World {
             }
             _ => {
                 let loss = self.pick(&[Loss::Empty, Loss::Old, Loss::Old, Loss::Damaged]);
+                // Drawn from the span, so that a seed's other faults stay as they were.
+                let loss = match (loss, span.as_micros() % 3) {
+                    (Loss::Empty | Loss::Damaged, 0) => Loss::Store,
+                    (Loss::Old, 0) if span.as_micros().is_multiple_of(2) => Loss::Forgotten,
+                    _ => loss,
+                };
                 self.for_a_while(Fault::LoseDisk(machine, loss), span, Fault::Start(machine));
             }
         }

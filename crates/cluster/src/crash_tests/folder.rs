@@ -4,10 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use abreast_log::{Point, Position, Writer};
-use abreast_replication::StoreHealth;
-use abreast_vfs::Vfs;
-use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_at_every_operation, for_each_seed};
+use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Writer};
+use abreast_replication::{LogId, StoreHealth};
+use abreast_vfs::sim::{
+    Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery, for_each_seed,
+};
+use abreast_vfs::{Open, Vfs};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
@@ -42,7 +44,9 @@ fn start(
         kept_stores: kept.iter().filter(|name| name.starts_with("store")).count(),
     };
     assert!(model.contains(&found), "{found:?} is none of {model:?}");
-    for after in found.checkpoint..found.log_end {
+    let log_start = node.writer.log().history().start.position.0;
+    assert!(log_start <= found.checkpoint || (found.checkpoint, log_start) == (0, 9));
+    for after in found.checkpoint.max(log_start)..found.log_end {
         assert!(node.writer.log().read(Position(after))?[0] == batch(after + 1, Point::Plain));
     }
     *model = vec![found];
@@ -113,8 +117,10 @@ fn take_copies(member: &Member, vfs: &Arc<dyn Vfs>, model: &mut Model) -> Outcom
     step(model, |_| State { has_loss: true, ..installed }, || swap(9))?;
     step(model, |_| installed, || Ok(writer.reset(mark(9))?))?;
 
-    // Without its store, a trimmed log is of no use either.
-    let emptied = State { has_loss: true, kept_stores: kept_stores + 1, ..State::default() };
+    // Without its store, a trimmed log stays, for another node's store to go on with.
+    let append = || Ok(writer.append(&[batch(10, Point::Plain)])?);
+    step(model, |state| State { log_end: 10, ..state }, append)?;
+    let emptied = State { log_end: 10, kept_stores: kept_stores + 1, ..State::default() };
     step(model, |_| emptied, || Ok(folder.condemn_store()?))
 }
 
@@ -197,4 +203,79 @@ fn a_new_folder_starts_and_so_does_a_nodes_own_without_its_label() {
     drop(member.start(&vfs).unwrap());
     vfs.remove_file(&Path::new(DIR).join("node.json")).unwrap();
     drop(member.start(&vfs).unwrap());
+}
+
+/// A stopped node with a checkpoint at 3, and a log through 6 that has two records to a segment.
+fn stopped_node() -> (Member, SimDisk) {
+    let (member, disk) = (Member::first(), SimDisk::new(0));
+    let Started { folder, mut writer, .. } = member.start(&disk.vfs()).unwrap();
+    (1..=6).for_each(|position| writer.append(&[batch(position, Point::Plain)]).unwrap());
+    save_checkpoint(&disk.vfs(), &folder.store(), 3).unwrap();
+    (member, disk)
+}
+
+fn spoil(disk: &SimDisk, file: &str, offset: u64) {
+    let file = disk.vfs().open(&Path::new(DIR).join(file), Open::Write).unwrap();
+    file.write_all_at(b"rot", offset).and_then(|()| file.sync()).unwrap();
+}
+
+/// Every start, whatever crashes came before it, finds this checkpoint and all of this log.
+fn assert_always_finds(disk: &SimDisk, member: &Member, found: (u64, [u64; 2]), proven: bool) {
+    crash_during_recovery(disk, &(), |vfs, ()| {
+        let node = member.start(vfs)?;
+        let history = node.writer.log().history();
+        let log = [history.start, history.end].map(|mark| mark.position.0);
+        assert_eq!(((node.checkpoint.position.0, log), node.proven), (found, proven));
+        for after in log[0]..log[1] {
+            node.writer.log().read(Position(after))?;
+        }
+        assert!(!node.folder.has_loss()?);
+        Ok(())
+    });
+}
+
+#[test]
+fn damage_behind_the_checkpoint_costs_a_start_only_the_log_up_to_there() {
+    let (member, disk) = stopped_node();
+    spoil(&disk, "log/00000000000000000003.log", 6000);
+    assert_always_finds(&disk, &member, (3, [3, 6]), true);
+}
+
+#[test]
+fn a_damaged_store_leaves_what_is_sound_of_the_log() {
+    let (member, disk) = stopped_node();
+    spoil(&disk, "store/manifest", 20);
+    spoil(&disk, "log/00000000000000000001.log", 6000);
+    assert_always_finds(&disk, &member, (0, [2, 6]), true);
+}
+
+/// A [`stopped_node`], once the cluster has moved on to epoch 100.
+fn long_absent() -> (Member, SimDisk) {
+    let (mut member, disk) = stopped_node();
+    member.config.floor = LogId { epoch: Epoch(100), position: Position(100) };
+    (member, disk)
+}
+
+#[test]
+fn data_that_is_too_old_to_be_checked_stays_in_place_unproven() {
+    let (mut member, disk) = long_absent();
+    member.config.epoch_ids.clear();
+    assert_always_finds(&disk, &member, (3, [0, 6]), false);
+
+    // So does a store whose log is gone.
+    disk.vfs().remove_dir_all(&Path::new(DIR).join("log")).unwrap();
+    let node = member.start(&disk.restart(Restart::Kill).vfs()).unwrap();
+    assert_eq!((node.checkpoint, node.writer.end(), node.proven), (mark(3), mark(3), false));
+}
+
+#[test]
+fn the_first_records_of_leaders_that_failed_leave_a_log_proven() {
+    let (member, disk) = long_absent();
+    for (position, epoch, proven) in [(7, 2, true), (8, 3, true), (9, 3, false)] {
+        let end = Mark { epoch: Epoch(epoch), epoch_id: EpochId(epoch), ..mark(position) };
+        let empty = Batch::new([RecordBuilder::default().record()], end, Point::Plain);
+        member.start(&disk.vfs()).unwrap().writer.append(&[empty]).unwrap();
+        let node = member.start(&disk.vfs()).unwrap();
+        assert_eq!((node.checkpoint, node.writer.end(), node.proven), (mark(3), end, proven));
+    }
 }

@@ -14,7 +14,7 @@ use abreast_vfs::Vfs;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::folder::Folder;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovered, Recovery};
 use crate::{Error, Storage, coordination};
 
 const DIR: &str = "/srv/abreast/data";
@@ -38,6 +38,7 @@ struct Started {
     folder: Folder,
     checkpoint: Mark,
     writer: Writer,
+    proven: bool,
 }
 
 impl Member {
@@ -55,12 +56,12 @@ impl Member {
         folder.claim(self.config.cluster, self.name, self.hash_secret)?;
         let recovery =
             Recovery { folder: &folder, config: &self.config, segment_bytes: SEGMENT_BYTES };
-        let (checkpoint, writer) = recovery.run(|dir| {
+        let Recovered { store: checkpoint, writer, proven } = recovery.run(|dir| {
             engine.open(dir, abreast_store::hasher(self.hash_secret))?;
             abreast_store::end_of(&*engine, dir, &self.hash_secret, &Default::default())
                 .map(|mark| (mark, mark))
         })?;
-        Ok(Started { folder, checkpoint, writer })
+        Ok(Started { folder, checkpoint, writer, proven })
     }
 }
 

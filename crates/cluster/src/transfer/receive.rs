@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
-use abreast_replication::{Input, Install, StreamId};
+use abreast_replication::{Footing, Input, Install, StreamId};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
@@ -202,15 +202,19 @@ fn install(
         shared.handle(Input::StreamFailed(stream));
         return Ok(false);
     }
-    let (plan, old) = shared.drive(|driver| {
+    let (plan, old, footing) = shared.drive(|driver| {
         let plan = driver.machine.accept_checkpoint(clock::now(), stream, mark.into());
-        (plan, Arc::clone(&driver.store))
+        (plan, Arc::clone(&driver.store), driver.machine.footing())
     });
     let Some(plan) = plan.filter(|_| shared.is_running()) else { return Ok(false) };
     tracing::info!(position = %mark.position, "installing a checkpoint");
     *shared.snag.lock() = None;
     shared.replayer.stop(&old);
     let waste = shared.folder.swap_store(dir)?;
+    // Nothing shows that the copy has all that such a store had.
+    if footing != Footing::Whole && old.checkpointed().position > Position::ZERO {
+        shared.folder.keep_replaced(&waste)?;
+    }
     let store = shared.outlets.open_store(
         &shared.folder.store(),
         &shared.options,

@@ -18,7 +18,7 @@ use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
 use crate::weakening::Weakening;
-use crate::{LogId, Name, Report, Role, StoreHealth, Time, Trouble};
+use crate::{Footing, LogId, Name, Report, Role, StoreHealth, Time, Trouble};
 
 /// What a node has seen of its leader.
 #[derive(Debug, Default)]
@@ -43,7 +43,9 @@ pub(super) struct Candidate {
 pub(super) type Voice = (Name, Report);
 
 fn is_fit(report: &Report) -> bool {
-    report.store == StoreHealth::Sound && !report.stalled && !report.rebuilding
+    (report.store, report.footing) == (StoreHealth::Sound, Footing::Whole)
+        && !report.stalled
+        && !report.rebuilding
 }
 
 impl Node {
@@ -142,9 +144,14 @@ impl Node {
         let best = best.or_else(|| self.count_promises());
         self.state = State::Candidate(Candidate { best });
         let Some((holder, end)) = best.filter(|_| self.log.work == Work::Idle) else { return };
-        let holds_best = self.merit(self.log.end()) >= self.merit(end);
+        let holds_best = match self.footing {
+            Footing::Unproven => (holder, end) == (self.name, self.log.end()),
+            _ => self.merit(self.log.end()) >= self.merit(end),
+        };
         if holds_best || self.is_weakened(Weakening::LeadWithoutBestLog) {
             self.begin_leading();
+        } else if holder == self.name {
+            self.step_down();
         } else if self.follow.is_none() {
             self.begin_following(holder, Want::Best(end));
         }

@@ -106,7 +106,7 @@ impl Node {
         if !may_feed || request.epoch != self.config.epoch {
             return None;
         }
-        match self.log.history.common_end(&request.history) {
+        match request.history.as_ref().and_then(|theirs| self.log.history.common_end(theirs)) {
             // Logs part before a committed position only after an operator has accepted a loss.
             Some(after) if after >= request.committed && request.want != Want::Rebuild => {
                 Some(Plan::Log(after))

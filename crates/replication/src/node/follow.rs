@@ -13,7 +13,7 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
-use crate::{Install, LogId, Name, Output, Role, StoreHealth, StreamId, Time};
+use crate::{Footing, History, Install, LogId, Name, Output, Role, StoreHealth, StreamId, Time};
 
 #[derive(Debug)]
 pub(super) struct Follow {
@@ -81,7 +81,8 @@ impl Node {
             self.lose_source();
             return None;
         }
-        let keep = self.log.history.contains(mark) && mark.position <= self.log.durable;
+        let keep = self.proven_history().is_some_and(|history| history.contains(mark))
+            && mark.position <= self.log.durable;
         let install = if keep { Install::KeepLog } else { Install::ResetLog };
         self.log.work = Work::Installing(mark, install);
         self.trusted = false;
@@ -107,8 +108,18 @@ impl Node {
 
     pub(super) fn on_installed(&mut self) {
         self.log.installed();
-        self.store = StoreHealth::Sound;
+        (self.store, self.footing) = (StoreHealth::Sound, Footing::Whole);
         self.follow = None;
+    }
+
+    /// What this node's log stands on.
+    pub fn footing(&self) -> Footing {
+        self.footing
+    }
+
+    /// The log, if it may be compared with another by its epochs and positions.
+    fn proven_history(&self) -> Option<&History> {
+        (self.footing != Footing::Unproven).then_some(&self.log.history)
     }
 
     pub(super) fn on_cut_done(&mut self) {
@@ -212,7 +223,7 @@ impl Node {
             self.send(source, Message::Ping { stream, clock: self.now, confirms });
             self.acknowledge();
         } else {
-            let (history, committed) = (self.log.history.clone(), self.log.committed);
+            let (history, committed) = (self.proven_history().cloned(), self.log.committed);
             let request = Request { epoch: self.config.epoch, history, committed, want };
             self.send(source, Message::Follow(stream, request));
         }

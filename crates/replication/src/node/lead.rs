@@ -12,7 +12,7 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
-use crate::{LogId, Name, Output, StoreHealth, Time};
+use crate::{Footing, LogId, Name, Output, StoreHealth, Time};
 
 #[derive(Debug)]
 pub(super) struct Leader {
@@ -64,6 +64,8 @@ impl Node {
         let (epoch, after) = (self.config.epoch, self.log.end());
         assert!(after.epoch < epoch, "nobody else writes in this epoch");
         self.follow = None;
+        // If its data was unproven, an operator has made it the cluster's.
+        self.footing = Footing::Whole;
         self.log.work = Work::Appending;
         self.state = State::Leader(Leader {
             first: LogId { epoch, position: after.position.next() },
@@ -157,7 +159,9 @@ impl Node {
             return;
         }
         self.log.committed = through;
-        self.outbox.push_back(Output::Commit(through));
+        if self.footing == Footing::Whole {
+            self.outbox.push_back(Output::Commit(through));
+        }
         for index in 0..self.peers.len() {
             if let Some(feed) = &self.peers[index].feed {
                 self.send(self.peers[index].name, Message::Commit { stream: feed.stream, through });

@@ -36,7 +36,7 @@ pub(super) enum Work {
 
 impl Log {
     pub(super) fn new(now: Time, history: History, checkpoint: Position) -> Self {
-        assert!(history.id_at(checkpoint).is_some(), "the log reaches the checkpoint");
+        assert!(checkpoint <= history.end().position, "the log reaches the checkpoint");
         Self {
             durable: history.end().position,
             history,

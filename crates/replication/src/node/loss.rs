@@ -14,7 +14,7 @@ use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::weakening::Weakening;
-use crate::{AcceptedLoss, CommandError, LogId, Report};
+use crate::{AcceptedLoss, CommandError, Footing, LogId, Name, Report, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +63,17 @@ impl Node {
             || self.is_weakened(Weakening::ForceAtOnce)
     }
 
+    /// This node, unless it may be unable to go on with the best log. Then it is the one with a
+    /// sound store that has the least to fetch.
+    fn forced_leader(&self, voices: &[Voice]) -> Name {
+        let are_whole = voices.iter().all(|(_, report)| report.footing == Footing::Whole);
+        let sound = voices.iter().filter(|(_, report)| report.store == StoreHealth::Sound);
+        let able = sound.max_by_key(|(name, report)| {
+            (are_whole && *name == self.name, report.durable, report.footing == Footing::Whole)
+        });
+        able.map_or(self.name, |(name, _)| *name)
+    }
+
     pub(super) fn advance_acceptance(&mut self) {
         let Some(Acceptance { kept, alone }) = self.acceptance else { return };
         if self.primary().is_some() || !(alone || self.is_accepting_loss()) {
@@ -75,7 +86,7 @@ impl Node {
         let voices = self.usable_reports();
         let (_, best) = self.best(voices.iter());
         if best >= kept {
-            let (leader, id) = (self.name, self.epoch_id);
+            let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
             self.swap(|config| {
                 config.raise_epoch(leader, id);
                 config.accepted_loss = Some(AcceptedLoss { epoch: config.epoch, kept: best });

@@ -45,7 +45,8 @@ use self::peers::Peer;
 use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
-    Config, Halt, Incarnation, Input, Name, Output, Report, Start, StoreHealth, Time, Timing,
+    Config, Footing, Halt, Incarnation, Input, Name, Output, Report, Start, StoreHealth, Time,
+    Timing,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
@@ -87,6 +88,7 @@ pub struct Node {
 
     log: Log,
     store: StoreHealth,
+    footing: Footing,
     /// The durable log holds every committed record that any process of this name has confirmed.
     trusted: bool,
     /// It is known not to. Never with `trusted`.
@@ -122,6 +124,11 @@ enum State {
 impl Node {
     /// A node that has just started. Its first output is to read the coordinator.
     pub fn new(now: Time, start: Start) -> Self {
+        let (footing, store) = match start.history.start() {
+            _ if !start.proven => (Footing::Unproven, start.store),
+            first if first.position <= start.checkpoint => (Footing::Whole, start.store),
+            first => (Footing::LogOnly(first), StoreHealth::Wrong),
+        };
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,
@@ -145,7 +152,8 @@ impl Node {
             acceptance: None,
             stirred: now,
             log: Log::new(now, start.history, start.checkpoint),
-            store: start.store,
+            store,
+            footing,
             trusted: false,
             lost: start.damaged,
             freshness: Freshness::default(),
@@ -253,6 +261,9 @@ impl Node {
     }
 
     fn on_store_judged(&mut self, health: StoreHealth) {
+        if matches!(self.footing, Footing::LogOnly(_)) {
+            return;
+        }
         self.store = health;
         if health != StoreHealth::Sound {
             self.stop_serving();
@@ -285,6 +296,9 @@ impl Node {
     /// Makes a new node break one rule. `on_disk` is the config that an earlier process left there.
     pub fn weaken(&mut self, weakening: Weakening, on_disk: Option<Config>) {
         self.weakening = Some(weakening);
+        if (weakening, self.footing) == (Weakening::BelieveUnproven, Footing::Unproven) {
+            self.footing = Footing::Whole;
+        }
         if let (Weakening::PromiseFromDisk, Some(mut config)) = (weakening, on_disk) {
             self.outbox.clear();
             self.coordinator = Coordinator::resting_until(self.now + self.timing.poll);

@@ -5,8 +5,8 @@ use abreast_log::{Epoch, Position};
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::{
-    Command, CommandError, Member, MemberStatus, Name, Output, Report, Role, Status, StoreHealth,
-    Time, Trouble,
+    Command, CommandError, Footing, Member, MemberStatus, Name, Output, Report, Role, Status,
+    StoreHealth, Time, Trouble,
 };
 
 /// A command under way.
@@ -166,7 +166,11 @@ impl Node {
             State::Leader(_) => self.is_in_office().then_some(Ok(())),
             State::Candidate(_) => None,
             State::Backup if self.acceptance.is_some() => None,
-            State::Backup if is_forced && !same_epoch => Some(Err(CommandError::Unfinished)),
+            // The epoch may have been given to another node.
+            State::Backup if is_forced && !same_epoch => match self.primary() {
+                Some(_) => Some(Ok(())),
+                None => self.is_leaderless().then_some(Err(CommandError::Unfinished)),
+            },
             State::Backup => Some(Err(CommandError::NotBlocked)),
         }
     }
@@ -218,8 +222,12 @@ impl Node {
         }
         troubles.extend(self.coordinator.failing.then_some(Trouble::NoCoordinator));
         for &(name, report) in live {
-            troubles
-                .extend((report.store != StoreHealth::Sound).then_some(Trouble::Diverged(name)));
+            troubles.extend(match (report.footing, report.store) {
+                (Footing::LogOnly(_), _) => Some(Trouble::NoStore(name)),
+                (Footing::Unproven, _) => Some(Trouble::Unproven(name)),
+                (Footing::Whole, StoreHealth::Sound) => None,
+                (Footing::Whole, _) => Some(Trouble::Diverged(name)),
+            });
             troubles.extend(report.stalled.then_some(Trouble::Stalled(name)));
         }
         troubles

@@ -6,7 +6,8 @@ use super::feed::Feed;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::Message;
-use crate::{Envelope, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
+use crate::weakening::Weakening;
+use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
 /// One process of another member. All of it is forgotten when the config names a later one.
 #[derive(Debug)]
@@ -60,11 +61,29 @@ impl Node {
         peer.report.as_ref().filter(|_| live)
     }
 
-    /// The reports of this node and of every peer that has been heard from lately.
+    /// The reports of this node and of every peer that has been heard from lately. A log that no
+    /// election could go on with is given as lost, though its node keeps it.
     pub(super) fn live_reports(&self) -> Vec<(Name, Report)> {
         let peers =
             self.peers.iter().filter_map(|peer| Some((peer.name, *self.live_report(peer)?)));
-        peers.chain([(self.name, self.report())]).collect()
+        let mut reports: Vec<_> = peers.chain([(self.name, self.report())]).collect();
+        let whole = reports.iter().filter(|(_, report)| report.footing == Footing::Whole);
+        let reach = whole.map(|(_, report)| report.durable).max().unwrap_or_default();
+        for (_, report) in &mut reports {
+            let is_of_use = match report.footing {
+                Footing::Whole => true,
+                Footing::LogOnly(_) if self.is_weakened(Weakening::CountStrandedLog) => true,
+                Footing::LogOnly(_) if self.is_weakened(Weakening::DropLogWithStore) => false,
+                Footing::LogOnly(start) => start <= reach,
+                // It ends before the floor, so only a forced election can choose it.
+                Footing::Unproven => reach == LogId::default(),
+            };
+            if !is_of_use {
+                (report.durable, report.committed) = Default::default();
+                (report.trusted, report.lost) = (false, true);
+            }
+        }
+        reports
     }
 
     /// Makes `peers` match the config.
@@ -171,6 +190,7 @@ impl Node {
             lost: self.lost,
             stalled: self.is_stalled(),
             store: self.store,
+            footing: self.footing,
             rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),
             bound: self.is_bound(),
             leaderless: self.is_leaderless(),
@@ -191,7 +211,9 @@ impl Node {
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;
         }
-        if let Some(committed) = self.log.history.id_at(self.log.committed) {
+        if let Some(committed) = self.log.history.id_at(self.log.committed)
+            && self.footing != Footing::Unproven
+        {
             self.note_holding(self.name, committed);
         }
         self.numbered += 1;

@@ -1,0 +1,142 @@
+//! Stories of data that its own node cannot use, and that may yet be the last copy of saved writes.
+
+use std::time::Duration;
+
+use abreast_log::Position;
+use abreast_replication::{Command, Trouble, Weakening};
+use abreast_sim::Fault::*;
+use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
+
+type Outcome = Result<(), Violation>;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Tells the story to twenty clusters of three, each whole and under load, with machine 0 as its
+/// primary. With the weakening, each must break one of those promises.
+fn story(weakened: Option<(Weakening, &[Promise])>, tell: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..20 {
+        let run = |weakening| {
+            let settings =
+                Settings { members: 3, checkpoint_every: 300, weakening, ..Settings::default() };
+            let mut world = World::new(seed, settings);
+            world.run_until_whole().unwrap();
+            // The logs are trimmed at every checkpoint, and have just been.
+            world.run_until(|world| (320..330).contains(&committed(world, 0).0)).unwrap();
+            assert_eq!(world.primary(), Some(0));
+            tell(&mut world)
+        };
+        run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        if let Some((weakening, promises)) = weakened {
+            let broken = run(Some(weakening)).map_err(|violation| violation.promise);
+            assert!(broken.is_err_and(|it| promises.contains(&it)), "seed {seed}: {broken:?}");
+        }
+    }
+}
+
+fn committed(world: &World, machine: usize) -> Position {
+    let report = world.status(machine).and_then(|status| status.members[machine].report);
+    report.map_or(Position::ZERO, |report| report.committed)
+}
+
+/// Waits until a loss is offered, and accepts it. Says after which position it was.
+fn accept_loss(world: &mut World, machine: usize) -> Result<Position, Violation> {
+    let offer =
+        |world: &World| world.status(machine)?.troubles.iter().find_map(Trouble::loss_after);
+    world.run_for(ms(3000))?;
+    world.run_until(|world| offer(world).is_some())?;
+    let after = offer(world).unwrap();
+    world.forgive_after(after);
+    world.inject(Command(machine, Command::AcceptLoss { after }));
+    world.run_until(|world| world.outcome.is_some())?;
+    assert_eq!(world.outcome.take(), Some(Ok(())));
+    Ok(after)
+}
+
+/// Machine 2 misses the writes of `span`. Then 1 loses its store, and 0 its whole disk.
+fn lose_a_store_and_a_disk(world: &mut World, span: Duration) -> Result<Position, Violation> {
+    world.inject(Kill(2));
+    world.run_for(span)?;
+    let saved = committed(world, 0);
+    world.inject(LoseDisk(1, Loss::Store));
+    world.inject(LoseDisk(0, Loss::Empty));
+    (1..3).for_each(|machine| world.inject(Start(machine)));
+    Ok(saved)
+}
+
+#[test]
+fn a_log_that_has_lost_its_store_still_gives_an_election_the_last_writes() {
+    story(Some((Weakening::DropLogWithStore, &[Promise::Recovers])), |world| {
+        lose_a_store_and_a_disk(world, ms(200))?;
+        world.inject(Start(0));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn it_does_so_in_a_forced_election_too_whichever_node_is_asked() {
+    for asked in 1..3 {
+        story(None, |world| {
+            let saved = lose_a_store_and_a_disk(world, ms(200))?;
+            assert!(accept_loss(world, asked)? >= saved);
+            world.inject(Start(0));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_log_that_no_store_reaches_is_a_loss_that_an_operator_can_accept() {
+    story(Some((Weakening::CountStrandedLog, &[Promise::Recovers])), |world| {
+        lose_a_store_and_a_disk(world, ms(5000))?;
+        world.inject(Start(0));
+        assert!(accept_loss(world, 1)? >= Position(300));
+        world.run_until_whole().map(drop)
+    });
+}
+
+/// Machine 2 misses a switchover, and comes back with `loss`. Gives what it held for good.
+fn miss_an_epoch(world: &mut World, loss: Loss) -> Result<Position, Violation> {
+    let held = committed(world, 2);
+    world.inject(Kill(2));
+    world.inject(LoseDisk(2, loss));
+    world.run_until(|world| world.config().sync_set.len() == 2)?;
+    world.inject(Command(0, Command::Switchover { to: Some(name_of(1)) }));
+    world.run_until(|world| world.outcome.is_some())?;
+    assert_eq!(world.outcome.take(), Some(Ok(())));
+    Ok(held)
+}
+
+#[test]
+fn data_that_cannot_be_judged_is_replaced_and_never_matched() {
+    let second_meaning = &[Promise::Saved, Promise::Identical];
+    story(Some((Weakening::BelieveUnproven, second_meaning)), |world| {
+        miss_an_epoch(world, Loss::Fork)?;
+        world.inject(Start(2));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_forced_election_takes_such_data_only_if_there_is_no_other() {
+    for asked in 1..3 {
+        story(None, |world| {
+            miss_an_epoch(world, Loss::Fork)?;
+            world.inject(LoseDisk(0, Loss::Empty));
+            world.inject(Kill(1));
+            (1..3).for_each(|machine| world.inject(Start(machine)));
+            accept_loss(world, asked)?;
+            world.inject(Start(0));
+            world.run_until_whole().map(drop)
+        });
+        story(None, |world| {
+            let held = miss_an_epoch(world, Loss::Forgotten)?;
+            (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
+            (1..3).for_each(|machine| world.inject(Start(machine)));
+            assert!(accept_loss(world, asked)? >= held);
+            world.inject(Start(0));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
