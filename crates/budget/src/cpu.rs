@@ -15,6 +15,9 @@ use crate::{OverBudget, tracker};
 const STEPS_A_LOOK: u32 = 32;
 /// Reading the CPU clock is a system call, so the wall clock says when that is worth doing.
 const READING_INTERVAL: Duration = Duration::from_millis(1);
+/// Such a limit is for a request that is known to be slow, whose first steps may be long. So it is
+/// counted from the start. A shorter one is counted from the second look, to spare small requests.
+const LONG_LIMIT: Duration = Duration::from_millis(10);
 
 struct Meter {
     limit: Cell<Option<Duration>>,
@@ -46,8 +49,9 @@ pub fn limit_cpu(limit: Option<Duration>) {
     METER.with(|meter| {
         meter.limit.set(limit);
         meter.steps.set(0);
-        meter.next_reading.set(None);
-        meter.first_reading.set(None);
+        let first_reading = limit.filter(|limit| *limit >= LONG_LIMIT).map(|_| thread_cpu_time());
+        meter.next_reading.set(first_reading.map(|_| Instant::now()));
+        meter.first_reading.set(first_reading);
     });
 }
 

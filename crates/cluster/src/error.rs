@@ -59,7 +59,8 @@ pub enum Error {
     /// Something was written by an earlier version of the program.
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
-        version, and copy the data into a new cluster with `abreast import`"
+        version, and copy the data into a new cluster with `scripts/copy-keys.py`, as \
+        docs/operations.md says"
     )]
     OldFormat(String),
     /// Something was not written by this version of the program.

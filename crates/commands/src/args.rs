@@ -26,6 +26,11 @@ pub(crate) fn name(args: Args) -> String {
     String::from_utf8_lossy(args[0]).to_lowercase()
 }
 
+/// What C's functions for numbers see of an argument.
+pub(crate) fn before_nul(arg: &[u8]) -> &[u8] {
+    arg.split(|byte| *byte == 0).next().unwrap_or_default()
+}
+
 pub(crate) fn integer(arg: &[u8]) -> Outcome<i64> {
     parse_integer(arg).ok_or(NOT_AN_INTEGER)
 }

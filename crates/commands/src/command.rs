@@ -169,9 +169,9 @@ impl Command {
 }
 
 /// How much of a client's input an error quotes.
-const QUOTED_BYTES: usize = 128;
+pub(crate) const QUOTED_BYTES: usize = 128;
 
-fn clipped(arg: &[u8], max_bytes: usize) -> &[u8] {
+pub(crate) fn clipped(arg: &[u8], max_bytes: usize) -> &[u8] {
     &arg[..arg.len().min(max_bytes)]
 }
 

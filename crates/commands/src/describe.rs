@@ -128,12 +128,15 @@ fn list(filter: Args, reply: &mut Reply) {
     let (kind, wanted) = match filter {
         [] => (keyword(b"pattern"), b"*".to_vec()),
         [by, kind, wanted] if by.eq_ignore_ascii_case(b"filterby") => {
+            if abreast_budget::admit(wanted.len()).is_err() {
+                return;
+            }
             (keyword(kind), wanted.to_ascii_lowercase())
         }
         _ => return reply.error("ERR syntax error"),
     };
     let admits: &dyn Fn(&&Command) -> bool = match &kind[..] {
-        b"pattern" => &|command| glob_matches(&wanted, command.name.as_bytes()) == Some(true),
+        b"pattern" => &|command| glob_matches(&wanted, command.name.as_bytes()) == Ok(true),
         b"aclcat" => &|command| categories(command).iter().any(|c| c.as_bytes()[1..] == wanted),
         b"module" => &|_| false,
         _ => return reply.error("ERR syntax error"),

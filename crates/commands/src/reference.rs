@@ -42,7 +42,6 @@ These commands take Redis 7's arguments and give its replies and errors, in RESP
 - Now and then a deletion also moves a few dozen members away from deleted ones, which scans would have to step over. Members of more than
   {moved} KiB are not moved, so a scan of a collection that has one may meet all that was deleted since the last compaction.
 - The first scan to meet a long stretch of deleted members steps over it once, as after `SSCAN` and `SREM` have drained part of a set.
-  If over 95% of a collection was drained in that way, random draws from the rest favour a few members.
 - Ranks and counts walk those members of a sorted set that share a score and their first kilobyte.
 - A hash's field is stored with its value. So a command that wants only the field, such as `HKEYS`, `HDEL` or `HSET`, reads the value too.
 - Setting or moving a deadline also writes an entry of the expiry index, which takes two to three times the CPU of a small write without one.

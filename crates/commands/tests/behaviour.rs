@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::limits::Sizes;
@@ -201,8 +202,9 @@ fn draws_reach_every_member_and_pops_repeat_none() {
 
 #[test]
 fn small_requests_cannot_ask_for_unbounded_work() {
+    static BUDGET: Budget = Budget::new(1 << 30);
     let mut local = collections(3);
-    local.call(&["set", &"a".repeat(10_000), "v"]);
+    local.call(&["set", &"a".repeat(60_000), "v"]);
     check(
         &mut local,
         &[
@@ -213,9 +215,14 @@ fn small_requests_cannot_ask_for_unbounded_work() {
             ("srandmember s -9223372036854775807", "ERR value is out of range"),
             ("setrange k 1000000 x", "1000001"),
             (&format!("keys {}b", "a*".repeat(100)), ""),
-            (&format!("keys *{}b", "a".repeat(5000)), "ERR pattern is too costly to match"),
         ],
     );
+    let costly = format!("*{}b", "a".repeat(5000));
+    let outcome = Account::new(&BUDGET).track(1 << 20, || {
+        abreast_budget::limit_cpu(Some(Duration::ZERO));
+        (local.try_call(&["keys", &costly], usize::MAX), abreast_budget::check())
+    });
+    assert_eq!(outcome, (None, Err(OverBudget::Cpu)));
 }
 
 #[test]
@@ -320,4 +327,53 @@ fn long_members_that_differ_only_at_the_end_have_different_stand_ins() {
     local.line(&format!("hset h {long}a 1 {long}b 1"));
     let values = local.map.objects[&b"h"[..]].iter().filter(|(_, value)| *value == b"1");
     assert_eq!(values.map(|(field, _)| &field[4..]).collect::<HashSet<_>>().len(), 2);
+}
+
+/// Each reply is that of Redis 7.0.15.
+#[test]
+fn odd_arguments_are_read_as_redis_reads_them() {
+    let mut local = Local::default();
+    for key in ["", "b", &"a".repeat(2000)] {
+        local.call(&["set", key, "1"]);
+    }
+    assert_eq!(local.call(&["keys", "*"]).texts().len(), 3);
+    assert_eq!(local.call(&["keys", "**"]).texts().len(), 2);
+    check(&mut local, &[(&format!("keys *{}b", "a".repeat(400)), "")]);
+    // The range ends at the first byte of `é`, which is negative.
+    check(&mut local, &[("keys [*-é]", "")]);
+    check(&mut local, &[("hset h f v", "1"), ("zadd z 1 m", "1"), ("rpush l a b a c", "4")]);
+    for cursor in ["", "-0", "+0", "-1", "0\0x"] {
+        assert_eq!(local.call(&["hscan", "h", cursor]).texts(), ["0", "f", "v"], "{cursor}");
+    }
+    for cursor in [" 0", "0 ", "-", "-+0", "18446744073709551616"] {
+        assert!(local.call(&["hscan", "h", cursor]).is_error(), "{cursor}");
+    }
+    for (bound, count) in [(" 1", "1"), ("(\t1", "0"), ("1\0x", "1"), ("\0", "1")] {
+        assert_eq!(local.call(&["zcount", "z", bound, "2"]).texts(), [count], "{bound}");
+    }
+    assert!(local.call(&["zcount", "z", " ", "2"]).is_error());
+    let lowest = format!("lpos l a rank {}", i64::MIN);
+    check(&mut local, &[(&lowest, "2"), (&format!("{lowest} count 1"), "2 0")]);
+}
+
+#[test]
+fn the_latest_deadline_can_be_set_whatever_the_clock_offset() {
+    let (mut local, max) = (Local::default(), i64::MAX.to_string());
+    (local.map.now_ms, local.map.clock_offset_ms) = (1_000_000, 900_000);
+    let left = (i64::MAX - 100_000).to_string();
+    check(&mut local, &[("set k v", "OK"), (&format!("pexpireat k {max}"), "1")]);
+    check(&mut local, &[("pexpiretime k", &max), ("pttl k", &left), ("pexpire k 5 gt", "0")]);
+    check(&mut local, &[(&format!("set k v px {left}"), "OK"), ("pexpiretime k", &max)]);
+    assert!(local.call(&["pexpire", "k", &max]).is_error());
+}
+
+#[test]
+fn long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole() {
+    static BUDGET: Budget = Budget::new(1 << 30);
+    let (mut local, long) = (collections(100), format!("[{}", "x".repeat(100_000)));
+    for command in ["zlexcount", "zrangebylex", "zremrangebylex"] {
+        let run = || local.try_call(&[command, "z", &long, &long], usize::MAX);
+        assert_eq!(Account::new(&BUDGET).track(1 << 20, run), None, "{command}");
+    }
+    assert!(local.line(&format!("expire z 1 {long}")).len() < 200);
 }

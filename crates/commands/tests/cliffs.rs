@@ -3,7 +3,7 @@
 
 mod common;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use common::{Local, Target};
 
@@ -190,6 +190,24 @@ fn draws_stay_cheap_and_fair_in_a_set_that_a_scan_has_partly_drained() {
     }
     assert!(drawn.len() > 850, "only {} different members", drawn.len());
     assert!(touched < 1000 * 1500, "{touched} objects");
+}
+
+#[test]
+fn draws_stay_fair_in_a_set_that_a_scan_has_nearly_drained() {
+    let mut local = Local::default();
+    repeat(&mut local, "sadd s #", 0..50_000);
+    let page = local.line("sscan s 0 count 49500");
+    page.split(' ').skip(1).for_each(|member| _ = local.call(&["srem", "s", member]));
+    let (mut drawn, mut touched) = (HashMap::<_, usize>::new(), 0);
+    for _ in 0..10_000 {
+        *drawn.entry(local.line("srandmember s")).or_default() += 1;
+        touched += objects_touched(&local);
+    }
+    // A fair share is 20.
+    let most = drawn.into_values().max().unwrap();
+    assert!(most < 120, "one member was drawn {most} times");
+    // About 5,000 tombstones are left in the way, and a draw passes each once at most.
+    assert!(touched < 10_000 * 6000, "{touched} objects");
 }
 
 #[test]

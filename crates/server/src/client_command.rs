@@ -10,32 +10,13 @@ use abreast_resp::{Reply, parse_integer};
 use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
 use crate::errors;
 use crate::registry::Entry;
-
-/// Each as errors and `CLIENT LIST` name it.
-const SUBCOMMANDS: [&str; 10] = [
-    "client|getname",
-    "client|id",
-    "client|info",
-    "client|kill",
-    "client|list",
-    "client|max-delay",
-    "client|no-evict",
-    "client|no-touch",
-    "client|setinfo",
-    "client|setname",
-];
-
-/// The full name of a subcommand, if there is such a one.
-fn full_name(subcommand: &[u8]) -> Option<&'static str> {
-    let is_it = |name: &&str| name.as_bytes()["client|".len()..].eq_ignore_ascii_case(subcommand);
-    SUBCOMMANDS.into_iter().find(is_it)
-}
+use crate::subcommands::full_name;
 
 /// What errors and `CLIENT LIST` call a request, whose arity has been checked.
 #[inline]
 pub(crate) fn name_of(command: &Command, args: &[&[u8]]) -> &'static str {
     match command.name {
-        "client" => full_name(args[1]).unwrap_or("client"),
+        "client" => full_name("client", args[1]).unwrap_or("client"),
         name => name,
     }
 }
@@ -48,7 +29,9 @@ impl Client {
         args: &[&[u8]],
         reply: &mut Reply<'_>,
     ) {
-        let Some(name) = full_name(args[1]) else { return unknown_subcommand(args, reply) };
+        let Some(name) = full_name("client", args[1]) else {
+            return unknown_subcommand(args, reply);
+        };
         let outcome = match (name, &args[2..]) {
             ("client|id", []) => return reply.integer(self.entry.id as i64),
             ("client|getname", []) => match draft.name.as_str() {
@@ -67,7 +50,11 @@ impl Client {
                 draft.to_mut().max_delay = (ms > 0).then(|| Duration::from_millis(ms));
                 reply.ok();
             }),
-            ("client|no-evict" | "client|no-touch", [_]) => return reply.ok(),
+            ("client|no-evict" | "client|no-touch", [switch]) => {
+                let is_valid =
+                    [&b"on"[..], b"off"].iter().any(|it| it.eq_ignore_ascii_case(switch));
+                is_valid.then(|| reply.ok()).ok_or_else(|| errors::SYNTAX.to_owned())
+            }
             _ => return wrong_arity(name, reply),
         };
         outcome.unwrap_or_else(|error| reply.error(error));

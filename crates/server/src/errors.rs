@@ -20,6 +20,8 @@ pub(crate) const NO_ROOM_TO_DELETE: &str =
 pub(crate) const CLOCKS_DISAGREE: &str = "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept or judged: see `abreast status`";
 pub(crate) const EVICTED: &str =
     "TRYAGAIN this connection is closed, since it kept memory that other clients were waiting for";
+pub(crate) const MALFORMED_EXEC: &str =
+    "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 

@@ -96,6 +96,9 @@ async fn sign_in(
 /// Says whether the connection may go on.
 fn answer(client: &mut Client, args: &[&[u8]], reply: &mut Reply<'_>) -> bool {
     let Some(name) = args.first() else { return true };
+    if auth::is_http(args) {
+        return false;
+    }
     match Command::find(name).map(|command| (command, command.name)) {
         Some((command, name)) if !command.accepts(args.len()) => wrong_arity(name, reply),
         Some((command, "auth" | "hello")) => client.answer(command, args, reply),

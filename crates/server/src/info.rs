@@ -1,10 +1,10 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
 use abreast_cluster::Status;
-use abreast_commands::{glob_matches, unknown_subcommand};
+use abreast_commands::glob_matches;
 use abreast_resp::Reply;
 
-use crate::{Server, sentinel};
+use crate::{Server, sentinel, subcommands};
 
 /// The version of Redis whose commands we follow. Clients choose features by it.
 pub(crate) const REDIS_VERSION: &str = "7.0.15";
@@ -104,8 +104,8 @@ fn replication(status: &Status) -> String {
 
 /// `CONFIG GET pattern…`. Settings come from the command line, so none can be set.
 pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
-    if !args[1].eq_ignore_ascii_case(b"get") || args.len() < 3 {
-        return unknown_subcommand(args, reply);
+    if !subcommands::admit("config", args, reply) {
+        return;
     }
     let settings = [
         ("appendfsync", "always".to_owned()),
@@ -118,12 +118,19 @@ pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
         ("save", String::new()),
         ("timeout", "0".to_owned()),
     ];
-    let matches = |name: &str, pattern: &[u8]| {
-        glob_matches(&pattern.to_ascii_lowercase(), name.as_bytes()) == Some(true)
-    };
-    let found = || settings.iter().filter(|(name, _)| args[2..].iter().any(|p| matches(name, p)));
+    let mut is_wanted = settings.each_ref().map(|_| false);
+    for pattern in &args[2..] {
+        if abreast_budget::admit(pattern.len()).and(abreast_budget::check()).is_err() {
+            return;
+        }
+        let pattern = pattern.to_ascii_lowercase();
+        for ((name, _), is_wanted) in settings.iter().zip(&mut is_wanted) {
+            *is_wanted |= glob_matches(&pattern, name.as_bytes()) == Ok(true);
+        }
+    }
+    let found = || settings.iter().zip(is_wanted).filter(|(_, is_wanted)| *is_wanted);
     reply.map(found().count());
-    for (name, value) in found() {
+    for ((name, value), _) in found() {
         reply.bulk(name);
         reply.bulk(value);
     }

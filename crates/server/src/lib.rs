@@ -28,6 +28,7 @@ mod relay;
 mod runner;
 mod sentinel;
 mod session;
+mod subcommands;
 mod subscriptions;
 mod sweeper;
 mod waits;

@@ -22,7 +22,7 @@ use crate::misses::{DryRuns, MAX_PARKS};
 use crate::output::Output;
 use crate::registry::Activity;
 use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner, wait_or_refuse};
-use crate::{auth, client_command, errors, memory, sentinel, warming};
+use crate::{auth, client_command, errors, memory, sentinel, subcommands, warming};
 
 /// A request with more arguments or more bytes is too much work for a thread that
 /// has other clients.
@@ -431,6 +431,10 @@ impl Session {
             ("exec", false) => self.error("ERR EXEC without MULTI"),
             ("discard", false) => self.error("ERR DISCARD without MULTI"),
             ("watch", true) => self.error("ERR WATCH inside MULTI is not allowed"),
+            (_, true) if !subcommands::admit(command.name, args, &mut self.reply()) => {
+                self.multi = Multi::Spoiled;
+                Ok(())
+            }
             (_, true) if NOT_IN_BLOCKS.contains(&name) => {
                 self.multi = Multi::Spoiled;
                 self.error("ERR Command not allowed inside a transaction")
@@ -467,7 +471,13 @@ impl Session {
         let mut reply = self.output.reply(self.client.protocol);
         match found {
             None => unknown_command(args, &mut reply),
-            Some(command) if !command.accepts(args.len()) => wrong_arity(command.name, &mut reply),
+            Some(command) if !command.accepts(args.len()) => match command.name {
+                "exec" => {
+                    reply.error(errors::MALFORMED_EXEC);
+                    self.end_block();
+                }
+                name => wrong_arity(name, &mut reply),
+            },
             Some(command) => match self.client.permit(command, args) {
                 Ok(()) => return found,
                 Err(error) => reply.error(error),
@@ -500,12 +510,19 @@ impl Session {
         let limit = self.account.budget().request_limit().saturating_sub(load.bytes);
         let mut reply = self.output.reply(self.client.protocol);
         let start = reply.mark();
+        let is_quick = manner.patience == Pace::Quick;
+        let max_cpu = if is_quick { Some(QUICK_CPU) } else { self.client.server.max_cpu };
         let answered = self.account.track(limit, || {
+            abreast_budget::limit_cpu(max_cpu);
             self.client.answer(command, args, &mut reply);
             abreast_budget::check()
         });
         if let Err(why) = answered {
             reply.rewind(start);
+            // Only commands that change nothing look at the time.
+            if why == OverBudget::Cpu && is_quick {
+                return Err(Pause::Thread);
+            }
             // It has changed the subscriptions, so a second attempt would count them wrongly.
             if command.name.ends_with("subscribe") {
                 return self.error(errors::over_budget(why));

@@ -94,7 +94,7 @@ impl Subscriptions {
             push(&[b"message", channel, text]);
         }
         for (pattern, first) in &self.patterns {
-            if first <= number && glob_matches(pattern, channel) == Some(true) {
+            if first <= number && glob_matches(pattern, channel) == Ok(true) {
                 push(&[b"pmessage", pattern, channel, text]);
             }
         }

@@ -91,7 +91,8 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub(crate) fn new(key: Key<'_>, Expiry { deadline_ms, has_members }: Expiry) -> Self {
-        assert!(i64::try_from(deadline_ms).is_ok(), "a deadline has 63 bits, so a slot has 56");
+        // A slot has 56 bits, and the last will never be due.
+        let deadline_ms = deadline_ms.min(i64::MAX as u64);
         let place = Place(deadline_ms >> SLOT_BITS << u8::BITS | u64::from(key.hash as u8));
         Self { place, has_members }
     }

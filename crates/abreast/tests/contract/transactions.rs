@@ -38,6 +38,28 @@ fn blocks_run_whole_or_not_at_all() {
     assert_eq!(client.ask("GET c"), "nil");
 }
 
+#[test]
+fn a_malformed_exec_ends_its_block_and_a_bad_subcommand_spoils_one() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect_primary();
+    let replies = client.pipeline(&["MULTI", "SET a 1", "EXEC x", "GET a"]);
+    let refusal =
+        "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+    assert_eq!(replies, format!("[OK QUEUED {refusal} nil]"));
+    for wrong in
+        ["CLIENT no", "CLIENT ID x", "CONFIG no", "CONFIG GET", "COMMAND no", "COMMAND GETKEYS"]
+    {
+        let alone = client.ask(wrong).to_string();
+        let replies = client.pipeline(&["MULTI", "SET a 1", wrong, "EXEC", "GET a"]);
+        assert_eq!(replies.list()[2].to_string(), alone);
+        assert_eq!(replies.list()[3].code(), "EXECABORT", "{wrong}");
+        assert_eq!(replies.list()[4], "nil");
+    }
+    let right =
+        ["MULTI", "COMMAND", "command count", "CONFIG get port", "CLIENT LIST ID 1", "EXEC"];
+    assert_eq!(client.pipeline(&right).list()[5].list().len(), 4);
+}
+
 /// Whether a block runs.
 fn runs(client: &mut Connection) -> bool {
     let reply = client.pipeline(&["MULTI", "INCR runs", "EXEC"]).list()[2].clone();
@@ -50,7 +72,7 @@ fn watch_notices_what_redis_notices() {
     let cluster = Cluster::start(2);
     let (mut watcher, mut other) = (cluster.connect_primary(), cluster.connect_primary());
     let large = (0..100).fold("SADD k".to_owned(), |request, n| format!("{request} {n}"));
-    let cases: [(&str, &[&str], bool); 16] = [
+    let cases: [(&str, &[&str], bool); 21] = [
         ("SET k 1", &[], true),
         ("SET k 1", &["GET k", "SET other 1", "SETNX k 2", "SADD k 1"], true),
         ("SET k 1", &["SET k 1"], false),
@@ -67,6 +89,11 @@ fn watch_notices_what_redis_notices() {
         (&large, &["SREM k 1"], false),
         ("HSET k f 1", &["HSET k f 2"], false),
         ("ZADD k 1 m", &["ZINCRBY k 1 m"], false),
+        ("ZADD k 1 m", &["ZINCRBY k 0 m"], true),
+        ("HSET k f 1", &["HINCRBY k f 0"], false),
+        ("HSET k f 1", &["HSET k f 1"], false),
+        ("RPUSH k 1 2 3 4 5 6 7 8 9", &["LTRIM k 0 -1"], false),
+        ("DEL k", &["SET k 1 PXAT 1"], false),
     ];
     for (setup, meanwhile, expected) in cases {
         other.pipeline(&["DEL k", setup]);

@@ -49,6 +49,17 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
 }
 
 #[test]
+fn matching_a_pattern_counts_as_work_wherever_it_is_done() {
+    let cluster = Cluster::start_with(2, &["--max-cpu-ms", "300"]);
+    let mut primary = cluster.connect_primary();
+    write(&mut primary, &["SADD", "s", &"a".repeat(3 << 20)]);
+    assert_eq!(primary.ask(&format!("SSCAN s 0 MATCH *{}b", "a".repeat(2500))), TOO_MUCH);
+    let pattern = format!(" *[{}]", "#".repeat(4000));
+    assert_eq!(primary.ask(&format!("CONFIG GET{}", pattern.repeat(8000))), TOO_MUCH);
+    assert_eq!(primary.ask("CONFIG GET DATA*"), "[databases 1]");
+}
+
+#[test]
 fn looking_for_expired_keys_among_large_values_does_not_keep_a_core_busy() {
     let cluster = Cluster::start(2);
     let mut primary = cluster.connect_primary();

@@ -169,3 +169,15 @@ fn a_request_that_is_not_permitted_is_not_read_ahead() {
     assert_eq!(client.ask("GET 1"), "1");
     assert_ne!(fills(&mut client), before);
 }
+
+#[test]
+fn a_stranger_that_speaks_http_is_closed_before_its_body_is_read() {
+    let cluster = start_guarded(2, &[]);
+    for start in ["POST /", "PUT /"] {
+        let mut browser = stranger(&cluster);
+        browser.queue_raw(format!("{start} HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+        let said = browser.queue_raw("AUTH sesame-d\r\nSET a 1\r\nQUIT\r\n").read_to_end().unwrap();
+        assert!(!said.contains("+OK"), "{said}");
+    }
+    assert_eq!(cluster.connect_primary().ask("GET a"), "nil");
+}

@@ -5,6 +5,7 @@ use abreast_view::{ClockAccuracy, View};
 
 use super::answer;
 use crate::args::{self, Args, integer, keyword};
+use crate::command::{QUOTED_BYTES, clipped};
 use crate::failure::{Outcome, error, formatted};
 use crate::layout::Entry;
 
@@ -21,20 +22,24 @@ impl Clock {
     pub(super) const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
     pub(super) const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
 
-    /// A `time` of at least `min` on this clock, in the log's time.
+    /// A `time` of at least `min` on this clock, in the log's time. As a time of day it has 63 bits,
+    /// and the clock offset may add one.
     pub(super) fn deadline(
         self,
         view: &mut dyn View,
         args: Args,
         time: &[u8],
         min: i64,
-    ) -> Outcome<i64> {
+    ) -> Outcome<u64> {
         view.require_clock(match self.from_now {
             true => ClockAccuracy::Durations,
             false => ClockAccuracy::TimeOfDay,
         });
+        let offset = view.clock_offset_ms();
+        let origin = self.origin_ms(view) - offset as i64;
         (Some(integer(time)?).filter(|&time| time >= min))
-            .and_then(|time| time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(view)))
+            .and_then(|time| time.checked_mul(self.unit_ms)?.checked_add(origin))
+            .map(|time_of_day| offset.saturating_add_signed(time_of_day))
             .ok_or_else(|| {
                 formatted(format!("ERR invalid expire time in '{}' command", args::name(args)))
             })
@@ -63,7 +68,8 @@ impl Clock {
         }
         let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
         reply.integer(match entry.deadline {
-            Some(deadline) => ((deadline.saturating_sub(origin) + unit / 2) / unit) as i64,
+            Some(deadline) => i64::try_from((deadline.saturating_sub(origin) + unit / 2) / unit)
+                .unwrap_or(i64::MAX),
             None if entry.exists() => -1,
             None => -2,
         });
@@ -89,7 +95,7 @@ impl Condition {
                 b"gt" => this.gt = true,
                 b"lt" => this.lt = true,
                 _ => {
-                    let option = String::from_utf8_lossy(option);
+                    let option = String::from_utf8_lossy(clipped(option, QUOTED_BYTES));
                     return Err(formatted(format!("ERR Unsupported option {option}")));
                 }
             }
@@ -105,8 +111,8 @@ impl Condition {
         Ok(this)
     }
 
-    fn allows(&self, old: Option<u64>, new: i64) -> bool {
-        match old.map(|old| old as i64) {
+    fn allows(&self, old: Option<u64>, new: u64) -> bool {
+        match old {
             Some(old) => !(self.nx || (self.gt && new <= old) || (self.lt && new >= old)),
             None => !(self.xx || self.gt),
         }

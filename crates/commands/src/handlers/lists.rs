@@ -8,9 +8,7 @@ use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
 use super::{Shown, answer};
-use crate::args::{
-    self, Args, at_least, integer, keyword, multi_pop, pop_count, signed_count, span, value,
-};
+use crate::args::{self, Args, at_least, integer, keyword, multi_pop, pop_count, span, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
 use crate::layout::{List, Rows};
 
@@ -173,6 +171,7 @@ pub(crate) fn ltrim(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
     let (start, stop) = (integer(args[2])?, integer(args[3])?);
     let mut list = List::open(view, args[1])?;
     list.trim(view, span(start, stop, list.len()))?;
+    list.touch();
     reply.ok();
     list.save(view)
 }
@@ -243,10 +242,13 @@ pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
 
 pub(crate) fn lpos(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
     let (mut search, mut as_array, mut rest) = (Search::FIRST, false, &args[3..]);
+    let mut is_lowest_rank = false;
     while let Some(option) = rest.split_off_first() {
         match (&keyword(option)[..], value(&mut rest)?) {
             (b"rank", rank) => {
-                let rank = signed_count(rank)?;
+                // Redis 7.0's arithmetic overflows on this one: it skips none, and stops at no count.
+                is_lowest_rank = integer(rank)? == i64::MIN;
+                let rank = if is_lowest_rank { -1 } else { integer(rank)? };
                 search.from = if rank < 0 { RIGHT } else { LEFT };
                 search.skip = (rank.unsigned_abs() as usize).checked_sub(1).ok_or(error(
                     "ERR RANK can't be zero: use 1 to start from the first match, 2 from the \
@@ -263,6 +265,9 @@ pub(crate) fn lpos(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
             },
             _ => return Err(SYNTAX),
         }
+    }
+    if is_lowest_rank && as_array {
+        search.count = 0;
     }
     let list = List::open(view, args[1])?;
     let found = search.run(view, &list, args[2])?;

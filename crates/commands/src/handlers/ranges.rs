@@ -8,7 +8,7 @@ use abreast_view::View;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
-use crate::args::{Args, integer, keyword};
+use crate::args::{Args, before_nul, integer, keyword};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Interval, Kind, LexEdge, Map, Score, Selection};
 
@@ -26,9 +26,11 @@ fn interval(by: u8, min: &[u8], max: &[u8]) -> Outcome<Interval> {
 
 fn score_edge(bound: &[u8], is_upper: bool) -> Outcome<Score> {
     let (is_open, text) = bound.strip_prefix(b"(").map_or((false, bound), |text| (true, text));
-    // Redis is laxer here than with scores: nothing is zero, and too much is infinite.
-    let text = if text.is_empty() { b"0" } else { text };
-    let value = str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok());
+    // Redis is laxer here than with scores: nothing is zero, too much is infinite, and space may lead.
+    let text = Some(before_nul(text)).filter(|text| !text.is_empty()).unwrap_or(b"0");
+    let is_space = |c| matches!(c, ' ' | '\t'..='\r');
+    let text = str::from_utf8(text).ok().map(|text| text.trim_start_matches(is_space));
+    let value = text.and_then(|text| text.parse::<f64>().ok());
     let value = value.filter(|value| !value.is_nan());
     let score = Score::new(value.ok_or(error("ERR min or max is not a float"))?);
     Ok(if is_open == is_upper { score } else { score.successor() })
@@ -36,12 +38,10 @@ fn score_edge(bound: &[u8], is_upper: bool) -> Outcome<Score> {
 
 fn lex_edge(bound: &[u8], is_upper: bool) -> Outcome<LexEdge> {
     Ok(match (bound, is_upper) {
-        (b"-", _) => LexEdge::Before(Vec::new()),
+        (b"-", _) => LexEdge::before(&[])?,
         (b"+", _) => LexEdge::End,
-        ([b'[', member @ ..], false) | ([b'(', member @ ..], true) => {
-            LexEdge::Before(member.into())
-        }
-        ([b'[' | b'(', member @ ..], _) => LexEdge::Before([member, &[0]].concat()),
+        ([b'[', member @ ..], false) | ([b'(', member @ ..], true) => LexEdge::before(&[member])?,
+        ([b'[' | b'(', member @ ..], _) => LexEdge::before(&[member, &[0]])?,
         _ => return Err(error("ERR min or max not valid string range item")),
     })
 }

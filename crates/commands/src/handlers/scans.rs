@@ -6,7 +6,7 @@ use abreast_view::View;
 use rand::seq::IndexedRandom;
 use rand::{Rng, rng};
 
-use crate::args::{Args, integer, keyword, value};
+use crate::args::{Args, before_nul, integer, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::glob::glob_matches;
 use crate::layout::{Entry, Kind, Map, Rows, Score, key_name};
@@ -49,8 +49,7 @@ impl<'a> Options<'a> {
     }
 
     fn matches(&self, text: &[u8]) -> Outcome<bool> {
-        abreast_budget::step()?;
-        glob_matches(self.pattern, text).ok_or(error("ERR pattern is too costly to match"))
+        Ok(glob_matches(self.pattern, text)?)
     }
 
     fn admits_key(&self, view: &mut dyn View, key: &[u8]) -> Outcome<bool> {
@@ -82,8 +81,14 @@ impl<'a> Options<'a> {
     }
 }
 
+/// As with C's `strtoul`, nothing is zero, and a negative number wraps around.
 fn cursor(arg: &[u8]) -> Outcome<u64> {
-    str::from_utf8(arg).ok().and_then(|text| text.parse().ok()).ok_or(error("ERR invalid cursor"))
+    let number = match before_nul(arg) {
+        [] => Some(0),
+        text => str::from_utf8(text).ok().and_then(|text| text.parse::<i128>().ok()),
+    };
+    let number = number.filter(|number| number.unsigned_abs() <= u64::MAX.into());
+    number.map(|number| number as u64).ok_or(error("ERR invalid cursor"))
 }
 
 fn begin_page(reply: &mut Reply, next: u64) {

@@ -78,7 +78,7 @@ impl<'a> Lifetime<'a> {
         }
     }
 
-    fn deadline(self, view: &mut dyn View, args: Args) -> Outcome<Option<i64>> {
+    fn deadline(self, view: &mut dyn View, args: Args) -> Outcome<Option<u64>> {
         let Self::Until(clock, time) = self else { return Ok(None) };
         clock.deadline(view, args, time, 1).map(Some)
     }

@@ -18,6 +18,8 @@ pub(super) struct Collection<'k> {
     pub(super) len: usize,
     /// Whether the header may differ from the view's.
     pub(super) changed: bool,
+    /// Whether it is to be written even if it does not.
+    pub(super) touched: bool,
 }
 
 impl<'k> Collection<'k> {
@@ -27,14 +29,14 @@ impl<'k> Collection<'k> {
             true => entry.spilled_body().0,
             false => entry.body.pop().map_or(0, usize::from),
         };
-        Self { entry, len, changed: false }
+        Self { entry, len, changed: false, touched: false }
     }
 
     /// An empty collection in the place of whatever `key` holds.
     pub(super) fn replacing(view: &mut dyn View, key: &'k [u8], kind: Kind) -> Outcome<Self> {
         let mut entry = Entry::load(view, key)?;
         entry.reset(view, kind);
-        Ok(Self { entry, len: 0, changed: true })
+        Ok(Self { entry, len: 0, changed: true, touched: false })
     }
 
     /// The same key and deadline, with no members.
@@ -42,7 +44,7 @@ impl<'k> Collection<'k> {
         let (deadline, mut entry) = (self.entry.deadline, self.entry);
         entry.reset(view, entry.kind);
         entry.deadline = deadline;
-        Self { entry, len: 0, changed: true }
+        Self { entry, len: 0, changed: true, touched: false }
     }
 
     /// The details as they were stored. Ask before any change.
@@ -71,8 +73,8 @@ impl<'k> Collection<'k> {
     /// Writes the header if it has changed, or deletes it if the last member has gone.
     #[inline]
     pub(super) fn save(self, view: &mut dyn View, put_details: impl FnOnce(&mut Vec<u8>)) {
-        let Self { mut entry, len, changed } = self;
-        if !changed {
+        let Self { mut entry, len, changed, touched } = self;
+        if !changed && !touched {
             return;
         }
         if len == 0 {
@@ -82,7 +84,7 @@ impl<'k> Collection<'k> {
             let stored = entry.body.len();
             varint::put(&mut entry.body, len as u64);
             put_details(&mut entry.body);
-            if entry.body[..stored].iter().eq(&entry.body[stored..]) {
+            if !touched && entry.body[..stored].iter().eq(&entry.body[stored..]) {
                 return;
             }
             entry.body.drain(..stored);

@@ -154,11 +154,15 @@ impl<'k> Entry<'k> {
     }
 
     /// Saves the key with this deadline, or deletes it if that is not in the future.
-    pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: i64) {
-        if deadline_ms <= view.now_ms() as i64 {
+    pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: u64) {
+        if deadline_ms <= view.now_ms() {
+            if !self.exists() {
+                // The key came and went, which `WATCH` has to notice.
+                view.delete(&self.key, HEADER);
+            }
             return self.delete(view);
         }
-        self.deadline = Some(deadline_ms as u64);
+        self.deadline = Some(deadline_ms);
         self.save(view);
     }
 

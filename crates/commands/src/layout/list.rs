@@ -49,6 +49,11 @@ impl<'k> List<'k> {
         Ok(())
     }
 
+    /// Has it saved even if it is as it was, for a command that `WATCH` always notices.
+    pub(crate) fn touch(&mut self) {
+        self.collection.touched = self.len() > 0;
+    }
+
     /// Visits the elements at `places`, each with its place.
     pub(crate) fn walk(
         &self,

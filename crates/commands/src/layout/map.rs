@@ -115,8 +115,11 @@ impl<'k> Map<'k> {
                 self.add_absent(view, member, new)?;
                 return Ok(true);
             }
+            // As in Redis, setting a hash's field is always a write, which `WATCH` notices.
             // Comparing two empty slices is surprisingly slow: see `HEADER`.
-            Some(old) if (old.is_empty() && new.is_empty()) || *old == *new => {}
+            Some(old)
+                if self.collection.entry.kind != Kind::Hash
+                    && ((old.is_empty() && new.is_empty()) || *old == *new) => {}
             Some(old) if self.collection.entry.spilled => {
                 let old = old.into_owned();
                 self.remove_from_order(view, member, &old)?;

@@ -6,15 +6,21 @@
 //!
 //! Deleting what a scan returns empties a whole range of hashes. A seek that lands there gives up
 //! soon, and another is tried (rejection sampling). Going on to the far side would step over all
-//! the tombstones, and always find the same few members.
+//! the tombstones. A seek also gives up if its gap is over half the span of the members that it
+//! finds, or those at the edge of that range would be drawn far too often. No later seek of the
+//! draw starts in, or reads, a gap that has been found, so even a small cluster of members
+//! is soon reached.
 
 use std::collections::HashSet;
+use std::iter::{once, repeat_n};
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 
 use abreast_budget::Charge;
 use abreast_view::{Interrupted, View, Visitor};
-use rand::seq::index;
+use rand::seq::{IndexedRandom, index};
 use rand::{Rng, rng};
+use smallvec::SmallVec;
 
 use super::field::HASH_END;
 use super::{Map, Rows};
@@ -25,7 +31,7 @@ const WINDOW: usize = 16;
 
 /// A seek gives up after a range of hashes that would on average hold this many members.
 const REACH: usize = 4 * WINDOW;
-/// After this many seeks have given up, the next goes as far as it must.
+/// After this many seeks have given up, as many more go as far as they must.
 const SEEKS: usize = 64;
 
 /// A map is always sampled exactly if a walk over it meets no more members and tombstones than this.
@@ -99,31 +105,81 @@ impl Map<'_> {
     }
 
     fn draw(&self, view: &mut dyn View) -> Outcome<Row> {
-        let reach = (HASH_END as usize * REACH / self.len()).min(HASH_END as usize) as u32;
-        for _ in 0..SEEKS {
-            if let Some(row) = self.seek(view, reach)? {
-                return Ok(row);
+        let near = (HASH_END as usize * REACH / self.len()).min(HASH_END as usize) as u32;
+        let mut unexplored = Unexplored::all();
+        for reach in [near, HASH_END].into_iter().flat_map(|reach| repeat_n(reach, SEEKS)) {
+            let Some(start) = unexplored.choose() else { break };
+            let (row, empty) = self.seek(view, &unexplored, start, reach)?;
+            match row {
+                Some(row) => return Ok(row),
+                None => unexplored.remove(start, empty),
             }
         }
-        Ok(self.seek(view, HASH_END)?.expect(ENOUGH_MEMBERS))
+        let row = nth(rng().random_range(0..self.len()), |visit| self.each(view, visit))?;
+        Ok(row.expect(ENOUGH_MEMBERS))
     }
 
-    /// One of the first rows within `reach` of a random hash. The hashes wrap around at their end.
-    fn seek(&self, view: &mut dyn View, reach: u32) -> Outcome<Option<Row>> {
-        let (key, start) = (&self.collection.entry.key, rng().random_range(0..HASH_END));
-        let end = start + reach;
-        nth(rng().random_range(0..WINDOW), |visit| {
-            let mut flow = Continue(());
-            for hashes in [start..end.min(HASH_END), 0..end.saturating_sub(HASH_END)] {
-                if flow.is_continue() {
-                    self.hashed.scan(view, key, hashes, |_, member, value| {
-                        flow = visit(member, value);
-                        flow
-                    })?;
-                }
+    /// One of the first rows within `reach` of `start`, unless the gap before them is too wide for
+    /// their spacing; and how much of the gap is too wide. The hashes wrap around at their end.
+    fn seek(
+        &self,
+        view: &mut dyn View,
+        unexplored: &Unexplored,
+        start: u32,
+        reach: u32,
+    ) -> Outcome<(Option<Row>, u32)> {
+        let (key, end) = (&self.collection.entry.key, start + reach);
+        let wanted = rng().random_range(0..WINDOW);
+        let (mut row, mut gap, mut seen, mut excess) = (None, reach, 0, reach);
+        let mut flow = Continue(());
+        let parts = [start..end.min(HASH_END), 0..end.saturating_sub(HASH_END)];
+        for hashes in parts.into_iter().flat_map(|part| unexplored.within(part)) {
+            if flow.is_continue() {
+                self.hashed.scan(view, key, hashes, |hash, member, value| {
+                    let distance = hash.wrapping_sub(start) % HASH_END;
+                    gap = gap.min(distance);
+                    excess = gap.saturating_sub((distance - gap) / 2);
+                    if seen == wanted {
+                        row = Some((member.to_vec(), value.to_vec()));
+                    }
+                    seen += 1;
+                    if seen == WINDOW || excess == 0 && row.is_some() {
+                        flow = Break(());
+                    }
+                    flow
+                })?;
             }
-            Ok(())
-        })
+        }
+        Ok((row.filter(|_| excess == 0), excess))
+    }
+}
+
+/// The hashes that a draw has not yet found to be empty.
+struct Unexplored(SmallVec<[Range<u32>; 2]>);
+
+impl Unexplored {
+    fn all() -> Self {
+        Self(once(0..HASH_END).collect())
+    }
+
+    fn choose(&self) -> Option<u32> {
+        let range = self.0.choose_weighted(&mut rng(), |range| range.end - range.start).ok()?;
+        Some(rng().random_range(range.clone()))
+    }
+
+    /// Those among `hashes`, in order.
+    fn within(&self, hashes: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        self.0.iter().map(move |range| range.start.max(hashes.start)..range.end.min(hashes.end))
+    }
+
+    /// Takes out `len` hashes from `start` on, which wrap around at their end.
+    fn remove(&mut self, start: u32, len: u32) {
+        for empty in [start..start + len, 0..(start + len).saturating_sub(HASH_END)] {
+            let parts = self.0.iter().flat_map(|range| {
+                [range.start..range.end.min(empty.start), range.start.max(empty.end)..range.end]
+            });
+            self.0 = parts.filter(|part| !part.is_empty()).collect();
+        }
     }
 }
 

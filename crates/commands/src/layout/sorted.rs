@@ -3,6 +3,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
+use abreast_budget::Charge;
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{Interrupted, View, Visitor};
 
@@ -19,22 +20,33 @@ type Edge<'a> = (Score, &'a [u8]);
 const FIRST: Edge = (Score::MIN, &[]);
 const LAST: Edge = (Score::MAX, &[]);
 
+/// On its way to the engine a bound is copied up to this often: into a sort key, a field, a window
+/// and a lookup, among others.
+const COPIES_OF_AN_EDGE: usize = 8;
+
 /// A place among members that are ordered by their bytes alone.
 pub(crate) enum LexEdge {
     /// Just before where this member would be.
-    Before(Vec<u8>),
+    Before { member: Vec<u8>, _copies: Charge },
     /// After them all.
     End,
 }
 
 impl LexEdge {
+    /// Just before the member that `parts` make up.
+    pub(crate) fn before(parts: &[&[u8]]) -> Outcome<Self> {
+        let mut copies = Charge::default();
+        copies.add(COPIES_OF_AN_EDGE * parts.iter().map(|part| part.len()).sum::<usize>())?;
+        Ok(Self::Before { member: parts.concat(), _copies: copies })
+    }
+
     fn precedes(&self, member: &[u8]) -> bool {
-        matches!(self, Self::Before(edge) if &edge[..] <= member)
+        matches!(self, Self::Before { member: edge, .. } if &edge[..] <= member)
     }
 
     fn at(&self, score: Score) -> Edge<'_> {
         match self {
-            Self::Before(member) => (score, member),
+            Self::Before { member, .. } => (score, member),
             Self::End => LAST,
         }
     }
