@@ -33,6 +33,9 @@ use crate::{REQUEST_LIMITS, admin, errors};
 const LINGER: Duration = Duration::from_secs(2);
 /// How long an `AT` goes on waiting for a client that has stopped sending, and has probably gone.
 const ABANDONED_WAIT: Duration = Duration::from_secs(5);
+/// How long a client whose primary has stepped down may take none of its last replies. Meanwhile it
+/// keeps that service's store in memory, which the node may have replaced.
+const DEPOSED_WAIT: Duration = Duration::from_secs(10);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
 const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
@@ -64,11 +67,14 @@ pub(crate) async fn serve(
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
     let mut listener = None;
+    // When the client last took a reply, if its primary had stepped down by then.
+    let mut deposed_since = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
     let (mut unsent_turns, mut visitor) = (0, Visitor::default());
     loop {
-        input_ended |= follow(worker, &mut listener, &mut state.session);
+        let is_deposed = follow(worker, &mut listener, &mut state.session);
+        input_ended |= is_deposed;
         if input_ended {
             state.session.wait_at_most(ABANDONED_WAIT);
         }
@@ -125,6 +131,13 @@ pub(crate) async fn serve(
         if let Verdict::StayUntil(review) = verdict {
             deadline = deadline.into_iter().chain([review]).min();
         }
+        if is_deposed {
+            let until = *deposed_since.get_or_insert_with(Instant::now) + DEPOSED_WAIT;
+            if Instant::now() >= until {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            deadline = deadline.into_iter().chain([until]).min();
+        }
 
         trim_if_crowded(worker, input, session);
         unsent_turns = 0;
@@ -132,14 +145,15 @@ pub(crate) async fn serve(
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = has_room || input.backlog() < FREE_BYTES;
         let ready = session.output.ready();
-        let on_end = session.used_primary && !input_ended || matches!(pause, Pause::NextService);
+        // Even an idle connection has to let go of a service that has ended, and of its store.
+        let on_end = !is_deposed || matches!(pause, Pause::NextService);
         tokio::select! {
             biased;
             sent = send(&mut writer, ready) => {
                 let sent = sent?;
                 session.output.advance(sent);
                 tenure.note_traffic(sent);
-                unread_since = None;
+                (unread_since, deposed_since) = (None, None);
             }
             () = wake(listener.as_mut(), wanted, on_end) => {}
             read = input.read_from(&mut reader), if listening && !input_ended => {

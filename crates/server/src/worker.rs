@@ -3,7 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
@@ -23,7 +23,8 @@ pub(crate) type Arrival = (std::net::TcpStream, Client);
 
 pub(crate) struct Worker {
     server: Arc<Server>,
-    relay: RefCell<Option<Rc<Relay>>>,
+    /// Its own task keeps it until its service ends.
+    relay: RefCell<Weak<Relay>>,
     connections: Cell<usize>,
 }
 
@@ -73,13 +74,14 @@ impl Worker {
 
     /// This thread's relay for the node's current service, if it has one.
     pub(crate) fn relay(&self) -> Option<Rc<Relay>> {
-        let mut relay = self.relay.borrow_mut();
+        let mut relay = self.relay.borrow().upgrade();
         // A service that ends just as it is taken has been replaced already.
         while relay.as_ref().is_none_or(|relay| relay.progress().ended) {
             let changes = self.server.node.changes();
-            *relay = self.server.node.service().map(|service| Relay::start(service, changes));
-            relay.as_ref()?;
+            let next = Relay::start(self.server.node.service()?, changes);
+            self.relay.replace(Rc::downgrade(&next));
+            relay = Some(next);
         }
-        relay.clone()
+        relay
     }
 }
