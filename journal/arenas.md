@@ -1,6 +1,7 @@
 # The size of the allocator's arenas
 
 **Decision, in force: mimalloc's first arenas are 3.875 GiB each, which it doubles twice, to 15.5 GiB.** The default of 1 GiB stalled clients. The largest size that it documents, 16 GiB, does not work, and crashed a node.
+A node now [sets this when it starts](bug-57-allocator-runs-out-of-arenas.md), and a very large one maps its arenas then.
 
 **Problem.** Ten-minute runs had a stall of 200 ms about every 28 s while memory grew, which we had put down to the host. Recording every page fault showed client threads taking ten to fourteen in a row at the start of each gibibyte.
 The allocator keeps an arena's records in its first chunk, so no block of [the reserve](slowest-requests.md#1-first-touches-of-memory-fixed) fitted there, and clients were the first to touch the rest of it.

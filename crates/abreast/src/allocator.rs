@@ -5,10 +5,13 @@
 //! that grows by 100 MB a second touches fifty of them a second, mostly with a hot key locked, and
 //! that was its slowest 1% of requests. So a thread of its own touches memory before it is needed.
 //!
-//! Two more settings can be made only at build time, and are in `.cargo/config.toml`.
+//! The allocator maps address space in *arenas*, and has room for 160. After those it maps each page
+//! by itself, until the kernel refuses. So a node [makes sure](provide_arenas) that they will last.
+//!
+//! Two more settings have to be there before the first allocation, and are in `.cargo/config.toml`.
 
 use std::collections::HashSet;
-use std::ffi::c_long;
+use std::ffi::{c_int, c_long};
 use std::hint::black_box;
 use std::time::Duration;
 
@@ -37,9 +40,18 @@ const UNTIL_ASKED: c_long = 100 * 365 * 24 * 3600 * 1000;
 /// `mi_option_page_reclaim_on_free`: whether a thread that frees an object takes over its page.
 const PAGE_RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
+/// `mi_option_arena_reserve`: the size of the first arenas, in KiB. It doubles after every eight.
+const ARENA_RESERVE_KIB: mi_option_t = 23;
+/// The allocator fails to make an arena of 16 GiB, and silently makes one of 128 MiB instead.
+const LARGEST_ARENA: u64 = 31 << 29;
+const FIRST_ARENA: u64 = LARGEST_ARENA / 4;
+/// What it can add by itself before it tries a larger one. The very first may be of any size.
+const GROWN_ARENAS: u64 = 7 * FIRST_ARENA + 8 * 2 * FIRST_ARENA + 8 * LARGEST_ARENA;
+const MAX_ARENAS: u64 = 150;
 
 /// Suits the allocator to a process that may use `memory` bytes. Call it before any thread starts.
 pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
+    provide_arenas(memory)?;
     // Otherwise the evictor collects half-empty pages, whose room no other thread can use.
     set_option(PAGE_RECLAIM_ON_FREE, NEVER);
     if memory < PLENTY {
@@ -51,6 +63,29 @@ pub(crate) fn tune(memory: u64) -> std::io::Result<()> {
     set_option(PURGE_DELAY_MS, UNTIL_ASKED);
     let blocks = (memory / 32).min(MAX_RESERVE) as usize / BLOCK;
     std::thread::Builder::new().name("reserve".into()).spawn(move || keep_reserve(blocks)).map(drop)
+}
+
+/// Arenas are best added as they are needed: threads spread over all that there are, and would then
+/// not find the reserve. Only a node that would outgrow those gets all of its own at the start.
+fn provide_arenas(memory: u64) -> std::io::Result<()> {
+    set_option(ARENA_RESERVE_KIB, (FIRST_ARENA >> 10) as c_long);
+    // The node's bound, the clients' budget, and gaps.
+    let heap = memory.saturating_add(memory / 5 + (4 << 30));
+    let count = if heap <= GROWN_ARENAS { 0 } else { heap.div_ceil(LARGEST_ARENA) };
+    // A kernel that does not overcommit gives only address space that is not yet writable.
+    if count <= MAX_ARENAS && (0..count).all(|_| add_arena(true) || add_arena(false)) {
+        return Ok(());
+    }
+    Err(std::io::Error::other("the allocator cannot map that much memory: lower --memory"))
+}
+
+#[expect(unsafe_code, reason = "the allocator's crate does not declare this")]
+fn add_arena(is_writable: bool) -> bool {
+    // SAFETY: this is its signature in `mimalloc.h`, and it has no preconditions.
+    unsafe extern "C" {
+        safe fn mi_reserve_os_memory(size: usize, commit: bool, allow_large: bool) -> c_int;
+    }
+    mi_reserve_os_memory(LARGEST_ARENA as usize, is_writable, false) == 0
 }
 
 #[expect(unsafe_code, reason = "the allocator has no safe way to set its options")]
@@ -90,4 +125,53 @@ fn touch(mut block: Vec<u8>, touchers: usize) {
         }
     };
     std::thread::scope(|scope| (0..touchers).for_each(|_| drop(scope.spawn(work))));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn mappings() -> usize {
+        std::fs::read_to_string("/proc/self/maps").unwrap().lines().count()
+    }
+
+    /// Takes the whole bound in blocks that are never written, and so cost next to no memory.
+    fn fill(gib: u64, built_with_gib: c_long) {
+        rustix::thread::disable_transparent_huge_pages(true).unwrap();
+        set_option(ARENA_RESERVE_KIB, built_with_gib << 20);
+        let before = mappings();
+        provide_arenas(gib << 30).unwrap();
+        for _ in 0..(gib << 30) / 10 * 11 / (32 << 20) {
+            std::mem::forget(black_box(Vec::<u8>::with_capacity(BLOCK)));
+        }
+        let added = mappings() - before;
+        assert!(added < 100 + gib as usize / 10, "{gib} GiB took {added} mappings");
+    }
+
+    /// A build with arenas of 16 GiB aborted at 25 GiB, and one with the allocator's own size at 159.
+    /// Arenas are never given back, so each case runs in a process of its own.
+    #[test]
+    fn a_heap_of_any_size_lies_in_few_mappings_however_it_was_built() {
+        const CASE: &str = "ABREAST_TEST_ARENAS";
+        let cases = [(25, 16), (171, 1), (174, 1), (256, 1), (450, 1)];
+        if let Ok(case) = std::env::var(CASE) {
+            let (gib, built_with_gib) = cases[case.parse::<usize>().unwrap()];
+            return fill(gib, built_with_gib);
+        }
+        let name = std::thread::current().name().unwrap().to_owned();
+        for case in 0..cases.len() {
+            let mut child = Command::new(std::env::current_exe().unwrap());
+            let child =
+                child.args(["--exact", &name]).env(CASE, case.to_string()).output().unwrap();
+            let said = String::from_utf8_lossy(&child.stdout);
+            assert!(said.contains("1 passed"), "{:?}: {said}", cases[case]);
+        }
+    }
+
+    #[test]
+    fn more_memory_than_arenas_can_hold_is_refused() {
+        assert!(provide_arenas(2 << 40).is_err() && provide_arenas(u64::MAX).is_err());
+    }
 }
