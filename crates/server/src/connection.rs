@@ -62,13 +62,12 @@ pub(crate) async fn serve(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut tenure = Tenure::new(client.server.budget);
-    // When the client last took a reply, if replies have been piled up since.
-    let mut unread_since = None;
+    // When the client last took a reply, if replies have been piled up since; and if its primary
+    // had stepped down.
+    let (mut unread_since, mut deposed_since) = (None, None);
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
     let mut listener = None;
-    // When the client last took a reply, if its primary had stepped down by then.
-    let mut deposed_since = None;
     // No more requests will be read, or none answered.
     let (mut input_ended, mut closing) = (false, false);
     let (mut unsent_turns, mut visitor) = (0, Visitor::default());
@@ -128,16 +127,8 @@ pub(crate) async fn serve(
             let _client = free_buffers(state, tenure);
             return close(reader, writer).await;
         }
-        if let Verdict::StayUntil(review) = verdict {
-            deadline = deadline.into_iter().chain([review]).min();
-        }
-        if is_deposed {
-            let until = *deposed_since.get_or_insert_with(Instant::now) + DEPOSED_WAIT;
-            if Instant::now() >= until {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            deadline = deadline.into_iter().chain([until]).min();
-        }
+        let leave_by = is_deposed.then(|| time_to_leave(&mut deposed_since)).transpose()?;
+        let deadline = [deadline, next_review(verdict), leave_by].into_iter().flatten().min();
 
         trim_if_crowded(worker, input, session);
         unsent_turns = 0;
@@ -191,6 +182,17 @@ async fn wait_without_socket(session: &mut Session, pause: Pause) {
         Pause::Election => server.primary_watch.settled().await,
         _ => unreachable!("other pauses go on serving the socket"),
     }
+}
+
+fn next_review(verdict: Verdict) -> Option<Instant> {
+    if let Verdict::StayUntil(review) = verdict { Some(review) } else { None }
+}
+
+/// When a connection whose primary has stepped down fails, unless its client takes a reply first.
+#[cold]
+fn time_to_leave(since: &mut Option<Instant>) -> io::Result<Instant> {
+    let until = *since.get_or_insert_with(Instant::now) + DEPOSED_WAIT;
+    if Instant::now() < until { Ok(until) } else { Err(io::ErrorKind::TimedOut.into()) }
 }
 
 /// For how long the session has been paused by replies that its client does not take.
