@@ -1,7 +1,7 @@
 # Resident memory
 
 **Decision, in force: two of mimalloc's settings are changed, and a controller shrinks the cache and purges if the process still reaches its bound,**
-which is 1.1 times `--memory` and 200 MiB.
+which is 1.1 times `--memory` and 200 MiB. It now [acts sooner, and holds writers back](bug-55-writers-outrun-the-controller.md).
 
 **Problem.** Nodes of 12.5 GiB peaked at 1.13 to 1.20 times `--memory`, and overloaded nodes of 3 GiB at 1.3. We guessed at uncounted indexes, checkpoint copies and log buffers, and that was wrong.
 A throwaway build counted the live bytes in each size class, beside mimalloc's own count of its pages. Two nodes of 3 GiB took about 20 million `viral` writes, overloaded, on a busy machine. One run each.

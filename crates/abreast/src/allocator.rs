@@ -161,12 +161,12 @@ mod tests {
             return fill(gib, built_with_gib);
         }
         let name = std::thread::current().name().unwrap().to_owned();
-        for case in 0..cases.len() {
+        for (case, sizes) in cases.iter().enumerate() {
             let mut child = Command::new(std::env::current_exe().unwrap());
             let child =
                 child.args(["--exact", &name]).env(CASE, case.to_string()).output().unwrap();
             let said = String::from_utf8_lossy(&child.stdout);
-            assert!(said.contains("1 passed"), "{:?}: {said}", cases[case]);
+            assert!(said.contains("1 passed"), "{sizes:?}: {said}");
         }
     }
 

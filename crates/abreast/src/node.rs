@@ -150,7 +150,6 @@ fn serve(args: Args) -> anyhow::Result<()> {
             ..Tuning::default()
         },
     })?;
-    resident::start(node.clone(), memory.as_u64())?;
     let serving = abreast_server::Options {
         listener,
         sentinel_listener,
@@ -163,6 +162,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         tls,
     };
     let budget = abreast_server::start(node.clone(), serving)?;
+    resident::start(node.clone(), memory.as_u64(), budget)?;
     if let Some(listener) = http_listener {
         abreast_monitor::start(
             node.clone(),

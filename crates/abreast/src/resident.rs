@@ -4,9 +4,12 @@
 //! rest: buffers, stacks and fragmentation. Ordinary loads stay within the bound that way, and nothing
 //! here affects them. Large requests, a backlog of log or an unusual mix of sizes may not.
 //!
-//! So a controller reads the resident size from the kernel. While that is at the bound, it raises the
+//! So a controller reads the resident size from the kernel. While that is near the bound, it raises the
 //! *pressure*, which is the share of its cache that the store gives up, and has the allocator *purge*:
-//! give its free pages back. Below the bound, the pressure slowly fades.
+//! give its free pages back. Further below, the pressure slowly fades.
+//!
+//! Writers can outrun that. So closer still to the bound they wait, and so does replay, while the
+//! controller hurries. They wait only while the pressure can rise, and so never for ever.
 //!
 //! A purge is a last resort. It breaks up huge pages, and what it gives back has to be
 //! [touched again](crate::allocator), which on a large node at full load slows requests for seconds.
@@ -15,30 +18,47 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use abreast_budget::Budget;
 use abreast_cluster::Node;
 
 use crate::{allocator, machine};
 
-const POLL: Duration = Duration::from_millis(100);
+/// Writers can add several mebibytes in this time.
+const POLL: Duration = Duration::from_millis(10);
 /// How much the pressure rises in one poll. Eviction keeps up with that, whereas after a jump
-/// writers would be held back and nothing could be cached.
-const RISE: f64 = 0.005;
+/// nothing could be cached.
+const RISE: f64 = 0.0005;
 /// It falls more slowly, so that a load which needs a smaller cache is seldom purged.
 const FALL: f64 = RISE / 20.0;
+/// While writers wait, it rises in each poll by at least the share of `--memory` that this is.
+const HURRIED_RISE_BYTES: u64 = 4 << 20;
 /// If a purge was not enough, eviction needs about this long to free more.
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
+/// While writers wait, purges may take one part in this many of the time.
+const HURRIED_PURGE_SHARE: u32 = 4;
+/// Writers wait this far below the bound, since what they have already written is yet to be copied.
+const MARGIN: u64 = 64 << 20;
 
-/// Starts the controller for a `node` that may use `memory` bytes.
-pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
+/// Starts the controller for a `node` that may use `memory` bytes, and its clients their `budget`.
+pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io::Result<()> {
     let control = move || {
-        let (mut pressure, mut last_purge) = (0.0, Instant::now());
+        let mut controller = Controller { memory, pressure: 0.0 };
+        let (mut last_purge, mut purge_took) = (Instant::now(), Duration::ZERO);
         while let Some(resident) = machine::resident_memory() {
-            let is_at_bound = is_at_bound(resident, memory);
-            pressure = next_pressure(pressure, is_at_bound);
-            node.note_memory_pressure(pressure);
-            if is_at_bound && last_purge.elapsed() > PURGE_INTERVAL {
+            let had_pressure = controller.pressure > 0.0;
+            let level = controller.poll(resident, budget.used() as u64);
+            if had_pressure || level != Level::Below {
+                node.note_memory_pressure(controller.pressure, level == Level::Full);
+            }
+            let interval = match level {
+                Level::Below => Duration::MAX,
+                Level::Near => PURGE_INTERVAL,
+                Level::Full => purge_took * (HURRIED_PURGE_SHARE - 1),
+            };
+            if last_purge.elapsed() > interval {
+                let began = Instant::now();
                 allocator::purge();
-                last_purge = Instant::now();
+                (last_purge, purge_took) = (Instant::now(), began.elapsed());
             }
             std::thread::sleep(POLL);
         }
@@ -47,14 +67,35 @@ pub(crate) fn start(node: Arc<Node>, memory: u64) -> io::Result<()> {
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
-/// The margin is for what a node grows by between two polls.
-fn is_at_bound(resident: u64, memory: u64) -> bool {
-    const MARGIN: u64 = 32 << 20;
-    resident + MARGIN > memory + memory / 10 + (200 << 20)
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Level {
+    Below,
+    /// The cache shrinks, and nobody waits.
+    Near,
+    /// Writers wait while the cache shrinks.
+    Full,
 }
 
-fn next_pressure(pressure: f64, is_at_bound: bool) -> f64 {
-    (pressure + if is_at_bound { RISE } else { -FALL }).clamp(0.0, 1.0)
+struct Controller {
+    memory: u64,
+    pressure: f64,
+}
+
+impl Controller {
+    /// What `clients` hold comes on top of the bound. It costs cache, but makes no writer wait.
+    fn poll(&mut self, resident: u64, clients: u64) -> Level {
+        let memory = self.memory;
+        let full = memory + memory / 10 + (200 << 20) - MARGIN;
+        let (level, change) = if resident.saturating_sub(clients) > full && self.pressure < 1.0 {
+            (Level::Full, RISE.max(HURRIED_RISE_BYTES as f64 / memory as f64))
+        } else if resident > full - memory / 100 {
+            (Level::Near, RISE)
+        } else {
+            (Level::Below, -FALL)
+        };
+        self.pressure = (self.pressure + change).clamp(0.0, 1.0);
+        level
+    }
 }
 
 #[cfg(test)]
@@ -63,12 +104,12 @@ mod tests {
 
     /// The pressure on a node of 1 GiB after each spell, of so many seconds at so many mebibytes.
     fn pressures<const N: usize>(spells: [(u64, u64); N]) -> [f64; N] {
-        let mut pressure = 0.0;
+        let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
         spells.map(|(seconds, resident_mib)| {
             for _ in 0..seconds * 1000 / POLL.as_millis() as u64 {
-                pressure = next_pressure(pressure, is_at_bound(resident_mib << 20, 1 << 30));
+                controller.poll(resident_mib << 20, 0);
             }
-            pressure
+            controller.pressure
         })
     }
 
@@ -76,5 +117,32 @@ mod tests {
     #[test]
     fn the_cache_shrinks_only_at_the_bound_and_comes_back() {
         assert_eq!(pressures([(3600, 1251), (30, 1326), (420, 1251)]), [0.0, 1.0, 0.0]);
+    }
+
+    /// As when values grow: new ones need fresh pages, while those of the old size empty slowly. Writers
+    /// add 500 MiB a second, and the process gets back half of what the cache gives up.
+    #[test]
+    fn writers_cannot_outrun_it() {
+        let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
+        let (mut grown_mib, step_mib) = (0.0, 500.0 * POLL.as_secs_f64());
+        for _ in 0..10_000 {
+            let resident_mib = 1200.0 + grown_mib - controller.pressure * 270.0;
+            assert!(resident_mib < 1326.0);
+            if controller.poll((resident_mib as u64) << 20, 0) != Level::Full {
+                grown_mib = f64::min(grown_mib + step_mib, 300.0);
+            }
+        }
+        assert_eq!(grown_mib, 300.0);
+    }
+
+    #[test]
+    fn writers_wait_only_while_the_cache_can_shrink_and_never_for_clients() {
+        let waits = |clients| {
+            let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
+            let polls = (0..6000).filter(|_| controller.poll(1500 << 20, clients) == Level::Full);
+            POLL * polls.count() as u32
+        };
+        assert!(waits(0) < Duration::from_secs(3));
+        assert_eq!(waits(300 << 20), Duration::ZERO);
     }
 }

@@ -147,9 +147,11 @@ impl Node {
     }
 
     /// As [`Store::note_memory_pressure`](abreast_store::Store::note_memory_pressure), for the
-    /// store that the node has at present.
-    pub fn note_memory_pressure(&self, pressure: f64) {
-        self.shared.driver.lock().store.note_memory_pressure(pressure);
+    /// store that the node has at present. While memory `is_full`, writes and replay wait.
+    pub fn note_memory_pressure(&self, pressure: f64, is_full: bool) {
+        let driver = self.shared.driver.lock();
+        driver.store.note_memory_pressure(pressure);
+        driver.store.note_full_memory(is_full);
     }
 
     /// Fires when [`Self::service`] changes.

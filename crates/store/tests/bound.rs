@@ -193,3 +193,12 @@ fn a_store_asks_for_a_checkpoint_only_while_that_would_free_memory() {
     settle(&store);
     eventually(&store, || !store.wants_checkpoint() && !store.is_congested());
 }
+
+#[test]
+fn a_store_is_congested_while_its_process_may_take_no_more_memory() {
+    let store = cold([]);
+    for is_full in [true, false] {
+        store.note_full_memory(is_full);
+        assert_eq!(store.is_congested(), is_full);
+    }
+}
