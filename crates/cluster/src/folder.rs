@@ -78,6 +78,17 @@ impl Label {
         let label: Option<Self> = read_unless_damaged(vfs, path)?;
         Ok(label.filter(|it| it.hash_secret.fingerprint() == it.fingerprint))
     }
+
+    /// Whether the `remains` of a damaged label can only be of this one. The owner and the secret
+    /// are each there twice, in full and as a checksum, and one of the two is enough.
+    fn is_shown_by(&self, remains: &[u8]) -> bool {
+        let Owner { format, cluster, name, checksum } = self.owner;
+        let remains = String::from_utf8_lossy(remains);
+        let owner = format!(r#""format":{format},"cluster":{cluster},"name":"{name}""#);
+        let secret = serde_json::to_string(&self.hash_secret).expect("it is plain data");
+        (remains.contains(&owner) || remains.contains(&checksum.to_string()))
+            && (remains.contains(&secret) || remains.contains(&self.fingerprint.to_string()))
+    }
 }
 
 /// A data folder that no other process is using.
@@ -129,10 +140,15 @@ impl Folder {
         let path = self.dir.join(OWNER);
         match Label::read(&self.vfs, &path)? {
             None => {
-                self.give_up_everything()?;
                 let owner = Owner::new(FORMAT, cluster, name);
-                let fingerprint = hash_secret.fingerprint();
-                write_json(&self.vfs, &path, &Label { owner, hash_secret, fingerprint })?;
+                let label = Label { owner, hash_secret, fingerprint: hash_secret.fingerprint() };
+                let remains = if self.has(OWNER)? { self.vfs.read(&path)? } else { Vec::new() };
+                if label.is_shown_by(&remains) {
+                    self.vfs.write_atomically(&self.new_kept_path(OWNER)?, &remains)?;
+                } else {
+                    self.give_up_everything()?;
+                }
+                write_json(&self.vfs, &path, &label)?;
             }
             Some(Label { owner, .. }) if owner.cluster != cluster => {
                 return Err(Error::WrongCluster(self.dir.clone()));
@@ -308,14 +324,18 @@ impl Folder {
     }
 
     fn keep_as(&self, old: &Path, entry: &str) -> io::Result<()> {
+        self.vfs.rename(old, &self.new_kept_path(entry)?)?;
+        self.vfs.sync_dir(&self.dir.join(KEPT))
+    }
+
+    fn new_kept_path(&self, entry: &str) -> io::Result<PathBuf> {
         let kept = self.dir.join(KEPT);
         self.vfs.ensure_dir(&kept)?;
         // The time alone may repeat, and the rename would fail.
         let path =
             kept.join(format!("{entry}-{}-{:08x}", clock::wall_ms(), self.vfs.nonce() as u32));
         tracing::warn!(path = %path.display(), "keeping old data for inspection");
-        self.vfs.rename(old, &path)?;
-        self.vfs.sync_dir(&kept)
+        Ok(path)
     }
 }
 
@@ -340,7 +360,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             LOG | DAMAGED_LOG => abreast_log::is_log_file,
             STORE | NEW_STORE => is_store_file,
             SCRATCH => |name| name.starts_with(".tmp"),
-            KEPT => |name| name.starts_with(STORE) || name.starts_with(DAMAGED_LOG),
+            KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
             OWNER | reserve::FILE if has_lock => continue,
             "node.new" | "lost+found" => continue,

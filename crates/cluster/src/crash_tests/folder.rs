@@ -279,3 +279,44 @@ fn the_first_records_of_leaders_that_failed_leave_a_log_proven() {
         assert_eq!((node.checkpoint, node.writer.end(), node.proven), (mark(3), end, proven));
     }
 }
+
+#[test]
+fn a_copy_takes_the_place_of_unproven_data_whole() {
+    let (mut member, disk) = stopped_node();
+    member.config.epoch_ids.clear();
+    member.config.floor = mark(9).into();
+    crash_during_recovery(&disk, &(), |vfs, ()| {
+        let Started { folder, checkpoint, mut writer, proven } = member.start(vfs)?;
+        let whole = if proven { [mark(9), mark(9)] } else { [mark(3), mark(6)] };
+        assert_eq!([checkpoint, writer.end()], whole);
+        if !proven {
+            let copy = folder.scratch()?;
+            save_checkpoint(vfs, copy.path(), 9)?;
+            folder.keep_replaced(&folder.swap_store(copy.path())?)?;
+            writer.reset(mark(9))?;
+            assert!(folder.has_kept_store()?);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn no_changed_byte_in_the_label_costs_the_data() {
+    let (member, disk) = stopped_node();
+    let path = Path::new(DIR).join("node.json");
+    let label = disk.vfs().read(&path).unwrap();
+    for (index, bit) in (0..label.len()).flat_map(|index| [(index, 1), (index, 0x80)]) {
+        let (vfs, mut damaged) = (disk.restart(Restart::Kill).vfs(), label.clone());
+        damaged[index] ^= bit;
+        vfs.write_atomically(&path, &damaged).unwrap();
+        let node = member.start(&vfs).unwrap();
+        assert_eq!((node.checkpoint, node.writer.end()), (mark(3), mark(6)), "byte {index}");
+    }
+    spoil(&disk, "node.json", 30);
+    assert_always_finds(&disk, &member, (3, [0, 6]), true);
+
+    // Another member's folder is still not taken for this one's.
+    let other = Member { name: member.config.members[1].name, ..member };
+    let node = other.start(&disk.restart(Restart::Kill).vfs()).unwrap();
+    assert_eq!(node.writer.end(), Mark::default());
+}

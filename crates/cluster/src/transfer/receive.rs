@@ -37,7 +37,12 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         shared.folder.set_lineage(scratch.path(), &lineage)?;
         io::Result::Ok((scratch, mark))
     };
-    match download.await {
+    // A sender that hangs breaks no connection, and its half of a copy may have the next one's room.
+    let outcome = tokio::select! {
+        outcome = download => outcome,
+        () = until_given_up(shared, stream) => Err(io::Error::other("its stream was given up")),
+    };
+    match outcome {
         Ok((scratch, mark)) => match install(shared, stream, scratch.path(), mark, &source) {
             Ok(true) => link.sender.send(&Receipt::Done).await?,
             Ok(false) => {}
@@ -50,6 +55,12 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         }
     }
     Ok(())
+}
+
+async fn until_given_up(shared: &Shared, stream: StreamId) {
+    while shared.driver.lock().machine.is_following(stream) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Fails if the verdict on this node's store rules out a copy of `source`. Returns that verdict.

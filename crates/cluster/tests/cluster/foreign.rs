@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use abreast_cluster::Tuning;
+use abreast_cluster::{Tuning, Url};
+use abreast_coordinator::Coordinator;
+use abreast_log::Position;
 
-use crate::harness::{Cluster, eventually, get, put, small};
+use crate::harness::{Cluster, eventually, get, name, put, small};
 
 /// No idle records, so that a test knows which of two logs is the longer.
 fn start() -> Cluster {
@@ -77,4 +79,60 @@ fn the_whole_folder_of_a_fork_is_set_aside() {
     replace(&cluster.dir(1), of_fork.path());
     restart_and_check(&mut cluster);
     assert!(cluster.dir(1).join("kept").exists());
+}
+
+/// Node 3 is away while the others move on, and the coordinator forgets the epochs that it knows.
+fn forget_node_3(cluster: &mut Cluster) {
+    finish_with_balance(cluster, b"right", 1);
+    (0..4).for_each(|index| cluster.launch(index));
+    cluster.check();
+    cluster.kill(3);
+    let epoch = |cluster: &Cluster| cluster.stored()["config"]["floor"]["epoch"].as_u64().unwrap();
+    let known = cluster.stored()["config"]["epoch"].as_u64().unwrap();
+    eventually(|| {
+        drop(cluster.runtime.block_on(cluster.node(cluster.primary().0).switchover(None)));
+        (epoch(cluster) > known).then_some(())
+    });
+    cluster.check();
+    (0..3).for_each(|index| cluster.kill(index));
+    let coordinator = Coordinator::new(Url::File(cluster.coordinator_dir()));
+    eventually(|| {
+        let found = cluster.runtime.block_on(coordinator.read()).ok()??;
+        let mut value: serde_json::Value = serde_json::from_slice(&found.value).unwrap();
+        let ids = value["config"]["epoch_ids"].as_object_mut().unwrap();
+        ids.retain(|epoch, _| epoch.parse::<u64>().unwrap() > known);
+        drop(cluster.runtime.block_on(coordinator.swap(found.version, value.to_string().into())));
+        (cluster.stored() == value).then_some(())
+    });
+    cluster.launch(3);
+    let is_told = |trouble: &String| trouble.contains("too old to be told");
+    eventually(|| cluster.node(3).status().troubles.iter().any(is_told).then_some(()));
+    assert!(!cluster.dir(3).join("kept").exists());
+    assert!(cluster.runtime.block_on(cluster.node(3).trust(name(3))).is_err());
+}
+
+#[test]
+fn data_that_is_too_old_to_be_checked_is_kept_when_a_copy_replaces_it() {
+    let mut cluster = start();
+    forget_node_3(&mut cluster);
+    (0..3).for_each(|index| cluster.launch(index));
+    cluster.check();
+    assert!(cluster.dir(3).join("kept").exists());
+}
+
+#[test]
+fn an_operator_can_go_on_with_such_data_if_it_is_the_last() {
+    let mut cluster = start();
+    forget_node_3(&mut cluster);
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.dir(index)).unwrap();
+        cluster.launch(index);
+    }
+    eventually(|| {
+        drop(cluster.runtime.block_on(cluster.node(0).accept_loss(Position::ZERO)));
+        cluster.node(0).status().primary
+    });
+    cluster.check();
+    (0..4).for_each(|index| cluster.kill(index));
+    restart_and_check(&mut cluster);
 }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
@@ -234,6 +235,32 @@ fn damage_that_a_later_round_brings_is_not_installed() {
     for file in fs::read_dir(cluster.dir(backup).join("store")).into_iter().flatten().flatten() {
         assert_eq!(find(&fs::read(file.path()).unwrap_or_default(), rot), None);
     }
+}
+
+#[test]
+fn half_a_copy_is_deleted_once_its_sender_is_replaced() {
+    let mut tuning = unsuspecting();
+    // A node asks for its next copy after two of these.
+    tuning.timing.poll = Duration::from_secs(2);
+    let mut cluster = Cluster::start_with(tuning, Some(32 << 20));
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    let (run, _) = write_large_run(&cluster);
+    let gate = Arc::clone(&cluster.link_gate);
+    let stall = gate.write();
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    let copy = eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+        scratches.next().map(|scratch| scratch.path()).filter(|copy| copy.join(&run).exists())
+    });
+    eventually(|| {
+        let status = cluster.node(primary).status();
+        (!status.member(&name(backup))?.in_sync_set).then_some(())
+    });
+    // The link is held up, so the receiver does not see it close.
+    cluster.kill(primary);
+    eventually(|| (!copy.exists()).then_some(()));
+    drop(stall);
+    cluster.check();
 }
 
 #[test]

@@ -96,6 +96,11 @@ impl Node {
         self.is_being_rebuilt() && position < self.log.history.start().position
     }
 
+    /// Whether this node still wants what comes on `stream`. Once it does not, it never will.
+    pub fn is_following(&self, stream: StreamId) -> bool {
+        self.follow.as_ref().is_some_and(|follow| follow.stream == stream)
+    }
+
     pub(super) fn is_being_rebuilt(&self) -> bool {
         self.follow.as_ref().is_some_and(|follow| follow.want == Want::Rebuild)
     }

@@ -68,15 +68,17 @@ impl Node {
             self.peers.iter().filter_map(|peer| Some((peer.name, *self.live_report(peer)?)));
         let mut reports: Vec<_> = peers.chain([(self.name, self.report())]).collect();
         let whole = reports.iter().filter(|(_, report)| report.footing == Footing::Whole);
-        let reach = whole.map(|(_, report)| report.durable).max().unwrap_or_default();
+        let ends: Vec<LogId> = whole.map(|(_, report)| report.durable).collect();
         for (_, report) in &mut reports {
             let is_of_use = match report.footing {
                 Footing::Whole => true,
                 Footing::LogOnly(_) if self.is_weakened(Weakening::CountStrandedLog) => true,
                 Footing::LogOnly(_) if self.is_weakened(Weakening::DropLogWithStore) => false,
-                Footing::LogOnly(start) => start <= reach,
+                Footing::LogOnly(start) => {
+                    ends.iter().any(|end| *end >= start && end.position >= start.position)
+                }
                 // It ends before the floor, so only a forced election can choose it.
-                Footing::Unproven => reach == LogId::default(),
+                Footing::Unproven => ends.iter().all(|end| *end == LogId::default()),
             };
             if !is_of_use {
                 (report.durable, report.committed) = Default::default();
