@@ -23,9 +23,9 @@ The scripts' nodes now peak at 188, 190 and 142 MiB.
 
 ## Test
 
-`crates/store/tests/bound.rs`. Each part of the fix was taken out in turn, and a test failed.
+`crates/store/tests/bound.rs`. Each part of the fix was taken out in turn, and a test failed. A randomized comparison of the store with an exact model, with tiny pages and widened races, found no mismatch.
 
 ## Cost
 
 While the table is past its bound, a request that needs the disk takes a thread, and an `EXEC` whose watched key could not be cached may fail though the key has not changed.
-The evictor reads the rows of written pages, which it used to skip. Speed was not measured. No format or protocol changed.
+The evictor reads the rows of written pages, which it used to skip. With and without that, in two pairs of overloaded `viral` runs on a busy machine, the rates were within 1%. Nothing else was measured. No format or protocol changed.
