@@ -1,5 +1,6 @@
 //! Connections to a cluster's client ports.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use abreast_security::Credentials;
@@ -9,6 +10,9 @@ use redis::{Client, Connection, ErrorKind, RedisError, TlsCertificates};
 use serde::de::DeserializeOwned;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// How long a node that is at a long task may show no sign of life.
+const MAX_SILENCE: Duration = Duration::from_secs(30);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What it takes to use a cluster's client ports.
 #[derive(Debug)]
@@ -56,8 +60,43 @@ impl Access {
         Ok(serde_json::from_str(&json)?)
     }
 
+    /// Sends `ABREAST word`, which may take hours, and waits for as long as the node answers pings.
+    /// The node itself gives up on work that stands still.
+    pub(crate) fn ask_at_length(
+        &self,
+        address: &str,
+        word: &'static str,
+    ) -> anyhow::Result<(String, Connection)> {
+        let connect = || self.connect(address, Some(MAX_SILENCE));
+        ask_while_alive(connect()?, connect()?, word)
+    }
+
     pub(crate) fn report(&self, address: &str) -> anyhow::Result<Report> {
         self.ask(address, &["STATUS"], Some(ANSWER_WITHIN))
+    }
+}
+
+/// One connection carries all the pings, since a machine that has restarted would answer a new one.
+fn ask_while_alive(
+    mut asker: Connection,
+    mut pinger: Connection,
+    word: &'static str,
+) -> anyhow::Result<(String, Connection)> {
+    asker.set_read_timeout(None)?;
+    let (answered, answer) = mpsc::channel();
+    std::thread::spawn(move || {
+        let reply = redis::cmd("ABREAST").arg(word).query(&mut asker);
+        drop(answered.send(reply.map(|json| (json, asker))));
+    });
+    let mut is_alive = true;
+    loop {
+        match answer.recv_timeout(PING_INTERVAL) {
+            Ok(reply) => return reply.map_err(explain),
+            Err(RecvTimeoutError::Timeout) if is_alive => {}
+            Err(_) => return Err(anyhow!("the node has stopped answering")),
+        }
+        // Even a refusal is a sign of life.
+        is_alive = !redis::cmd("PING").exec(&mut pinger).is_err_and(|error| error.is_io_error());
     }
 }
 
@@ -71,5 +110,50 @@ pub(crate) fn explain(error: RedisError) -> anyhow::Error {
             anyhow!("its answer is not in Redis's protocol: does it want --tls?")
         }
         _ => anyhow!("{error}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// A node that gives its answer after `pings` pings, unless it freezes after the first.
+    fn ask(pings: usize, freezes: bool) -> anyhow::Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let address = listener.local_addr()?.to_string();
+        let node = std::thread::spawn(move || {
+            let accept = || {
+                let mut socket = listener.accept().unwrap().0;
+                // The client library begins with two commands of its own.
+                socket.write_all(b"+OK\r\n+OK\r\n").unwrap();
+                socket
+            };
+            let (mut asker, pinger) = (accept(), accept());
+            let lines = BufReader::new(&pinger).lines().map_while(Result::ok);
+            for (count, _) in (1..).zip(lines.filter(|line| line == "PING")) {
+                if count == 1 || !freezes {
+                    drop((&pinger).write_all(b"+PONG\r\n"));
+                }
+                if count == pings {
+                    asker.write_all(b"+done\r\n").unwrap();
+                }
+            }
+        });
+        let access = Access { credentials: None, encrypted: false, authority: None };
+        let limit = if freezes { Duration::from_millis(100) } else { MAX_SILENCE };
+        let (asker, pinger) =
+            (access.connect(&address, None)?, access.connect(&address, Some(limit))?);
+        let answer = ask_while_alive(asker, pinger, "VERIFY");
+        node.join().unwrap();
+        Ok(answer?.0)
+    }
+
+    #[test]
+    fn a_long_request_is_waited_for_only_while_the_node_answers_pings() {
+        assert_eq!(ask(3, false).unwrap(), "done");
+        assert_eq!(ask(3, true).unwrap_err().to_string(), "the node has stopped answering");
     }
 }

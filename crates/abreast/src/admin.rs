@@ -122,7 +122,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("{}", serde_json::to_string(&node.current_report()?)?)
         }
         Command::Status { node, json: false } => print_report(&node.current_report()?),
-        Command::Verify(node) => return Ok(print_verification(&node.ask(&["VERIFY"], None)?)),
+        Command::Verify(node) => {
+            let (json, _) = node.access()?.ask_at_length(&node.address, "VERIFY")?;
+            return Ok(print_verification(&serde_json::from_str(&json)?));
+        }
         Command::Switchover { node, to } => {
             let words: Vec<&str> = ["SWITCHOVER"].into_iter().chain(to.as_deref()).collect();
             node.order(&words, "Handed over.")?;

@@ -9,9 +9,8 @@ use abreast_cluster::{Manifest, Storage};
 use anstream::println;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use redis::Connection;
 
-use crate::access::explain;
+use crate::access::{Access, explain};
 use crate::security::Coordinator;
 use crate::target::Target;
 
@@ -54,12 +53,12 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Backup { node, folder, rate } => {
             ensure!(rate.as_u64() > 0, "--rate must be more than 0");
-            let connection = node.access()?.connect(&node.address, None)?;
+            let access = node.access()?;
             fs::DirBuilder::new()
                 .mode(0o700)
                 .create(&folder)
                 .with_context(|| format!("cannot create {}", folder.display()))?;
-            let manifest = back_up(connection, &folder, rate).inspect_err(|_| {
+            let manifest = back_up(&access, &node.address, &folder, rate).inspect_err(|_| {
                 // If it cannot be deleted, its lack of a manifest still shows that it is unfinished.
                 let _ = fs::remove_dir_all(&folder);
             })?;
@@ -84,9 +83,14 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn back_up(mut node: Connection, folder: &Path, rate: ByteSize) -> anyhow::Result<Manifest> {
+fn back_up(
+    access: &Access,
+    address: &str,
+    folder: &Path,
+    rate: ByteSize,
+) -> anyhow::Result<Manifest> {
     // Like `verify`, this takes as long as a read of all the data.
-    let json: String = redis::cmd("ABREAST").arg("BACKUP").query(&mut node).map_err(explain)?;
+    let (json, mut node) = access.ask_at_length(address, "BACKUP")?;
     let manifest = Manifest::decode(json.as_bytes(), "that node's data")?;
     node.set_read_timeout(Some(CHUNK_WITHIN))?;
     let mut due = Instant::now();

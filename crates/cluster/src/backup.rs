@@ -213,7 +213,10 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
     for _ in 0..ATTEMPTS {
         let point = requests::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
-        let exported = tokio::task::spawn_blocking(move || export(&exporter, point.position)).await;
+        let exporting = tokio::task::spawn_blocking(move || export(&exporter, point.position));
+        // The export itself waits for a checkpoint that is being committed, and that may hang.
+        let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
+        let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
         let Export { mark, files } = exported.map_err(io::Error::other)??;
         if point == mark.into() {
             let verification = requests::gather_digests(shared, point).await;

@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use abreast_log::Slice;
 use abreast_replication::Name;
 use abreast_store::{Event, Store};
 use abreast_view::HashSecret;
@@ -60,9 +59,7 @@ impl Outlets {
             Event::Checkpointed { mark, digest } => {
                 self.digests.lock().checkpointed(mark.into(), digest)
             }
-            Event::Verified { mark, digest } => {
-                self.digests.lock().scanned(mark.into(), Slice::ALL, digest)
-            }
+            Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
             Event::Scrubbed { mark, slice, digest } => {
                 self.digests.lock().scanned(mark.into(), slice, digest)
             }

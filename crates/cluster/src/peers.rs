@@ -3,11 +3,12 @@
 //! Each node calls every other, and sends its messages on the connection that it made. So there are
 //! two between each pair, and no question of which to keep.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_log::Position;
 use abreast_replay::Holdup;
 use abreast_replication::{Config, Envelope, Input, Name};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub(crate) struct Remarks {
     pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
     pub(crate) snag: Option<Snag>,
+    /// See [`abreast_store::Store::digests_underway`].
+    pub(crate) digests_underway: BTreeMap<Position, u64>,
 }
 
 /// A member, and where to call it.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use abreast_log::{DiskError, Point, Position};
+use abreast_log::{DiskError, Position};
 use abreast_replay::{Holdup, Options, Replay};
 use abreast_store::Store;
 use parking_lot::{Condvar, Mutex};
@@ -107,9 +107,6 @@ impl Replayer {
             assert!(committed, "the log holds what is committed");
             for batch in batches.into_iter().take_while(|b| b.end().position <= orders.through) {
                 submitted = batch.end().position;
-                if batch.header().point == Point::Verify {
-                    self.outlets.digests.lock().expect_whole(submitted);
-                }
                 replay.submit(batch);
             }
         }

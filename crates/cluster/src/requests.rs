@@ -18,7 +18,7 @@ use crate::shared::Shared;
 use crate::{DigestCheck, RequestError, Service, chores, clock, slow_disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Replay may rightly wait this long, for a huge record or for checkpoints to catch up.
+/// Replay or a digest may rightly wait this long, for a huge record or for checkpoints to catch up.
 const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 /// A member that is busy with a large digest may miss a few heartbeats, and still deliver.
 const MAX_SILENCE: Duration = Duration::from_secs(3);
@@ -159,7 +159,6 @@ async fn mark_point(shared: &Arc<Shared>) -> Reply {
         let service = driver.leadership.as_mut().and_then(|l| l.ask_to_verify());
         let service = service.ok_or(CommandError::NotPrimary)?;
         driver.seal_and_log(shared);
-        shared.outlets.digests.lock().expect_whole(driver.end.position);
         Ok((service, driver.end.into()))
     })?;
     await_commit(shared, &service, point).await
@@ -263,7 +262,7 @@ pub(crate) async fn mark_verify_point(shared: &Arc<Shared>) -> Result<LogId, Req
     Ok(ask_primary(shared, Request::Verify).await?.ok_or(CommandError::Unfinished)?)
 }
 
-/// Waits for each member's digest for as long as it is at work on it, or moving towards it.
+/// Waits for each member's digest for as long as that advances, or its replay towards it does.
 pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verification {
     let mut waits: Vec<_> = members(shared).iter().map(|m| (Wait::new(m.name), None)).collect();
     while shared.is_running() && waits.iter().any(|(_, outcome)| outcome.is_none()) {
@@ -273,8 +272,10 @@ pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verificatio
             let member = members.iter().find(|m| m.name == wait.name && m.reachable);
             let bulletin =
                 shared.outlets.digests.lock().of(wait.name, shared.name).map(Bulletin::latest);
-            let report = member.and_then(|member| member.report);
-            *outcome = wait.look(point, report, &bulletin.unwrap_or_default());
+            let report = (member.and_then(|member| member.report))
+                .map(|Report { readable, rebuilding, .. }| Replayed { readable, rebuilding });
+            let steps = steps_towards(shared, wait.name, point.position);
+            *outcome = wait.look(point, report, &bulletin.unwrap_or_default(), steps);
         }
     }
     let members = waits.into_iter().map(|(wait, outcome)| {
@@ -284,8 +285,25 @@ pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verificatio
     Verification { position: point.position, members: members.collect() }
 }
 
+/// A count that grows as the member's digest at `position` advances, if it is at work on that.
+fn steps_towards(shared: &Shared, name: Name, position: Position) -> Option<u64> {
+    let driver = shared.driver.lock();
+    let underway = match name == shared.name {
+        true => driver.store.digests_underway(),
+        false => driver.peers.remarks(name).digests_underway,
+    };
+    underway.get(&position).copied()
+}
+
 fn members(shared: &Shared) -> Vec<MemberStatus> {
     shared.driver.lock().machine.status().members
+}
+
+/// What a member's report says of its way to a point.
+#[derive(Clone, Copy)]
+struct Replayed {
+    readable: Position,
+    rebuilding: bool,
 }
 
 /// The wait for one member's digest. It counts looks instead of reading the clock, so that a stall
@@ -293,21 +311,30 @@ fn members(shared: &Shared) -> Vec<MemberStatus> {
 struct Wait {
     name: Name,
     reached: Position,
+    steps: Option<u64>,
     idle: Duration,
     silent: Duration,
 }
 
 impl Wait {
     fn new(name: Name) -> Self {
-        Self { name, reached: Position::ZERO, idle: Duration::ZERO, silent: Duration::ZERO }
+        Self {
+            name,
+            reached: Position::ZERO,
+            steps: None,
+            idle: Duration::ZERO,
+            silent: Duration::ZERO,
+        }
     }
 
-    /// Call it every [`POLL_INTERVAL`], with the member's report if it can be reached.
+    /// Call it every [`POLL_INTERVAL`], with the member's report if it can be reached, and its
+    /// [`steps_towards`] the digest.
     fn look(
         &mut self,
         point: LogId,
-        report: Option<Report>,
+        report: Option<Replayed>,
         bulletin: &Bulletin,
+        steps: Option<u64>,
     ) -> Option<Result<Digest, &'static str>> {
         let position = point.position;
         if let Some(digest) = bulletin.whole_at(point) {
@@ -318,16 +345,39 @@ impl Wait {
             return (self.silent > MAX_SILENCE).then_some(Err("it cannot be reached"));
         };
         let reached = report.readable.min(position);
-        let moves = reached > self.reached || reached == position && bulletin.verifying == position;
+        let moves = reached > self.reached || steps != self.steps;
         self.idle = if moves { Duration::ZERO } else { self.idle + POLL_INTERVAL };
-        (self.reached, self.silent) = (reached, Duration::ZERO);
+        (self.reached, self.steps, self.silent) = (reached, steps, Duration::ZERO);
         if report.rebuilding {
             Some(Err("it is being rebuilt"))
+        } else if steps.is_some() {
+            (self.idle > MAX_STANDSTILL).then_some(Err("its digest stands still: check its disk"))
         } else if reached == position && self.idle > MAX_UNANNOUNCED {
             Some(Err("it passed that position without a digest, by a restart or a rebuild"))
         } else {
             (self.idle > MAX_STANDSTILL)
                 .then_some(Err("its replay stands still before that position"))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_log::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn a_digest_is_waited_for_however_long_it_advances_and_no_longer() {
+        let point = LogId { epoch: Epoch(1), position: Position(7) };
+        let (mut wait, bulletin) = (Wait::new("a".parse().unwrap()), Bulletin::default());
+        let report = Some(Replayed { readable: Position(9), rebuilding: false });
+        let mut look = |steps| wait.look(point, report, &bulletin, Some(steps));
+        let patience = MAX_STANDSTILL.div_duration_f64(POLL_INTERVAL).round() as usize;
+        for steps in 0..100 {
+            assert!((0..patience).all(|_| look(steps).is_none()));
+        }
+        let outcome = (0..3).find_map(|_| look(99));
+        assert_eq!(outcome, Some(Err("its digest stands still: check its disk")));
     }
 }

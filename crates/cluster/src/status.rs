@@ -122,6 +122,7 @@ impl Remarks {
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
             congested: store.is_congested(),
             store_pressure: store.pressure(),
+            digests_underway: store.digests_underway(),
         }
     }
 }

@@ -33,8 +33,8 @@ pub(crate) struct Bulletin {
     pub(super) changes: List,
     /// Of the state: the scrub's slices, and all of it for `abreast verify`.
     pub(super) states: List,
-    /// The last position at which it has begun to digest the whole state.
-    pub(crate) verifying: Position,
+    /// Those of `states` that an operator asked for. Any number of slices may overtake one.
+    pub(super) wholes: List,
     /// Whether its `states` count in a vote. They do not once anything but a vote has faulted it.
     pub(super) is_witness: bool,
     pub(crate) lineage: Lineage,
@@ -48,15 +48,20 @@ impl Bulletin {
     }
 
     pub(crate) fn whole_at(&self, point: LogId) -> Option<Digest> {
-        let entry = self.states.at(point.position)?;
-        (entry.at == point && entry.slice == Slice::ALL).then_some(entry.digest)
+        self.wholes.find(point)
     }
 
     /// As much as is announced.
     pub(crate) fn latest(&self) -> Self {
         let latest = |list: &List| List(list.latest().collect());
         let (changes, states) = (latest(&self.changes), latest(&self.states));
-        Self { changes, states, lineage: self.lineage.clone(), ..*self }
+        Self {
+            changes,
+            states,
+            wholes: latest(&self.wholes),
+            lineage: self.lineage.clone(),
+            ..*self
+        }
     }
 
     /// Takes in the same member's next bulletin.
@@ -69,6 +74,7 @@ impl Bulletin {
                 news.0.into_iter().for_each(|entry| list.remember(entry));
             }
         }
+        self.wholes.0.iter().for_each(|entry| self.states.remember(*entry));
     }
 
     /// Each of the last digests that both have, of either kind, and whether they agree on it.
@@ -129,6 +135,7 @@ mod tests {
     use abreast_log::Epoch;
 
     use super::*;
+    use crate::digests::Digests;
 
     fn id(epoch: u64, position: u64) -> LogId {
         LogId { epoch: Epoch(epoch), position: Position(position) }
@@ -136,9 +143,19 @@ mod tests {
 
     #[test]
     fn another_epochs_record_does_not_stand_in_for_a_point() {
-        let mut bulletin = Bulletin::default();
-        bulletin.states.remember(Entry { at: id(2, 7), slice: Slice::ALL, digest: Digest(1) });
-        assert_eq!(bulletin.whole_at(id(2, 7)), Some(Digest(1)));
-        assert_eq!(bulletin.whole_at(id(1, 7)), None);
+        let mut digests = Digests::default();
+        digests.verified(id(2, 7), Digest(1));
+        assert_eq!(digests.own.whole_at(id(2, 7)), Some(Digest(1)));
+        assert_eq!(digests.own.whole_at(id(1, 7)), None);
+    }
+
+    #[test]
+    fn a_whole_digest_is_announced_however_many_slices_have_overtaken_it() {
+        let (mut digests, mut heard) = (Digests::default(), Bulletin::default());
+        (8..1000).for_each(|position| digests.scanned(id(1, position), Slice::ALL, Digest(2)));
+        digests.verified(id(1, 7), Digest(1));
+        heard.update(digests.own.latest());
+        assert_eq!(heard.latest().whole_at(id(1, 7)), Some(Digest(1)));
+        assert_eq!(heard.states.find(id(1, 7)), Some(Digest(1)), "it counts as a vote");
     }
 }

@@ -84,8 +84,9 @@ impl Digests {
         self.own.changes.remember(Entry { at, slice: Slice::ALL, digest });
     }
 
-    pub(crate) fn expect_whole(&mut self, position: Position) {
-        self.own.verifying = position;
+    pub(crate) fn verified(&mut self, at: LogId, digest: Digest) {
+        self.scanned(at, Slice::ALL, digest);
+        self.own.wholes.remember(Entry { at, slice: Slice::ALL, digest });
     }
 
     pub(crate) fn scanned(&mut self, at: LogId, slice: Slice, digest: Digest) {

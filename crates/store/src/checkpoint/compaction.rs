@@ -28,7 +28,10 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
             backlog(store, engine, &mut debt),
             bytes,
         ) {
-            Ok(()) => ControlFlow::Continue(()),
+            Ok(()) => {
+                store.underway.note_writing();
+                ControlFlow::Continue(())
+            }
             Err(_) => ControlFlow::Break(()),
         };
         let outcome =
