@@ -188,7 +188,9 @@ fn damage_in_the_log_behind_the_checkpoint_does_not_stop_the_primary() {
 /// For all that it knows, another primary has acknowledged writes that its log lacks.
 #[test]
 fn a_point_that_does_not_commit_is_neither_verified_nor_backed_up() {
-    let timing = Timing { patience: Duration::from_secs(2), ..unsuspecting().timing };
+    // It must still take itself for the primary when it is asked.
+    let [lease, patience] = [30, 2].map(Duration::from_secs);
+    let timing = Timing { lease, patience, ..unsuspecting().timing };
     let mut cluster = Cluster::start_with(Tuning { timing, ..small() }, None);
     let primary = cluster.primary().0;
     (0..4).filter(|index| *index != primary).for_each(|index| cluster.kill(index));
