@@ -24,6 +24,9 @@ to accept. So such a log counts as lost for as long as that is so. A forced elec
 - `crash_tests::folder::a_damaged_store_leaves_what_is_sound_of_the_log`.
 - The simulator has the fault `Loss::Store`, in its random runs too, and three stories in `sim/tests/last_copies.rs`, which catch the weakenings `DropLogWithStore` and `CountStrandedLog`.
 
+Both crash tests fail without the fix. On real processes, 70 rounds of a lagging node, a lost disk and a damaged store or label, with kills at random
+while the nodes took their copies, all ended with a primary, unattended, and with every acknowledged write.
+
 ## Cost
 
 The peers' reports have a new field (protocol 7). Such a node trims no log until it has a copy. Speed was not measured.

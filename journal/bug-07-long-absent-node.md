@@ -20,6 +20,8 @@ The coordinator kept the ids of the last 64 epochs and the floor's. A start took
 
 - `config::tests::no_number_of_failed_elections_pushes_out_an_epoch_that_took_office`.
 - `crash_tests::folder`: `data_that_is_too_old_to_be_checked_stays_in_place_unproven` and `the_first_records_of_leaders_that_failed_leave_a_log_proven`.
+  These three fail without the fix. `a_copy_takes_the_place_of_unproven_data_whole` crashes the installing of a copy at every step.
+- `cluster/tests/cluster/foreign.rs` has whole nodes replace such data, and go on with it.
 - The simulator has the faults `Loss::Forgotten`, in its random runs too, and `Loss::Fork`. Two stories in `sim/tests/last_copies.rs` use them, and catch the weakening `BelieveUnproven`.
 
 ## Cost
@@ -29,3 +31,4 @@ The coordinator's value grows by about 27 bytes for each change of primary, up t
 ## What remains
 
 A node that has missed over 1,024 changes of primary needs a whole copy, and only `accept-loss` can use its data. The same goes for the epochs that a240445 had already forgotten, or that were among its last 64.
+If such data is in fact from a fork of this cluster, and is all that is left, `accept-loss` goes on with it. `status` says beforehand that it could not be checked.
