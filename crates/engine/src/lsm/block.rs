@@ -22,6 +22,7 @@ use std::ops::Range;
 
 use abreast_log::varint;
 
+use super::bulk::{LONG_FIELD_BYTES, Turn, turn_to_read};
 use super::codec::{Compressed, Frame, Method};
 use super::symbols::SymbolTable;
 use crate::{Error, Result};
@@ -55,6 +56,7 @@ impl BlockBuilder {
 
     pub(super) fn clear(&mut self) {
         self.entries.clear();
+        self.entries.shrink_to(2 * LONG_FIELD_BYTES);
         self.long_values.clear();
     }
 
@@ -88,6 +90,8 @@ pub(super) struct Block {
     /// Its entries, decoded, and then its long values, as they are stored.
     pub(super) bytes: Vec<u8>,
     entries_end: usize,
+    /// Held from before a bulky block is read until it is dropped or cut.
+    pub(super) turn: Option<Turn>,
 }
 
 /// How far a reader has come through a block's entries, and through its long values.
@@ -115,6 +119,9 @@ impl Block {
     /// Becomes the block in `frame`, whose entries were compressed with `table`.
     pub(super) fn load(&mut self, frame: Frame<'_>, table: Option<&SymbolTable>) -> Result<()> {
         self.clear();
+        if self.turn.is_none() {
+            self.turn = frame.contents.decoded_size().and_then(turn_to_read);
+        }
         frame.contents.decode_into(table, &mut self.bytes)?;
         self.entries_end = self.bytes.len();
         self.bytes.extend_from_slice(frame.trailer);
@@ -124,6 +131,51 @@ impl Block {
     pub(super) fn clear(&mut self) {
         self.bytes.clear();
         self.entries_end = 0;
+    }
+
+    /// Where its field lies, if it is the block of a [long](super::bulk) one.
+    #[inline]
+    pub(super) fn long_field(&self) -> Result<Option<Range<usize>>> {
+        if self.entries_end < LONG_FIELD_BYTES {
+            return Ok(None);
+        }
+        let at = &mut Offsets::default();
+        Ok(match (self.take(at)?, self.take(at)?) {
+            (_, Some(Entry::Object { suffix, .. })) if suffix.len() >= LONG_FIELD_BYTES => {
+                Some(suffix)
+            }
+            _ => None,
+        })
+    }
+
+    /// Keeps only the start of a long field. Returns the size that it had, or 0 if there is none.
+    #[inline]
+    pub(super) fn cut_long_field(&mut self) -> Result<usize> {
+        let Some(field) = self.long_field()? else {
+            self.turn = None;
+            return Ok(0);
+        };
+        let at = &mut Offsets::default();
+        let (Some(Entry::Key { bytes, is_cleared }), Some(Entry::Object { value, .. }), None) =
+            (self.take(at)?, self.take(at)?, self.take(at)?)
+        else {
+            return Err(Error::corrupt("a long field shares its block"));
+        };
+        let mut cut = BlockBuilder::default();
+        cut.put_key(&self.bytes[bytes], is_cleared);
+        let start = &self.bytes[field.start..][..LONG_FIELD_BYTES];
+        cut.put_object(start, 0, value.map(|place| self.value(place)));
+        let entries_end = cut.entries.len();
+        *self = Self { bytes: [cut.entries, cut.long_values].concat(), entries_end, turn: None };
+        Ok(field.len())
+    }
+
+    /// The whole of its long field, without a copy.
+    pub(super) fn into_long_field(mut self) -> Result<Vec<u8>> {
+        let field = self.long_field()?.ok_or_else(|| Error::corrupt("a block has changed"))?;
+        self.bytes.truncate(field.end);
+        self.bytes.drain(..field.start);
+        Ok(self.bytes)
     }
 
     #[inline]

@@ -177,6 +177,7 @@ impl<'a> Job<'a> {
             }
             while let Some((key, field, value)) = merge.next_object()? {
                 writer.put(key, field, value.map(Value::Stored))?;
+                merge.let_go();
                 // Blocks that it passed over, as those of a cleared collection, were no work.
                 let work = merge.bytes_read() - charged;
                 if work < STEP_BYTES {

@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use abreast_log::varint;
+
 use super::block::{Block, Entry, Offsets, ValuePlace};
+use super::bulk::{Turn, settle, turn_to_merge};
 use super::codec::Compressed;
 use super::dictionary::Part;
 use super::pool::OnMiss;
@@ -43,7 +46,9 @@ struct Cursor<'a> {
     hash: u64,
     key: Vec<u8>,
     is_cleared: bool,
+    /// Only the start of a [long](super::bulk) one, which has `long_field_bytes`. That is 0 for others.
     field: Vec<u8>,
+    long_field_bytes: usize,
     value: Option<ValuePlace>,
 }
 
@@ -67,6 +72,7 @@ impl<'a> Cursor<'a> {
             key,
             is_cleared: false,
             field,
+            long_field_bytes: 0,
             value: None,
         };
         cursor.advance()?;
@@ -85,14 +91,12 @@ impl<'a> Cursor<'a> {
         if number == index.len() {
             return Ok(false);
         }
-        // The buffers of a huge field are not kept.
-        self.block.clear();
-        self.block.bytes.shrink_to(READ_BYTES.end as usize);
         (self.next, self.ahead.start) = (Offsets::default(), number + 1);
         let (offset, size) = (index.offset(number), index.bytes_in(number..number + 1));
         if index.has_value_out_of_line(number) || size > READ_BYTES.end {
             self.run.read(number, OnMiss::Wait, &mut self.block)?;
             self.bytes_read.update(|bytes| bytes + self.block.bytes.len() as u64);
+            self.long_field_bytes = self.block.cut_long_field()?;
             return Ok(true);
         }
         if self.ahead.end <= number {
@@ -107,7 +111,22 @@ impl<'a> Cursor<'a> {
         self.bytes_read.update(|bytes| bytes + size);
         let stored = &self.stored[(offset - self.stored_from) as usize..][..size as usize];
         self.block.load(self.run.verify(stored, offset)?, self.run.table(Part::Entries))?;
+        self.long_field_bytes = self.block.cut_long_field()?;
         Ok(true)
+    }
+
+    fn read_long_field(&self) -> Result<Vec<u8>> {
+        let mut block = Block::default();
+        self.run.read(self.ahead.start - 1, OnMiss::Wait, &mut block)?;
+        block.into_long_field()
+    }
+
+    /// What its block leaves out of its object: a long field, and a value that is out of line.
+    fn bytes_elsewhere(&self) -> usize {
+        let size =
+            self.value.filter(|_| self.run.index.has_value_out_of_line(self.ahead.start - 1));
+        let size = size.and_then(|place| varint::take(&mut self.block.value(place).data));
+        self.long_field_bytes + size.unwrap_or(0) as usize
     }
 
     /// Moves to the next object of its key, or else to the next key.
@@ -167,16 +186,30 @@ pub(super) struct Merge<'a> {
     used: Vec<usize>,
     /// Its value as it is stored, if that was out of line.
     large_value: Vec<u8>,
+    /// Its field, if that is long, and the turn to hold those two.
+    long_field: Vec<u8>,
+    turn: Option<Turn>,
     bytes_read: Rc<Cell<u64>>,
 }
 
 impl<'a> Merge<'a> {
     /// Before the first key whose hash is at least `hash`, which lies in the runs' partition.
     pub(super) fn new(runs: &'a [Arc<Run>], hasher: &'a Hasher, hash: u64) -> Result<Self> {
-        let (key, holders, used, large_value, bytes_read) = Default::default();
+        let (key, holders, used, large_value, long_field, turn, bytes_read) = Default::default();
         let cursors = runs.iter().map(|run| Cursor::new(run, hasher, Rc::clone(&bytes_read), hash));
         let cursors = cursors.collect::<Result<_>>()?;
-        Ok(Self { cursors, hash, key, holders, clearer: None, used, large_value, bytes_read })
+        Ok(Self {
+            cursors,
+            hash,
+            key,
+            holders,
+            clearer: None,
+            used,
+            large_value,
+            long_field,
+            turn,
+            bytes_read,
+        })
     }
 
     pub(super) fn key(&self) -> Key<'_> {
@@ -225,7 +258,16 @@ impl<'a> Merge<'a> {
         }
         let waiting = self.holders.iter().copied().filter(|&at| self.cursors[at].at == At::Object);
         find_least(waiting, |at| &self.cursors[at].field, &mut self.used);
-        let Some(newest) = self.used.first().map(|&at| &self.cursors[at]) else { return Ok(None) };
+        let Some(&first) = self.used.first() else { return Ok(None) };
+        let bytes = self.used.iter().map(|&at| self.cursors[at].bytes_elsewhere()).max();
+        self.turn = bytes.and_then(turn_to_merge);
+        let is_long = self.cursors[first].long_field_bytes > 0;
+        if is_long {
+            let read_field = |at: usize| self.cursors[at].read_long_field();
+            self.long_field = settle(&mut self.used, Ordering::Less, read_field)?;
+        }
+        let newest = &self.cursors[self.used[0]];
+        let field = if is_long { &self.long_field } else { &newest.field };
         let number = newest.ahead.start - 1;
         let value = if newest.run.index.has_value_out_of_line(number) {
             self.bytes_read.update(|bytes| bytes + newest.run.index.bytes_in(number..number + 1));
@@ -234,7 +276,7 @@ impl<'a> Merge<'a> {
             newest.value.map(|place| newest.block.value(place))
         };
         let value = value.map(|compressed| StoredValue { compressed, run: newest.run });
-        Ok(Some((Key { hash: self.hash, bytes: &self.key }, &newest.field, value)))
+        Ok(Some((Key { hash: self.hash, bytes: &self.key }, field, value)))
     }
 
     /// Whether the key has a header. It must come before [`Self::next_object`], and reads no value.
@@ -245,7 +287,16 @@ impl<'a> Merge<'a> {
             .is_some_and(|it| it.value.is_some())
     }
 
+    /// Frees the object that was returned last, if it is bulky, and lets other threads hold one.
+    #[inline]
+    pub(super) fn let_go(&mut self) {
+        if self.turn.is_some() {
+            (self.long_field, self.large_value, self.turn) = Default::default();
+        }
+    }
+
     fn advance_used(&mut self) -> Result<()> {
+        self.let_go();
         self.used.drain(..).try_for_each(|at| self.cursors[at].advance())
     }
 }

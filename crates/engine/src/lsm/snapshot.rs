@@ -4,6 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::bulk::BULKY_BYTES;
 use super::check::check;
 use super::merge::Merge;
 use super::partition::Partition;
@@ -57,6 +58,8 @@ impl Snapshot for TreeSnapshot<'_> {
                 if visit(key, field, value.decode(&mut decoded)?).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
+                decoded.clear();
+                decoded.shrink_to(BULKY_BYTES);
             }
             Ok(ControlFlow::Continue(()))
         })

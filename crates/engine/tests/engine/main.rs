@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod files;
 mod history;
+mod long_fields;
 mod paused;
 mod placed;
 mod pool;
