@@ -50,4 +50,6 @@ pub(crate) const WRONG_TYPE: Failure =
 pub(crate) const NOT_AN_INTEGER: Failure = error("ERR value is not an integer or out of range");
 pub(crate) const NOT_A_FLOAT: Failure = error("ERR value is not a valid float");
 pub(crate) const OVERFLOW: Failure = error("ERR increment or decrement would overflow");
+pub(crate) const MEMBER_TOO_LONG: Failure =
+    error("ERR a member of a sorted set may have 8 MiB at most");
 pub(crate) const NO_SUCH_KEY: Failure = error("ERR no such key");

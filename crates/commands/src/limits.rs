@@ -33,6 +33,9 @@ pub struct Sizes {
     /// The longest member of a map that is stored whole, and the bytes in a piece of a longer one.
     /// This too is a stored format.
     pub member_piece: usize,
+    /// The longest member that can be added to a sorted set, whose order holds it whole. A store may
+    /// have longer ones from before there was this limit.
+    pub sorted_member: usize,
     /// The members at which a chunk of a sorted set is split.
     pub chunk: usize,
     /// The children at which a node of a sorted set's index is split.
@@ -47,14 +50,22 @@ impl Sizes {
         piece: 16 << 10,
         block: 512,
         member_piece: 64 << 10,
+        sorted_member: 8 << 20,
         chunk: 96,
         fan_out: 64,
         rehash_step: 16,
     };
 
     /// For tests. With these a few dozen members or bytes reach every case of every layout.
-    pub const TINY: Self =
-        Self { piece: 16, block: 4, member_piece: 2, chunk: 6, fan_out: 4, rehash_step: 1 };
+    pub const TINY: Self = Self {
+        piece: 16,
+        block: 4,
+        member_piece: 2,
+        chunk: 6,
+        fan_out: 4,
+        rehash_step: 1,
+        ..Self::USUAL
+    };
 
     /// For tests: has the commands that this thread runs use these sizes.
     pub fn use_on_this_thread(self) {

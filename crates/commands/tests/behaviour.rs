@@ -377,3 +377,19 @@ fn long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole()
     }
     assert!(local.line(&format!("expire z 1 {long}")).len() < 200);
 }
+
+#[test]
+fn a_sorted_set_takes_no_new_member_of_over_8_mib_and_keeps_those_that_it_has() {
+    let (mut local, longest) = (Local::default(), "m".repeat(8 << 20));
+    let mut ask = |request: &str| local.line(&request.replace('#', &longest));
+    Sizes { sorted_member: usize::MAX, ..Sizes::USUAL }.use_on_this_thread();
+    assert_eq!([ask("zadd z 1 #old"), ask("sadd s #new")], ["1", "1"]);
+    Sizes::USUAL.use_on_this_thread();
+    for request in ["zadd z 1 a 2 #new", "zincrby z 1 #new", "zunionstore z 1 s"] {
+        assert!(ask(request).contains("8 MiB at most"), "{request}");
+    }
+    for request in ["zcard z", "zadd z 1 #", "zadd z ch 2 #old", "copy z y", "zrem z #old"] {
+        assert_eq!(ask(request), "1", "{request}");
+    }
+    local.audit();
+}

@@ -7,8 +7,9 @@ use smallvec::SmallVec;
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
 use crate::args::{self, Args, float, keyword, multi_pop, pop_count};
-use crate::failure::{Outcome, SYNTAX, arity, error};
+use crate::failure::{MEMBER_TOO_LONG, Outcome, SYNTAX, arity, error};
 use crate::layout::{Interval, Map, Rows, Score, Selection};
+use crate::limits::sizes;
 
 #[derive(Default)]
 struct AddOptions {
@@ -66,6 +67,12 @@ impl AddOptions {
         let scores: SmallVec<[f64; 4]> =
             pairs.iter().map(|[score, _]| float(score)).collect::<Outcome<_>>()?;
         let mut set = open::<ZSET>(view, args[1])?;
+        for [_, member] in pairs {
+            if member.len() > sizes().sorted_member && !self.xx && set.get(view, member)?.is_none()
+            {
+                return Err(MEMBER_TOO_LONG);
+            }
+        }
         let (mut added, mut changed, mut last) = (0, 0, None);
         for ([_, member], given) in pairs.iter().zip(scores) {
             added += usize::from(set.update(view, member, |old| {

@@ -13,7 +13,7 @@ use super::hashed::Hashed;
 use super::order::Order;
 use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows, Score};
-use crate::failure::Outcome;
+use crate::failure::{MEMBER_TOO_LONG, Outcome};
 use crate::limits::sizes;
 
 /// A sorted set of this many chunks is worth a clear before it is built.
@@ -50,6 +50,10 @@ impl<'k> Map<'k> {
 
     /// Replaces whatever `key` holds with `rows`, whose members are distinct.
     pub(crate) fn store(view: &mut dyn View, key: &'k [u8], kind: Kind, rows: &Rows) -> Outcome {
+        let longest = sizes().sorted_member;
+        if kind == Kind::SortedSet && rows.iter().any(|(member, _)| member.len() > longest) {
+            return Err(MEMBER_TOO_LONG);
+        }
         Self::new(Collection::replacing(view, key, kind)?).fill(view, rows)
     }
 
