@@ -17,7 +17,7 @@ By reading, a thread that took a service just as it ended would have answered `-
 
 ## Test
 
-`a_backup_serves_reads_while_it_is_promoted`, in `crates/abreast/tests/contract/sentinel.rs`. Without the fix, 49 reads were refused in one switchover.
+`a_backup_serves_reads_while_it_is_promoted`, in `crates/abreast/tests/contract/sentinel.rs`. It fails without the fix.
 
 ## Cost
 

@@ -12,6 +12,7 @@ A bound is copied five to eight times on its way to the engine, and none of that
 ## Fix
 
 A bound is charged eight times its length for as long as the command runs. The error quotes 128 bytes.
+An argument of 200 MiB was then tried in about fifty places. `CLIENT`, `SENTINEL`, `HELLO` and `UNSUBSCRIBE` each made one copy of it, and the prefetching for `ZADD` two. They no longer do.
 
 ## Test
 
@@ -20,3 +21,7 @@ A bound is charged eight times its length for as long as the command runs. The e
 ## Cost
 
 A range whose bounds together pass about a ninth of what one request may use is refused.
+
+## What remains
+
+The fuzzer does not yet try a huge value in every argument.

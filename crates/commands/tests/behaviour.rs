@@ -9,7 +9,7 @@ use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::limits::Sizes;
 use abreast_commands::{Command, deadline, stored_key};
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
+use abreast_view::{RESERVED_PREFIX, Totals, View, is_reserved};
 use common::{Cost, Local, Target};
 
 /// A hash, a set, a sorted set and a list, of the members `0..len`.
@@ -376,6 +376,9 @@ fn long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole()
         assert_eq!(Account::new(&BUDGET).track(1 << 20, run), None, "{command}");
     }
     assert!(local.line(&format!("expire z 1 {long}")).len() < 200);
+    let (zadd, secret) = (Command::find(b"zadd").unwrap(), *local.map.hash_secret());
+    let args = [b"zadd", &b"z"[..], b"1", long.as_bytes()];
+    zadd.likely_members(&secret, &args, |_, field| assert!(field.len() < 100));
 }
 
 #[test]

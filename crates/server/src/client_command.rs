@@ -10,7 +10,7 @@ use abreast_resp::{Reply, parse_integer};
 use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
 use crate::errors;
 use crate::registry::Entry;
-use crate::subcommands::full_name;
+use crate::subcommands::{full_name, keyword};
 
 /// What errors and `CLIENT LIST` call a request, whose arity has been checked.
 #[inline]
@@ -104,7 +104,7 @@ impl Client {
         let (mut filters, mut skip_self) = (Vec::new(), true);
         for pair in words.chunks(2) {
             let [word, value] = *pair else { return Err(errors::SYNTAX.to_owned()) };
-            match (&word.to_ascii_lowercase()[..], &value.to_ascii_lowercase()[..]) {
+            match (&keyword(word)[..], &keyword(value)[..]) {
                 (b"skipme", b"yes") => skip_self = true,
                 (b"skipme", b"no") => skip_self = false,
                 (word, _) => filters.push(Filter::parse(word, value)?),
@@ -134,7 +134,7 @@ impl Settings {
     }
 
     fn set_info(&mut self, field: &[u8], value: &[u8]) -> Result<(), String> {
-        let place = match &field.to_ascii_lowercase()[..] {
+        let place = match &keyword(field)[..] {
             b"lib-name" => &mut self.library,
             b"lib-ver" => &mut self.library_version,
             _ => return Err(format!("ERR Unrecognized option '{}'", quoted(field))),
@@ -157,7 +157,7 @@ enum Type {
 
 impl Type {
     fn parse(name: &[u8]) -> Result<Self, String> {
-        match &name.to_ascii_lowercase()[..] {
+        match &keyword(name)[..] {
             b"normal" => Ok(Self::Normal),
             b"pubsub" => Ok(Self::PubSub),
             b"master" | b"replica" | b"slave" => Ok(Self::Replication),

@@ -9,6 +9,7 @@ use abreast_resp::{Protocol, Reply, parse_integer};
 use crate::client::{Client, Draft, changed};
 use crate::copies::Question;
 use crate::sentinel::Port;
+use crate::subcommands::keyword;
 use crate::{auth, client_command, errors, info, sentinel};
 
 impl Client {
@@ -95,7 +96,7 @@ impl Client {
         };
         let mut options = args.get(1..).unwrap_or_default();
         while let [option, rest @ ..] = options {
-            options = match (&option.to_ascii_lowercase()[..], rest) {
+            options = match (&keyword(option)[..], rest) {
                 (b"auth", [name, password, rest @ ..]) => match self.sign_in(name, password) {
                     Ok(()) => rest,
                     Err(error) => return reply.error(error),

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast};
 
 use crate::Server;
+use crate::subcommands::keyword;
 use crate::subscriptions::Message;
 
 /// The one service that every cluster monitors.
@@ -57,7 +58,7 @@ pub(crate) fn is_primary(status: &Status) -> bool {
 
 /// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
 pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
-    let subcommand = args[1].to_ascii_lowercase();
+    let subcommand = keyword(args[1]);
     matches!(&subcommand[..], b"get-master-addr-by-name" | b"master" | b"masters")
         && server.primary_watch.saw_primary_lately()
         && primary(&server.node.status()).is_none()
@@ -65,7 +66,7 @@ pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
 
 /// `SENTINEL subcommand [arg…]`.
 pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Reply<'_>) {
-    let (status, subcommand) = (&server.node.status(), args[1].to_ascii_lowercase());
+    let (status, subcommand) = (&server.node.status(), keyword(args[1]));
     let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
     let working = primary(status).map(|(_, address)| address.to_owned());
     let leader = || status.member(status.leader.as_ref()?)?.client_address.clone();

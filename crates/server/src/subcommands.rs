@@ -27,6 +27,11 @@ const SUBCOMMANDS: [(&str, usize, usize); 17] = [
     ("config|get", 1, ANY),
 ];
 
+/// A subcommand or an option in lower case, to match on. What is too long to be one is not copied.
+pub(crate) fn keyword(word: &[u8]) -> Vec<u8> {
+    if word.len() <= 32 { word.to_ascii_lowercase() } else { Vec::new() }
+}
+
 fn find(command: &str, subcommand: &[u8]) -> Option<(&'static str, usize, usize)> {
     SUBCOMMANDS.into_iter().find(|(name, ..)| {
         let (first, second) = name.split_once('|').expect("a full name has two parts");

@@ -66,16 +66,16 @@ impl Subscriptions {
 
     /// `command` is `unsubscribe` or `punsubscribe`. No names means all.
     pub(crate) fn remove(&mut self, command: &str, names: &[&[u8]], reply: &mut Reply<'_>) {
-        let names: Vec<Vec<u8>> = match names {
+        let all: Vec<Vec<u8>> = match names {
             [] => self.set_for(command).keys().cloned().collect(),
-            names => names.iter().map(|name| name.to_vec()).collect(),
+            _ => Vec::new(),
         };
-        if names.is_empty() {
+        if names.is_empty() && all.is_empty() {
             self.confirm(command, None, reply);
         }
-        for name in names {
-            self.set_for(command).remove(&name);
-            self.confirm(command, Some(&name), reply);
+        for name in names.iter().copied().chain(all.iter().map(Vec::as_slice)) {
+            self.set_for(command).remove(name);
+            self.confirm(command, Some(name), reply);
         }
     }
 

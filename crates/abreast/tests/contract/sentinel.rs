@@ -1,9 +1,5 @@
 //! What clients are told between two primaries, and by Sentinel above all.
 
-use std::io::Write;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use crate::common::{Cluster, Connection, Value, eventually, wait_until};
 
 fn field(description: &Value, name: &str) -> String {
@@ -71,25 +67,20 @@ fn a_backup_serves_reads_while_it_is_promoted() {
     cluster.connect_primary().ask(&fill);
     for node in [1, 2, 0, 1, 2, 0] {
         cluster.wait_ready();
-        let (mut reader, done) = (cluster.connect(node), AtomicBool::new(false));
-        let mut sender = reader.socket().try_clone().unwrap();
+        let mut reader = cluster.connect(node);
+        let requests = "SINTERCARD 2 set set\r\n".repeat(500);
         std::thread::scope(|threads| {
+            let to = format!("n{node}");
+            let cluster = &cluster;
+            let switchover = threads.spawn(move || cluster.admin("switchover", &["--to", &to]));
             // The node always has requests in hand, so its role changes under one of them.
-            threads.spawn(|| {
-                let requests = "SINTERCARD 2 set set\r\n".repeat(100);
-                while !done.load(Relaxed) {
-                    sender.write_all(requests.as_bytes()).unwrap();
-                }
-                _ = sender.write_all(b"PING\r\n");
-            });
-            let refusals = threads.spawn(|| {
-                let replies = std::iter::repeat_with(|| reader.receive());
-                replies.take_while(|r| *r != "PONG").filter(|r| r.code() == "TRYAGAIN").count()
-            });
-            let switched = cluster.admin("switchover", &["--to", &format!("n{node}")]);
-            done.store(true, Relaxed);
-            switched.success();
-            assert_eq!(refusals.join().unwrap(), 0);
+            reader.queue_raw(&requests);
+            while !switchover.is_finished() {
+                reader.queue_raw(&requests);
+                (0..500).for_each(|_| assert_ne!(reader.receive().code(), "TRYAGAIN"));
+            }
+            (0..500).for_each(|_| assert_ne!(reader.receive().code(), "TRYAGAIN"));
+            switchover.join().unwrap().success();
         });
     }
 }

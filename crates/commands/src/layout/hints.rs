@@ -8,6 +8,7 @@ use abreast_view::HashSecret;
 use super::Score;
 use super::field::{order_field, sort_key};
 use super::hashed::Hashed;
+use super::long_members::is_long;
 use crate::args::{Args, float};
 
 /// Below and above every field.
@@ -60,7 +61,10 @@ impl Hint {
             Self::Scored => {
                 let [score, member] = args.last_chunk().expect("the arity allows no fewer");
                 each(&Hashed::default().field(secret, member));
-                if let Ok(score) = float(score) {
+                // A long one would be copied twice, outside any budget.
+                if !is_long(member)
+                    && let Ok(score) = float(score)
+                {
                     each(&order_field(0, &sort_key(Score::new(score), member)));
                 }
             }
