@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use abreast_coordinator::{Coordinator, Swap, Version, Versioned};
-use abreast_replication::{Config, Input, Member};
+use abreast_coordinator::{Coordinator, Swap, Version, Versioned, Watermark};
+use abreast_log::{Epoch, Position};
+use abreast_replication::{Config, Input, LogId, Member};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -86,12 +87,20 @@ pub(crate) async fn serve(
     tell: impl Fn(Input),
 ) {
     let mut client = Client { coordinator: Coordinator::new(url.clone()), url, seen: None };
-    let mut failing = false;
+    let (mut failing, mut is_starting) = (false, true);
     while let Some(call) = calls.recv().await {
-        let answer = match call {
+        let mut answer = match call {
             Call::Read => client.read().await.map(|(_, read)| Input::ConfigRead(read.config)),
             Call::Swap(config) => client.swap(*config).await,
         };
+        // After a read too, so that no swap is repeated for want of it.
+        if is_starting && answer.is_ok() {
+            match client.watermark().await {
+                Ok(watermark) => tell(Input::Watermark(watermark)),
+                Err(error) => answer = Err(error),
+            }
+            is_starting = !matches!(answer, Ok(Input::ConfigSwapped));
+        }
         if let Err(error) = &answer
             && !failing
         {
@@ -113,6 +122,16 @@ impl Client {
     async fn read(&mut self) -> Result<(Version, Stored), Error> {
         let found = decode(&self.url, self.coordinator.read().await?)?;
         Ok(self.seen.insert(found).clone())
+    }
+
+    /// That of the cluster whose value was last seen.
+    async fn watermark(&mut self) -> Result<LogId, Error> {
+        let cluster = match &self.seen {
+            Some((_, stored)) => stored.config.cluster,
+            None => self.read().await?.1.config.cluster,
+        };
+        let Watermark(epoch, position) = self.coordinator.watermark(cluster).await?;
+        Ok(LogId { epoch: Epoch(epoch), position: Position(position) })
     }
 
     async fn swap(&mut self, new: Config) -> Result<Input, Error> {

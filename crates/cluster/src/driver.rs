@@ -105,6 +105,8 @@ impl Driver {
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config.into()))),
             Output::Configured(config) => self.peers.configure(shared, &config),
+            Output::RaiseWatermark(to) => _ = shared.evidence.watermark.send_replace(to),
+            Output::Remember(seen) => _ = shared.evidence.seen.send_replace(Some(seen)),
             Output::Ship { to, stream, after } => {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
                 let route = self.routes.add(clock::now(), to);

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use abreast_replication::{Name, StoreHealth};
+use abreast_replication::{Name, Seen, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
 use serde::de::DeserializeOwned;
@@ -19,6 +19,7 @@ use crate::{Error, clock, format, reserve};
 const FORMAT: u32 = 7;
 const OWNER: &str = "node.json";
 const LOCK: &str = "lock";
+const SEEN: &str = "seen.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
 const STORE: &str = "store";
@@ -88,6 +89,20 @@ impl Label {
         let secret = serde_json::to_string(&self.hash_secret).expect("it is plain data");
         (remains.contains(&owner) || remains.contains(&checksum.to_string()))
             && (remains.contains(&secret) || remains.contains(&self.fingerprint.to_string()))
+    }
+}
+
+/// What [`SEEN`] holds. A changed digit would keep the node from starting, so it has a checksum.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SeenFile {
+    seen: Seen,
+    /// It covers the cluster's id too.
+    checksum: u64,
+}
+
+impl SeenFile {
+    fn new(cluster: u64, seen: Seen) -> Self {
+        Self { seen, checksum: xxh3_64(&serde_json::to_vec(&(cluster, seen)).expect("plain data")) }
     }
 }
 
@@ -247,6 +262,21 @@ impl Folder {
         write_json(vfs, &self.store().join(COVERAGE), coverage)
     }
 
+    /// The default, if the file is missing, unreadable, damaged or another cluster's.
+    pub(crate) fn seen(&self, cluster: u64) -> Seen {
+        let file = read_json::<SeenFile>(&self.vfs, &self.dir.join(SEEN)).unwrap_or_else(|error| {
+            tracing::warn!("what this node has seen could not be read: {error}");
+            None
+        });
+        let file = file.filter(|file| *file == SeenFile::new(cluster, file.seen));
+        file.map(|file| file.seen).unwrap_or_default()
+    }
+
+    /// It writes through `vfs`, since the folder's own waits for room on a full disk.
+    pub(crate) fn set_seen(&self, vfs: &Arc<dyn Vfs>, cluster: u64, seen: Seen) -> io::Result<()> {
+        write_json(vfs, &self.dir.join(SEEN), &SeenFile::new(cluster, seen))
+    }
+
     /// Reads a file about the store that the node can do without. None if it is missing or damaged.
     fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
         match read_json(&self.vfs, &self.store().join(name)) {
@@ -362,7 +392,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             SCRATCH => |name| name.starts_with(".tmp"),
             KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
-            OWNER | reserve::FILE if has_lock => continue,
+            OWNER | SEEN | "seen.new" | reserve::FILE if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,
             _ => return Ok(Some(entry.into())),

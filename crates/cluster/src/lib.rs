@@ -42,6 +42,7 @@ mod digests;
 mod disk;
 mod driver;
 mod error;
+mod evidence;
 mod failovers;
 mod folder;
 mod format;

@@ -28,7 +28,7 @@ use crate::{
     ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
     Verification,
 };
-use crate::{callers, chores, clock, coordination, slow_disk, writing};
+use crate::{callers, chores, clock, coordination, evidence, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -80,6 +80,7 @@ impl Node {
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             store: folder.health()?,
+            seen: folder.seen(config.cluster),
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };
@@ -114,6 +115,7 @@ impl Node {
             reserve,
             room: Mutex::default(),
             snag: Mutex::default(),
+            evidence: Default::default(),
             stopping: false.into(),
             options,
         });
@@ -130,9 +132,11 @@ impl Node {
                     }
                     shared.handle(answer);
                 });
-                tokio::join!(driver::run_ticker(shared), coordinate);
+                let raise_watermark = evidence::keep_raising_watermark(shared);
+                tokio::join!(raise_watermark, driver::run_ticker(shared), coordinate);
             }),
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
+            shared.spawn("scribe", evidence::keep_remembering),
             shared.spawn("chores", chores::run),
             shared.spawn("herald", async |shared| {
                 tokio::join!(chores::keep_announcing(shared), slow_disk::keep_watch(shared));
@@ -262,6 +266,9 @@ impl Node {
             shared.reserve.stop_waiting();
             let senders = shared.driver.lock().stop(&shared);
             workers.into_iter().chain(senders).for_each(Worker::join);
+            if hand_over {
+                evidence::leave(&shared);
+            }
             let store = Arc::clone(&shared.driver.lock().store);
             shared.replayer.stop(&store);
             done.send(shared.folder.unlock())

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::disk::Disk;
 use crate::driver::Driver;
+use crate::evidence::Evidence;
 use crate::folder::Folder;
 use crate::link::{Frame, Identity, Receiver};
 use crate::outlets::Outlets;
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     /// As it was last measured.
     pub(crate) room: Mutex<Room>,
     pub(crate) snag: Mutex<Option<Snag>>,
+    pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,
 }
 

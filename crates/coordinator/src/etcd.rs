@@ -1,4 +1,5 @@
 //! The value under the key `/abreast/CLUSTER`. Its version is the key's revision.
+//! The watermark is under `/abreast/CLUSTER/watermark-OWNER`.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use etcd_client::{Client, Compare, CompareOp, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
 
-use crate::{Failure, Swap, Version, Versioned};
+use crate::{Failure, Swap, Version, Versioned, Watermark};
 
 /// How long a read waits for one endpoint, if there are others to try.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -99,6 +100,33 @@ impl Etcd {
             }
             _ => Err("etcd's answer does not fit the request".into()),
         }
+    }
+
+    fn watermark_key(&self, owner: u64) -> String {
+        format!("{}/watermark-{owner}", self.key)
+    }
+
+    pub(crate) async fn watermark(&self, owner: u64) -> Result<Watermark, Failure> {
+        let mut client = self.take_client().await?;
+        let response = client.get(self.watermark_key(owner), None).await?;
+        *self.working.lock().await = Some(client);
+        let Some(pair) = response.kvs().first() else { return Ok(Watermark::default()) };
+        Ok(Watermark::decode(pair.value_str()?).ok_or("the watermark cannot be read")?)
+    }
+
+    pub(crate) async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Failure> {
+        if self.working.lock().await.is_none() {
+            self.read().await?; // Finds an endpoint that answers.
+        }
+        let (key, value) = (&*self.watermark_key(owner), &*to.encode());
+        // The comparison also fails if there is no such key.
+        let txn = Txn::new()
+            .when([Compare::value(key, CompareOp::Greater, value)])
+            .or_else([TxnOp::put(key, value, None)]);
+        let mut client = self.take_client().await?;
+        client.txn(txn).await?;
+        *self.working.lock().await = Some(client);
+        Ok(())
     }
 
     async fn take_client(&self) -> Result<KvClient, Failure> {

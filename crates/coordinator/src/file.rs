@@ -4,6 +4,9 @@
 //! lock, because a node that froze while holding one would stop the election that replaces it.
 //! For the same reason old versions stay: the frozen node may still be about to take their names.
 //! They are small, and a failover adds only a few.
+//!
+//! A watermark is the name of an empty file in `watermark-OWNER/`. The highest counts, and whoever
+//! adds one then removes the lower.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use abreast_vfs::{Open, Vfs};
 use tokio::task::spawn_blocking;
 
-use crate::{Failure, Swap, Version, Versioned};
+use crate::{Failure, Swap, Version, Versioned, Watermark};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -33,6 +36,44 @@ impl Folder {
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
         let folder = self.clone();
         Ok(spawn_blocking(move || folder.replace(expected, &value)).await??)
+    }
+
+    pub(crate) async fn watermark(&self, owner: u64) -> Result<Watermark, Failure> {
+        let folder = self.clone();
+        let watermarks = spawn_blocking(move || folder.watermarks(owner)).await??;
+        Ok(watermarks.into_iter().max().unwrap_or_default())
+    }
+
+    pub(crate) async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Failure> {
+        let folder = self.clone();
+        Ok(spawn_blocking(move || folder.add_watermark(owner, to)).await??)
+    }
+
+    fn watermark_dir(&self, owner: u64) -> PathBuf {
+        self.dir.join(format!("watermark-{owner}"))
+    }
+
+    fn watermarks(&self, owner: u64) -> io::Result<Vec<Watermark>> {
+        match self.vfs.list(&self.watermark_dir(owner)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            names => Ok(names?.iter().filter_map(|name| Watermark::decode(name)).collect()),
+        }
+    }
+
+    fn add_watermark(&self, owner: u64, new: Watermark) -> io::Result<()> {
+        let dir = self.watermark_dir(owner);
+        // Not `ensure_dir`, which would bring back a coordinator's folder that is away.
+        match self.vfs.create_dir(&dir) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => self.vfs.sync_dir(&self.dir)?,
+        }
+        self.vfs.open(&dir.join(new.encode()), Open::Write)?;
+        self.vfs.sync_dir(&dir)?;
+        for lower in self.watermarks(owner)?.into_iter().filter(|old| *old < new) {
+            // Another node may have been quicker.
+            let _ = self.vfs.remove_file(&dir.join(lower.encode()));
+        }
+        Ok(())
     }
 
     fn load(&self) -> io::Result<Option<Versioned>> {
@@ -108,5 +149,21 @@ mod tests {
     fn no_crash_undoes_a_version_that_was_confirmed_or_read() {
         let workload = |vfs: &_, model: &mut _| (0..3).try_for_each(|_| advance(vfs, model));
         for_each_seed(4, |seed| crash_at_every_operation(seed, &(0..=0), workload, advance));
+    }
+
+    #[test]
+    fn no_crash_lowers_a_watermark_that_was_confirmed() {
+        let raise = |vfs: &Arc<dyn Vfs>, confirmed: &mut Watermark| -> Outcome {
+            let folder = Folder::new(Arc::clone(vfs), Path::new("/clusters/one"));
+            vfs.ensure_dir(&folder.dir)?;
+            let found = folder.watermarks(7)?.into_iter().max().unwrap_or_default();
+            assert!(found >= *confirmed, "{found:?} is below {confirmed:?}");
+            let next = Watermark(1, found.1 + 1);
+            folder.add_watermark(7, next)?;
+            *confirmed = next;
+            Ok(())
+        };
+        let workload = |vfs: &_, model: &mut _| (0..3).try_for_each(|_| raise(vfs, model));
+        for_each_seed(4, |seed| crash_at_every_operation(seed, &Watermark(0, 0), workload, raise));
     }
 }

@@ -3,6 +3,8 @@
 //! It lives in etcd, or in a folder when all nodes are on one machine. Reads are linearizable,
 //! and every change is a compare-and-swap. This crate does not know what the value means.
 //!
+//! Beside it lies a [`Watermark`], which changes far more often, and only rises.
+//!
 //! Every call ends within [`TIMEOUT`]. A change that fails has an *unknown* outcome: it may have
 //! happened, and may still happen later, for as long as the version that it expects is current.
 
@@ -34,6 +36,22 @@ pub struct Versioned {
     pub version: Version,
     /// The value.
     pub value: Vec<u8>,
+}
+
+/// A pair of numbers, of which the first is compared first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Watermark(pub u64, pub u64);
+
+impl Watermark {
+    /// Sorts as the numbers do.
+    fn encode(self) -> String {
+        format!("{:020}-{:020}", self.0, self.1)
+    }
+
+    fn decode(text: &str) -> Option<Self> {
+        let (first, second) = text.split_once('-')?;
+        Some(Self(first.parse().ok()?, second.parse().ok()?))
+    }
 }
 
 /// How a compare-and-swap ended, if that is known.
@@ -98,6 +116,23 @@ impl Coordinator {
         match &self.backend {
             Backend::File(file) => self.bounded(file.swap(expected, value)).await,
             Backend::Etcd(etcd) => self.bounded(etcd.swap(expected, value)).await,
+        }
+    }
+
+    /// The highest watermark that `owner` has been given, or the default. The owner tells this
+    /// cluster from an earlier one of the same URL.
+    pub async fn watermark(&self, owner: u64) -> Result<Watermark, Unreachable> {
+        match &self.backend {
+            Backend::File(file) => self.bounded(file.watermark(owner)).await,
+            Backend::Etcd(etcd) => self.bounded(etcd.watermark(owner)).await,
+        }
+    }
+
+    /// Raises it, unless it is higher already. So a call that lands late does no harm.
+    pub async fn raise_watermark(&self, owner: u64, to: Watermark) -> Result<(), Unreachable> {
+        match &self.backend {
+            Backend::File(file) => self.bounded(file.raise_watermark(owner, to)).await,
+            Backend::Etcd(etcd) => self.bounded(etcd.raise_watermark(owner, to)).await,
         }
     }
 

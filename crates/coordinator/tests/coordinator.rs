@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use abreast_coordinator::{Coordinator, Swap, Url, Version, Versioned};
+use abreast_coordinator::{Coordinator, Swap, Url, Version, Versioned, Watermark};
 
 async fn suite(url: Url) {
     let coordinator = Coordinator::new(url.clone());
@@ -14,6 +14,16 @@ async fn suite(url: Url) {
     let Swap::Done(version) = coordinator.create(vec![]).await.unwrap() else { panic!("exists") };
     let created = Some(Versioned { version, value: vec![] });
     assert_eq!(coordinator.create(vec![1]).await.unwrap(), Swap::Conflict(created.clone()));
+    assert_eq!(coordinator.read().await.unwrap(), created);
+
+    // A watermark only rises, is its owner's alone, and leaves the value's version as it is.
+    for (to, expected) in
+        [((1, 9), (1, 9)), ((1, 10), (1, 10)), ((2, 3), (2, 3)), ((1, 99), (2, 3))]
+    {
+        coordinator.raise_watermark(7, Watermark(to.0, to.1)).await.unwrap();
+        assert_eq!(coordinator.watermark(7).await.unwrap(), Watermark(expected.0, expected.1));
+    }
+    assert_eq!(coordinator.watermark(8).await.unwrap(), Watermark::default());
     assert_eq!(coordinator.read().await.unwrap(), created);
 
     // Racing clients each append a byte ten times. A lost update would leave too few.

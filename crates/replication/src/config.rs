@@ -95,6 +95,15 @@ pub struct AcceptedLoss {
     pub kept: LogId,
 }
 
+/// Orders the coordinator's values. One that is made anew has a higher epoch, and a low version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    /// Compared first.
+    pub epoch: Epoch,
+    /// Compared second.
+    pub version: u64,
+}
+
 /// What the cluster has agreed on. It changes only by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
@@ -118,6 +127,10 @@ pub struct Config {
     /// The last that an operator has accepted.
     #[serde(default)]
     pub accepted_loss: Option<AcceptedLoss>,
+    /// The members that have refused to start on this value, each with the later one that it had
+    /// seen. While there are any, nodes that have restarted elect nobody.
+    #[serde(default)]
+    pub outdated_by: BTreeMap<Name, Edition>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
     /// them. All are members.
     pub sync_set: BTreeSet<Name>,
@@ -147,6 +160,7 @@ impl Config {
             floor: LogId::default(),
             earlier_floors: Vec::new(),
             accepted_loss: None,
+            outdated_by: BTreeMap::new(),
             sync_set: BTreeSet::new(),
             members: Vec::new(),
         }
@@ -155,6 +169,15 @@ impl Config {
     /// The member called `name`.
     pub fn member(&self, name: Name) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
+    }
+
+    pub(crate) fn edition(&self) -> Edition {
+        Edition { epoch: self.epoch, version: self.version }
+    }
+
+    /// The loss that an operator has accepted since `epoch`, if any.
+    pub(crate) fn loss_since(&self, epoch: Epoch) -> Option<AcceptedLoss> {
+        self.accepted_loss.filter(|loss| loss.epoch > epoch)
     }
 
     /// Gives the next epoch to `leader`.

@@ -1,12 +1,26 @@
 //! The contract between a [`Node`](crate::Node) and its driver.
 
 use abreast_log::{Epoch, EpochId, Position};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandError, Config, Envelope, History, LogId, Name, StoreHealth, StreamId, Time, Timing,
+    CommandError, Config, Edition, Envelope, History, LogId, Name, StoreHealth, StreamId, Time,
+    Timing,
 };
 
-/// What a process finds when it starts. The node keeps nothing on disk but the log.
+/// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
+/// other nodes have gone back. It is no promise, and may be out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// Of the newest config.
+    pub edition: Edition,
+    /// The id of that config's epoch.
+    pub epoch_id: Option<EpochId>,
+    /// The last record that the node held and knew to be committed.
+    pub committed: LogId,
+}
+
+/// What a process finds when it starts.
 #[derive(Clone, Debug)]
 pub struct Start {
     /// This member.
@@ -27,6 +41,8 @@ pub struct Start {
     pub damaged: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
+    /// The last [`Output::Remember`] that reached the disk, or the default.
+    pub seen: Seen,
     /// Drawn at random. It becomes the id of every epoch that this process raises.
     pub epoch_id: EpochId,
     /// Normally the default.
@@ -64,6 +80,9 @@ pub enum Input {
     /// Answers either after an error or a timeout, or if the cluster does not exist. A swap may
     /// have taken place, or may yet.
     CoordinatorFailed,
+    /// The coordinator's watermark is at least this. Give it for each [`Output::RaiseWatermark`]
+    /// that lands. Also read it **after this process's first swap, and before that is answered**.
+    Watermark(LogId),
 
     /// This leader sealed batches through this record. Give it **before** they are written or
     /// shipped. Only between [`Output::Lead`] and `Closed`.
@@ -109,6 +128,11 @@ pub enum Output {
     SwapConfig(Config),
     /// The config has changed, perhaps in its members or their addresses.
     Configured(Config),
+    /// Raise the coordinator's watermark to this, unless it is higher. It holds up no read or swap,
+    /// and a failure needs no answer.
+    RaiseWatermark(LogId),
+    /// Keep this on disk for [`Start::seen`], soon. Nothing waits for it.
+    Remember(Seen),
 
     /// Open a stream and send every batch after `after`, synced or not, and those still to come.
     /// The receiver is ready, and gives each to [`Node::accept_batch`](crate::Node::accept_batch).

@@ -47,9 +47,9 @@ mod timing;
 mod weakening;
 
 pub use command::{Command, CommandError};
-pub use config::{AcceptedLoss, Config, Incarnation, Member, Name, NameError};
+pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId};
-pub use io::{Halt, Input, Install, Output, Start};
+pub use io::{Halt, Input, Install, Output, Seen, Start};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
 pub use status::{Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};

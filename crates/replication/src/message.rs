@@ -19,7 +19,7 @@ pub struct StreamId {
 
 /// The last committed record that each member is known to have held, in any of its processes.
 /// Every report passes it on, so it lasts for as long as any node runs. A disk that was restored
-/// from an old copy looks sound to its own node, and only this shows that it has gone back.
+/// from an old copy looks sound to its own node, and this shows that it has gone back.
 pub(crate) type Holdings = BTreeMap<Name, LogId>;
 
 /// A message and its sender. The driver only encodes and decodes it, in any serde format.

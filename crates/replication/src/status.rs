@@ -92,6 +92,10 @@ pub struct Report {
     pub durable: LogId,
     /// What it knows to be committed, and holds.
     pub committed: Position,
+    /// The highest that it knows the coordinator's watermark to be.
+    pub watermark: LogId,
+    /// It holds committed records after this position, where a later primary has written others.
+    pub dissent: Option<Position>,
     /// What it has replayed.
     pub readable: Position,
     /// How long ago it was last known to be up to date, if it serves reads.
@@ -153,6 +157,49 @@ pub enum Trouble {
         /// See [`Trouble::loss_after`].
         after: Position,
     },
+    /// Two disks have gone back, though it may not be known which.
+    #[error(
+        "there is no primary: writes were saved through position {saved}, and no log of the sync \
+         set has them all. Some of {restarted:?} lost data that may have had no other copy: restart \
+         them on the disks that they had. Failing that, accept the loss, which may be any write \
+         after position {after}"
+    )]
+    DisksOld {
+        /// The nodes of the sync set that have restarted.
+        restarted: Vec<Name>,
+        /// The last that is known to have been committed.
+        saved: Position,
+        /// See [`Trouble::loss_after`].
+        after: Position,
+    },
+    /// The sync set on record may not be the one that holds the saved writes.
+    #[error(
+        "the coordinator holds an older state of the cluster than {witnesses:?} have seen, so they \
+         have halted, and nodes that have restarted elect no primary: make its value anew, as \
+         when etcd has lost its data. If it is those nodes' folders that are wrong, empty them{}",
+        after.map_or(String::new(), |after| {
+            format!(". Failing that, accept the loss, which may be any write after position {after}")
+        })
+    )]
+    CoordinatorOld {
+        /// The members that have halted.
+        witnesses: Vec<Name>,
+        /// See [`Trouble::loss_after`]. None unless it has stopped the cluster.
+        after: Option<Position>,
+    },
+    /// A primary was elected that lacked saved writes, and a node that has them has come back.
+    #[error(
+        "there is no primary: {holders:?} hold saved writes that the others have gone on without, \
+         from old disks or an old state of the coordinator. Accept the loss, which may be any \
+         write after position {after}, to go on with the later history. To keep the earlier, first \
+         empty the other nodes' folders"
+    )]
+    Forked {
+        /// The nodes that keep the earlier history.
+        holders: Vec<Name>,
+        /// See [`Trouble::loss_after`].
+        after: Position,
+    },
     /// A write needs two nodes.
     #[error("no backup can save a write: start another member, or add one")]
     NoBackup,
@@ -165,6 +212,12 @@ pub enum Trouble {
          can start and there can be no failover"
     )]
     NoCoordinator,
+    /// The coordinator answers reads, but the watermark stands still.
+    #[error(
+        "the coordinator takes no watermark, so two old disks could lose writes without a word: \
+         see whether etcd is full, and lets the nodes write that key"
+    )]
+    NoWatermark,
     /// A digest differed.
     #[error(
         "the data on {0} differs from another node's, so it serves no reads: find out whose data is \
@@ -193,7 +246,11 @@ impl Trouble {
     /// reached is known to have every acknowledged write.
     pub fn loss_after(&self) -> Option<Position> {
         match self {
-            Self::Waiting { after, .. } | Self::DisksLost { after, .. } => Some(*after),
+            Self::Waiting { after, .. }
+            | Self::DisksLost { after, .. }
+            | Self::DisksOld { after, .. }
+            | Self::Forked { after, .. } => Some(*after),
+            Self::CoordinatorOld { after, .. } => *after,
             _ => None,
         }
     }

@@ -45,12 +45,20 @@ pub enum Weakening {
     /// Take data whose epoch the coordinator has forgotten for this cluster's.
     #[cfg(feature = "weakenings")]
     BelieveUnproven,
+    /// Elect a log that ends before the coordinator's watermark.
+    IgnoreWatermark,
+    /// Know what a primary has held only from its reports.
+    IgnoreCommits,
+    /// Start on any value of the coordinator whose epoch is not too old.
+    CompareOnlyEpochs,
+    /// Give up committed records whenever the leader lacks them.
+    YieldCommitted,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 22] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -69,5 +77,9 @@ impl Weakening {
         Self::DropLogWithStore,
         Self::CountStrandedLog,
         Self::BelieveUnproven,
+        Self::IgnoreWatermark,
+        Self::IgnoreCommits,
+        Self::CompareOnlyEpochs,
+        Self::YieldCommitted,
     ];
 }

@@ -54,6 +54,8 @@ pub(crate) struct Checker {
     linearized: Position,
     /// For each write, the machines that have had it durable, one bit each.
     copies: Vec<u32>,
+    /// `ledger` and `acknowledged` as they were before the last loss was forgiven.
+    unforgiven: (Vec<u64>, Vec<(Duration, Position)>),
     /// The first.
     pub(crate) violation: Option<Violation>,
 }
@@ -140,9 +142,16 @@ impl Checker {
 
     /// An operator has accepted the loss of everything after `position`.
     pub(crate) fn forgive(&mut self, position: Position) {
+        self.unforgiven = (self.ledger.clone(), self.acknowledged.clone());
         self.ledger.truncate(position.0 as usize);
         self.acknowledged.retain(|(_, at)| *at <= position);
         self.linearized = self.linearized.min(position);
+    }
+
+    /// The history that was last given up is the one to keep after all.
+    pub(crate) fn unforgive(&mut self) {
+        (self.ledger, self.acknowledged) = std::mem::take(&mut self.unforgiven);
+        self.linearized = self.last_acknowledged().1;
     }
 }
 

@@ -27,7 +27,7 @@ impl World {
     }
 
     pub(crate) fn serve_write(&mut self, machine: usize) {
-        if self.has_lease(machine) {
+        if self.has_lease(machine) && !self.idle {
             self.append(machine);
         }
     }

@@ -1,7 +1,9 @@
 //! The coordinator: linearizable, but it may be away, and a swap that timed out may land long after.
 
+use std::time::Duration;
+
 use abreast_log::Epoch;
-use abreast_replication::{Config, Input, Member};
+use abreast_replication::{Config, Input, LogId, Member};
 use rand::Rng;
 
 use crate::World;
@@ -12,25 +14,57 @@ use crate::world::Event;
 #[derive(Debug)]
 pub(crate) struct Coordinator {
     pub(crate) config: Config,
+    pub(crate) watermark: LogId,
     pub(crate) down: bool,
+    /// An earlier copy of both.
+    snapshot: (Config, LogId),
+    pub(crate) has_gone_back: bool,
 }
 
 impl Coordinator {
+    pub(crate) fn new(config: Config) -> Self {
+        let (watermark, down, has_gone_back) = Default::default();
+        Self { snapshot: (config.clone(), watermark), config, watermark, down, has_gone_back }
+    }
+
+    pub(crate) fn take_snapshot(&mut self) {
+        self.snapshot = (self.config.clone(), self.watermark);
+    }
+
+    pub(crate) fn restore(&mut self) {
+        (self.config, self.watermark) = self.snapshot.clone();
+        self.has_gone_back = true;
+    }
+
     pub(crate) fn remake(&mut self) {
         let Config { cluster, epoch, ref members, .. } = self.config;
         let names = || members.iter().map(|member| member.name);
         let members = names().map(|name| Member::new(name, String::new())).collect();
         let (epoch, sync_set) = (Epoch(epoch.0 + 1000), names().collect());
         self.config = Config { epoch, sync_set, ..Config::new(cluster, members) };
+        self.watermark = LogId::default();
     }
 }
 
 impl World {
+    fn is_cut_off(&self, machine: usize) -> bool {
+        self.coordinator.down || self.network.coordinator_hidden & 1 << machine != 0
+    }
+
+    pub(crate) fn raise_watermark(&mut self, machine: usize, to: LogId) {
+        if !self.is_cut_off(machine) {
+            self.coordinator.watermark = self.coordinator.watermark.max(to);
+            self.counts.watermarks += 1;
+            let answer = self.for_process(machine, Step::Input(Input::Watermark(to)));
+            self.after(self.settings.coordinator, answer);
+        }
+    }
+
     pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Config>) {
         if let Some(next) = swap.as_ref().filter(|next| next.sync_set != self.config().sync_set) {
             self.ambush_backups(next);
         }
-        let cut_off = self.coordinator.down || self.network.coordinator_hidden & 1 << machine != 0;
+        let cut_off = self.is_cut_off(machine);
         let times_out = self.schedule.is_some() && self.rng.random_bool(self.settings.timeouts);
         if !cut_off && !times_out {
             let waiting = Some((machine, self.machines[machine].run));
@@ -60,6 +94,10 @@ impl World {
             _ => Input::ConfigRead(self.config().clone()),
         };
         if let Some((machine, run)) = waiting {
+            if self.status(machine).is_some_and(|status| status.config.is_none()) {
+                let watermark = Step::Input(Input::Watermark(self.coordinator.watermark));
+                self.after(Duration::ZERO, Event::Step(machine, run, watermark));
+            }
             self.within(self.settings.coordinator, Event::Step(machine, run, Step::Input(answer)));
         }
     }

@@ -1,7 +1,7 @@
 //! A machine's disk: a log behind a page cache, and a checkpoint.
 
 use abreast_log::Position;
-use abreast_replication::{Config, History, LogId, StoreHealth};
+use abreast_replication::{Config, History, LogId, Seen, StoreHealth};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record {
@@ -34,6 +34,7 @@ pub(crate) struct Disk {
     pub(crate) synced: Position,
     pub(crate) checkpoint: State,
     pub(crate) health: StoreHealth,
+    pub(crate) seen: Seen,
     /// The next start will find that synced records are missing.
     pub(crate) damaged: bool,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use abreast_log::{Epoch, EpochId, Position};
 use abreast_replication::{
-    Halt, Input, Install, LogId, Node, Output, Start, StoreHealth, StreamId, Time, Timing,
+    Halt, Input, Install, LogId, Node, Output, Seen, Start, StoreHealth, StreamId, Time, Timing,
 };
 
 use crate::checker::Expectation;
@@ -54,6 +54,7 @@ pub(crate) enum DiskJob {
 
 /// Something that one of a process's threads wakes up for.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most steps are inputs")]
 pub(crate) enum Step {
     Tick,
     Input(Input),
@@ -62,6 +63,7 @@ pub(crate) enum Step {
     Seal,
     Close,
     DiskDone,
+    Remember(Seen),
     Replay,
     Read(Expectation),
     Write,
@@ -83,6 +85,7 @@ impl World {
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged),
             store: machine.disk.health,
+            seen: machine.disk.seen,
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };
@@ -140,6 +143,7 @@ impl World {
                 self.tell(machine, Input::Closed);
             }
             Step::DiskDone => self.finish_disk_job(machine),
+            Step::Remember(seen) => self.machines[machine].disk.seen = seen,
             Step::Replay => {
                 process.replay_due = false;
                 self.replay(machine);
@@ -183,6 +187,10 @@ impl World {
             Output::ReadConfig => self.ask_coordinator(machine, None),
             Output::SwapConfig(config) => self.ask_coordinator(machine, Some(config)),
             Output::Configured(config) => self.machines[machine].disk.config = Some(config),
+            Output::RaiseWatermark(to) => self.raise_watermark(machine, to),
+            Output::Remember(seen) => {
+                self.after(self.settings.sync, self.for_process(machine, Step::Remember(seen)));
+            }
             Output::Ship { to, stream, after } => {
                 self.open_stream(machine, to, stream, Some(after))
             }
@@ -208,7 +216,7 @@ impl World {
             Output::StopServing => self.process(machine).fresh = None,
             Output::Finished(outcome) => self.outcome = Some(outcome),
             Output::Halt(why) => {
-                assert_ne!(why, Halt::WrongCluster);
+                assert!(why != Halt::WrongCluster || self.coordinator.has_gone_back);
                 self.inject(Fault::Kill(machine));
                 self.within(ms(2000), Event::Fault(Fault::Start(machine)));
             }

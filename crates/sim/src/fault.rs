@@ -55,6 +55,10 @@ pub enum Fault {
     Heal,
     /// Whether the coordinator is down.
     CoordinatorDown(bool),
+    /// Copies what the coordinator holds.
+    CopyValue,
+    /// The coordinator goes back to that copy.
+    RestoreValue,
     /// The coordinator loses its value, and an operator makes it anew as docs/operations.md says.
     RemakeValue,
     /// An operator's command to this machine.
@@ -138,6 +142,8 @@ impl World {
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::CopyValue => self.coordinator.take_snapshot(),
+            Fault::RestoreValue => self.coordinator.restore(),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::Command(machine, command) => self.command(machine, command),
         }

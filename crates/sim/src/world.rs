@@ -84,6 +84,8 @@ pub struct Counts {
     pub installs: u64,
     /// Swaps that took effect after their node was told that they had failed.
     pub unknown_swaps: u64,
+    /// Writes of the coordinator's watermark.
+    pub watermarks: u64,
 }
 
 impl std::ops::AddAssign for Counts {
@@ -98,6 +100,7 @@ impl std::ops::AddAssign for Counts {
         self.cuts += other.cuts;
         self.installs += other.installs;
         self.unknown_swaps += other.unknown_swaps;
+        self.watermarks += other.watermarks;
     }
 }
 
@@ -106,6 +109,8 @@ impl std::ops::AddAssign for Counts {
 pub struct World {
     /// Print what happens.
     pub tracing: bool,
+    /// Clients read, and do not write.
+    pub idle: bool,
     /// So far.
     pub counts: Counts,
     /// How the last command ended, or why it was refused.
@@ -133,13 +138,14 @@ impl World {
         let members = (0..settings.members).map(|index| Member::new(name_of(index), String::new()));
         let mut world = Self {
             tracing: false,
+            idle: false,
             counts: Counts::default(),
             outcome: None,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             machines: Vec::new(),
             network: Network::default(),
-            coordinator: Coordinator { config: Config::new(seed, members.collect()), down: false },
+            coordinator: Coordinator::new(Config::new(seed, members.collect())),
             checker: Checker::default(),
             schedule: None,
             queue: BinaryHeap::new(),
@@ -265,6 +271,11 @@ impl World {
         &self.coordinator.config
     }
 
+    /// The coordinator's watermark.
+    pub fn watermark(&self) -> Position {
+        self.coordinator.watermark.position
+    }
+
     /// What the machine's node would tell an operator, if it runs.
     pub fn status(&self, machine: usize) -> Option<Status> {
         self.machines[machine].process.as_ref().map(|process| process.node.status())
@@ -280,6 +291,12 @@ impl World {
         process.is_some_and(|process| {
             !process.may_have_paused() && self.clock(machine) < process.lease
         })
+    }
+
+    /// Holds the cluster to what was last forgiven, and to nothing that has happened since.
+    pub fn unforgive(&mut self) {
+        self.checker.unforgive();
+        self.machines.iter_mut().for_each(|machine| machine.shown = Position::ZERO);
     }
 
     /// Stops holding the cluster to anything after `position`, as when a loss is accepted.

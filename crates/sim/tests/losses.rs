@@ -4,10 +4,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use abreast_log::Position;
+use abreast_log::{Epoch, Position};
 use abreast_replication::{Command, CommandError, Trouble, Weakening};
 use abreast_sim::Fault::*;
-use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World};
+use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
 type Outcome = Result<(), Violation>;
 
@@ -15,20 +15,27 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// Tells the story to twenty clusters, each whole and under load, with machine 0 as its primary.
-/// With the `weakening`, each must lose a saved write.
+/// Tells the story to a cluster that is whole and under load, with machine 0 as its primary.
+fn run(
+    seed: u64,
+    members: usize,
+    weakening: Option<Weakening>,
+    tell: impl Fn(&mut World) -> Outcome,
+) -> Outcome {
+    let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
+    world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
+    assert_eq!(world.primary(), Some(0));
+    tell(&mut world)
+}
+
+/// Tells it to twenty. With the `weakening`, each must lose a saved write.
 fn story(members: usize, weakening: Option<Weakening>, tell: impl Fn(&mut World) -> Outcome) {
     for seed in 0..20 {
-        let run = |weakening| {
-            let mut world =
-                World::new(seed, Settings { members, weakening, ..Settings::default() });
-            world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
-            assert_eq!(world.primary(), Some(0));
-            tell(&mut world)
-        };
-        run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        run(seed, members, None, &tell)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         if weakening.is_some() {
-            let broken = run(weakening).map_err(|violation| violation.promise);
+            let broken =
+                run(seed, members, weakening, &tell).map_err(|violation| violation.promise);
             assert_eq!(broken, Err(Promise::Saved), "seed {seed} with {weakening:?}");
         }
     }
@@ -169,6 +176,196 @@ fn two_empty_disks_stop_a_cluster_whose_value_was_made_anew() {
         assert!(matches!(trouble(world, 2), Trouble::DisksLost { .. }));
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
         each(world, 0..2, Start);
+        world.run_until_whole().map(drop)
+    });
+}
+
+/// Machines 0 and 1 go on alone for `span`, and then come back as they were before it.
+fn put_back_two_disks(world: &mut World, span: Duration, restarted: Range<usize>) -> Outcome {
+    world.inject(Isolate(0b11));
+    world.run_for(ms(200))?;
+    each(world, 0..2, CopyDisk);
+    world.run_for(span)?;
+    each(world, restarted.clone(), PowerCut);
+    each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+    world.inject(Heal);
+    each(world, restarted, Start);
+    world.run_for(ms(5000))
+}
+
+#[test]
+fn two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes() {
+    for restarted in [0..2, 0..4] {
+        story(4, Some(Weakening::IgnoreWatermark), |world| {
+            put_back_two_disks(world, ms(3000), restarted.clone())?;
+            for machine in 0..4 {
+                assert!(matches!(trouble(world, machine), Trouble::DisksOld { .. }));
+            }
+            accept_loss(world, 2)?;
+            world.run_until_whole()?;
+            // The old watermark does not stand in the way of the next start.
+            each(world, 0..4, PowerCut);
+            each(world, 0..4, Start);
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_backup_raises_the_watermark_if_the_primary_cannot() {
+    story(4, Some(Weakening::IgnoreWatermark), |world| {
+        world.inject(HideCoordinator(1));
+        put_back_two_disks(world, ms(5000), 0..4)?;
+        assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_primary_has_called_committed_counts_against_its_disk() {
+    let tell = |world: &mut World| {
+        // Machine 2 hears of commits, and of little else before the first two are put back.
+        world.inject(CoordinatorDown(true));
+        world.inject(HoldStreams(2, ms(3000)));
+        world.run_for(ms(20))?;
+        each(world, 0..2, CopyDisk);
+        let durable = |machine: usize| world.status(machine)?.members[machine].report;
+        let copied = (0..2).map(|machine| durable(machine).unwrap().durable.position).max();
+        let has_committed_more = |world: &World| {
+            let committed = world.status(0).unwrap().members[0].report.unwrap().committed;
+            Some(committed) > copied.map(|copied| Position(copied.0 + 2))
+        };
+        world.run_until(has_committed_more)?;
+        world.run_for(ms(2))?;
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+        world.inject(CoordinatorDown(false));
+        each(world, 0..2, Start);
+        world.run_for(ms(5000))
+    };
+    story(3, None, tell);
+    // A report may come in time to do the same, so not every cluster goes wrong.
+    let is_broken = |seed| run(seed, 3, Some(Weakening::IgnoreCommits), tell).is_err();
+    assert!((0..20).any(is_broken));
+}
+
+#[test]
+fn the_watermark_rises_once_a_second_and_rests_with_the_log() {
+    story(4, None, |world| {
+        let before = world.counts.watermarks;
+        world.run_for(ms(10_000))?;
+        assert!((9..=11).contains(&(world.counts.watermarks - before)));
+        world.idle = true;
+        world.run_for(ms(1200))?;
+        let committed = world.status(0).unwrap().members[0].report.unwrap().committed;
+        assert_eq!(world.watermark(), committed);
+        let before = world.counts.watermarks;
+        world.run_for(ms(20_000))?;
+        assert_eq!((world.counts.watermarks, world.status(0).unwrap().troubles), (before, vec![]));
+        Ok(())
+    });
+}
+
+/// The coordinator goes back to when machines 0 and 1 were the sync set. Then 1 left, 2 and 3 saved
+/// writes, and 0 has lost its disk. Only if machine 1 `knows` did it see the later values.
+fn restore_old_value(world: &mut World, knows: bool) -> Outcome {
+    let sync_set_has = |size| move |world: &World| world.config().sync_set.len() == size;
+    each(world, 2..4, Kill);
+    world.run_until(sync_set_has(2))?;
+    world.inject(CopyValue);
+    if !knows {
+        world.inject(Kill(1));
+    }
+    each(world, 2..4, Start);
+    world.run_until(|world| world.config().sync_set.contains(&name_of(3)))?;
+    world.run_for(ms(100))?;
+    world.inject(Kill(1));
+    world.run_for(ms(3000))?;
+    each(world, 0..4, PowerCut);
+    world.inject(LoseDisk(0, Loss::Empty));
+    world.inject(RestoreValue);
+    Ok(())
+}
+
+fn remake_value_and_recover(world: &mut World) -> Outcome {
+    each(world, 0..4, Kill);
+    world.inject(RemakeValue);
+    each(world, 0..4, Start);
+    world.run_until_whole().map(drop)
+}
+
+#[test]
+fn a_node_that_has_seen_a_later_value_halts_and_the_others_say_why() {
+    // The witness is of the old sync set, or has come and gone before those nodes start.
+    for (knows, witness) in [(true, 1), (false, 2)] {
+        story(4, Some(Weakening::CompareOnlyEpochs), |world| {
+            restore_old_value(world, knows)?;
+            world.inject(Start(witness));
+            world.run_for(ms(500))?;
+            world.inject(Kill(witness));
+            // However often the version rises.
+            for _ in 0..10 {
+                world.inject(Kill(0));
+                world.inject(Start(0));
+                world.run_for(ms(100))?;
+            }
+            world.inject(Start(1));
+            world.run_for(ms(5000))?;
+            let witnesses = vec![name_of(witness)];
+            assert_eq!(
+                trouble(world, 0),
+                Trouble::CoordinatorOld { witnesses, after: Some(shown(world, 0)) }
+            );
+            remake_value_and_recover(world)
+        });
+    }
+}
+
+#[test]
+fn nodes_that_come_back_to_a_fork_keep_their_writes_and_stop_it() {
+    let tell = |world: &mut World| {
+        restore_old_value(world, false)?;
+        each(world, 0..2, Start);
+        world.run_for(ms(100))?;
+        // Nothing can tell these two that they lack anything.
+        world.forgive_after(world.status(1).unwrap().members[1].report.unwrap().durable.position);
+        world.run_until(|world| world.primary().is_some())?;
+        let forked = world.config().floor.position;
+        world.run_for(ms(2000))?;
+        each(world, 2..4, Start);
+        world.run_for(ms(5000))?;
+        for machine in 2..4 {
+            let kept = world.status(machine).unwrap().members[machine].report.unwrap().durable;
+            if kept.epoch != Epoch(1) || kept.position < forked {
+                let how = format!("machine {machine} has given up its log");
+                return Err(Violation { promise: Promise::Saved, how });
+            }
+        }
+        assert!(matches!(trouble(world, 0), Trouble::Forked { holders, .. } if holders.len() == 2));
+        assert_eq!((world.primary(), shown(world, 0).next()), (None, forked));
+        world.inject(Command(3, Command::AcceptLoss { after: shown(world, 3) }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.run_until_whole().map(drop)
+    };
+    story(4, Some(Weakening::YieldCommitted), tell);
+}
+
+#[test]
+fn the_earlier_history_of_a_fork_is_kept_if_the_other_folders_are_emptied() {
+    story(4, None, |world| {
+        restore_old_value(world, false)?;
+        each(world, 0..2, Start);
+        world.run_for(ms(100))?;
+        let shared = world.status(1).unwrap().members[1].report.unwrap().durable.position;
+        world.forgive_after(shared);
+        world.run_for(ms(3000))?;
+        each(world, 2..4, Start);
+        world.run_for(ms(3000))?;
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
+        each(world, 0..2, Start);
+        world.run_for(ms(3000))?;
+        world.unforgive();
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        assert_eq!(outcome(world)?, Ok(()));
         world.run_until_whole().map(drop)
     });
 }

@@ -1,6 +1,7 @@
 //! Lost disks, and a coordinator that has lost its value or gone back to an old one.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::{Cluster, cli, run, wait_until};
@@ -49,5 +50,85 @@ fn after_the_recipe_for_a_lost_value_two_empty_disks_still_stop_the_cluster() {
         fs::rename(disk, cluster.node_dir(node)).unwrap();
     }
     (0..2).for_each(|node| cluster.start_node(node));
+    assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
+}
+
+fn copy(from: &Path, to: &Path) {
+    drop(fs::remove_dir_all(to));
+    run(Command::new("cp").arg("-r").args([from, to])).success();
+}
+
+/// The position of the coordinator's watermark.
+fn watermark(cluster: &Cluster) -> i64 {
+    let entries = |dir| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+    let files = entries(cluster.dir().join("coordinator")).flat_map(entries);
+    let position = |file: PathBuf| file.to_str()?.rsplit_once('-')?.1.parse().ok();
+    files.filter_map(position).max().unwrap_or(0)
+}
+
+/// Sets `a`, and gives the position.
+fn save(cluster: &Cluster, value: &str) -> i64 {
+    let mut client = cluster.connect_primary();
+    assert_eq!(client.ask(&format!("SET a {value}")), "OK");
+    client.ask("POSITION").int()
+}
+
+#[test]
+fn two_old_disks_stop_the_cluster_after_a_power_cut_or_a_clean_stop() {
+    for is_clean in [false, true] {
+        // In memory, since a node that stops does not wait long for a coordinator on a busy disk.
+        let mut cluster = Cluster::create_in(Path::new("/dev/shm"), 2);
+        cluster.start_all();
+        save(&cluster, "old");
+        let copies = [0, 1].map(|node| cluster.dir().join(format!("copy{node}")));
+        // Copies of the present epoch, so that the floor does not show them to be old.
+        (0..2).for_each(|node| cluster.pause(node));
+        (0..2).for_each(|node| copy(&cluster.node_dir(node), &copies[node]));
+        (0..2).for_each(|node| cluster.resume(node));
+        save(&cluster, "newer");
+        let saved = save(&cluster, "newest");
+        if is_clean {
+            let primary = cluster.primary();
+            cluster.kill(1 - primary);
+            cluster.terminate(primary);
+        }
+        wait_until("the watermark rises", || watermark(&cluster) >= saved);
+        cluster.running().into_iter().for_each(|node| cluster.kill(node));
+
+        (0..2).for_each(|node| copy(&copies[node], &cluster.node_dir(node)));
+        (0..2).for_each(|node| cluster.start_node(node));
+        wait_for_status(&cluster, 0, "lost data");
+        wait_until("the loss is accepted", || {
+            !cli(&["accept-loss", &cluster.address(0), "--yes"]).stdout.contains("lost data")
+        });
+        assert_eq!(cluster.connect_primary().ask("GET a"), "old");
+    }
+}
+
+#[test]
+fn a_node_halts_on_an_older_value_of_the_same_epoch_and_the_recipe_mends_it() {
+    let mut cluster = Cluster::start(3);
+    let (folder, snapshot) = (cluster.dir().join("coordinator"), cluster.dir().join("snapshot"));
+    let backups = cluster.backups();
+    let (ignorant, witness) = (backups[0], backups[1]);
+    cluster.kill(ignorant);
+    cluster.kill(witness);
+    let primary = cluster.running()[0];
+    cluster.pause(primary);
+    copy(&folder, &snapshot);
+    cluster.resume(primary);
+    cluster.start_node(witness);
+    cluster.wait_ready();
+    save(&cluster, "saved");
+    cluster.terminate(witness);
+    cluster.kill(primary);
+    copy(&snapshot, &folder);
+
+    assert!(run(&mut cluster.node_command(witness)).failure().contains("an older state"));
+    cluster.start_node(ignorant);
+    wait_for_status(&cluster, ignorant, "the coordinator holds an older state");
+    cluster.kill(ignorant);
+    remake_value(&cluster, 3);
+    cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use abreast_log::{Batch, Epoch, EpochId, Mark, Point, Position, RecordBuilder, Writer};
-use abreast_replication::{LogId, StoreHealth};
+use abreast_replication::{Edition, LogId, Seen, StoreHealth};
 use abreast_vfs::sim::{
     Outcome, Restart, SimDisk, crash_at_every_operation, crash_during_recovery, for_each_seed,
 };
@@ -13,6 +13,7 @@ use abreast_vfs::{Open, Vfs};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
+use crate::folder::Folder;
 
 /// All that a start finds, and tells the state machine or an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -319,4 +320,35 @@ fn no_changed_byte_in_the_label_costs_the_data() {
     let other = Member { name: member.config.members[1].name, ..member };
     let node = other.start(&disk.restart(Restart::Kill).vfs()).unwrap();
     assert_eq!(node.writer.end(), Mark::default());
+}
+
+#[test]
+fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage() {
+    let seen =
+        |version| Seen { edition: Edition { version, ..Edition::default() }, ..Seen::default() };
+    let advance = |vfs: &Arc<dyn Vfs>, versions: &mut Vec<u64>| -> Outcome {
+        let folder = Folder::lock(vfs, DIR.as_ref())?;
+        vfs.sync_dir(DIR.as_ref())?;
+        let next = versions[versions.len() - 1] + 1;
+        versions.push(next);
+        folder.set_seen(vfs, 1, seen(next))?;
+        *versions = vec![next];
+        Ok(())
+    };
+    let recover = |vfs: &Arc<dyn Vfs>, versions: &mut Vec<u64>| -> Outcome {
+        let found = Folder::lock(vfs, DIR.as_ref())?.seen(1);
+        assert!(versions.iter().any(|version| found == seen(*version)), "{found:?}");
+        Ok(())
+    };
+    let workload = |vfs: &_, model: &mut _| (0..2).try_for_each(|_| advance(vfs, model));
+    for_each_seed(2, |seed| crash_at_every_operation(seed, &vec![0], workload, recover));
+
+    let vfs = SimDisk::new(0).vfs();
+    let (folder, path) =
+        (Folder::lock(&vfs, DIR.as_ref()).unwrap(), Path::new(DIR).join("seen.json"));
+    folder.set_seen(&vfs, 1, seen(1234)).unwrap();
+    assert_eq!([folder.seen(1), folder.seen(2)], [seen(1234), Seen::default()]);
+    let damaged = String::from_utf8(vfs.read(&path).unwrap()).unwrap().replace(":1234", ":9234");
+    vfs.write_atomically(&path, damaged.as_bytes()).unwrap();
+    assert_eq!(folder.seen(1), Seen::default());
 }

@@ -97,17 +97,29 @@ impl Node {
 
     pub(super) fn on_config_swapped(&mut self) {
         let Request::Swap(config) = self.take_request(false) else { panic!("that was a read") };
-        if self.phase == Phase::Starting { self.run(*config) } else { self.adopt(*config) }
+        if self.phase != Phase::Starting {
+            self.adopt(*config);
+        } else if config.outdated_by.contains_key(&self.name) {
+            self.halt(Halt::WrongCluster);
+        } else {
+            self.run(*config);
+        }
     }
 
     fn announce_start(&mut self, mut config: Config) {
+        let later = self.later_edition_than(&config);
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
         };
         // The coordinator has gone back. It would give out used epochs, and name an old sync set.
-        if self.log.end().epoch > config.epoch {
-            return self.halt(Halt::WrongCluster);
+        // The nodes of that set may know no better, so this one leaves word for them.
+        if let Some(later) = later {
+            return match config.outdated_by.insert(self.name, later) {
+                Some(said) if said == later => self.halt(Halt::WrongCluster),
+                _ => self.request_swap(config),
+            };
         }
+        config.outdated_by.remove(&self.name);
         member.incarnation = Some(Incarnation(config.version + 1));
         member.client_address = Some(self.client_address.clone());
         // The epoch was given to an earlier process, whose records this disk may have forgotten.

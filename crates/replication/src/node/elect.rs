@@ -189,6 +189,11 @@ impl Node {
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
+        let holders: Vec<Name> =
+            voices.iter().filter(|(_, it)| self.dissents(it)).map(|(name, _)| *name).collect();
+        if !holders.is_empty() {
+            return Err(Trouble::Forked { holders, after: self.loss_after(voices) });
+        }
         let sync_set = &self.config.sync_set;
         let present = || voices.iter().filter(|(name, _)| sync_set.contains(name));
         let trust_all = self.is_weakened(Weakening::TrustRestarted);
@@ -198,6 +203,9 @@ impl Node {
             return Ok(self.best(trusted()));
         }
         let after = self.loss_after(voices);
+        if let Some(trouble) = self.coordinator_is_old(Some(after)) {
+            return Err(trouble);
+        }
         if present().count() < sync_set.len() {
             let is_away = |name: &Name| voices.iter().all(|(present, _)| present != name);
             let away = sync_set.iter().copied().filter(is_away).collect();
@@ -209,6 +217,12 @@ impl Node {
         let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         if lost.len() >= 2 || best.1 < self.floor() {
             return Err(Trouble::DisksLost { lost, after });
+        }
+        let saved = self.saved();
+        if best.1 < saved {
+            let restarted =
+                present().filter(|(_, it)| !it.trusted).map(|(name, _)| *name).collect();
+            return Err(Trouble::DisksOld { restarted, saved: saved.position, after });
         }
         Ok(best)
     }

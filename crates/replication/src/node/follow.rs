@@ -13,6 +13,7 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
+use crate::weakening::Weakening;
 use crate::{Footing, History, Install, LogId, Name, Output, Role, StoreHealth, StreamId, Time};
 
 #[derive(Debug)]
@@ -84,6 +85,10 @@ impl Node {
         let keep = self.proven_history().is_some_and(|history| history.contains(mark))
             && mark.position <= self.log.durable;
         let install = if keep { Install::KeepLog } else { Install::ResetLog };
+        if !keep && mark.position < self.guarded().position {
+            self.lose_source();
+            return None;
+        }
         self.log.work = Work::Installing(mark, install);
         self.trusted = false;
         self.stop_serving();
@@ -123,7 +128,7 @@ impl Node {
     }
 
     /// The log, if it may be compared with another by its epochs and positions.
-    fn proven_history(&self) -> Option<&History> {
+    pub(super) fn proven_history(&self) -> Option<&History> {
         (self.footing != Footing::Unproven).then_some(&self.log.history)
     }
 
@@ -199,7 +204,9 @@ impl Node {
     }
 
     fn choose_source(&mut self) {
-        if self.follow.is_none() && self.now >= self.follow_at {
+        if self.dissent().is_some() {
+            self.follow = None;
+        } else if self.follow.is_none() && self.now >= self.follow_at {
             let leader = self.config.leader.and_then(|name| self.peer(name));
             if let Some(leader) = leader
                 && let Some(report) = self.live_report(leader)
@@ -228,7 +235,8 @@ impl Node {
             self.send(source, Message::Ping { stream, clock: self.now, confirms });
             self.acknowledge();
         } else {
-            let (history, committed) = (self.proven_history().cloned(), self.log.committed);
+            let history = self.proven_history().cloned();
+            let committed = self.log.committed.max(self.guarded().position);
             let request = Request { epoch: self.config.epoch, history, committed, want };
             self.send(source, Message::Follow(stream, request));
         }
@@ -285,13 +293,18 @@ impl Node {
         follow.vouched = Some(now);
         if matched {
             self.freshness.expect(pong.pinged, committed);
-            self.on_commit(stream, committed);
         }
+        self.on_commit(stream, committed);
     }
 
     pub(super) fn on_commit(&mut self, stream: StreamId, through: Position) {
         if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
             follow.committed = follow.committed.max(through);
+            // Only a primary says this, and of its own records. Its reports come far less often.
+            let (source, epoch) = (follow.source, self.config.epoch);
+            if !self.is_weakened(Weakening::IgnoreCommits) {
+                self.note_holding(source, LogId { epoch, position: through });
+            }
             self.advance_commit();
         }
     }

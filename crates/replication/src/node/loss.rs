@@ -27,17 +27,21 @@ pub(super) struct Acceptance {
 
 impl Node {
     /// The position through which the best log of `voices` has every acknowledged write. It holds
-    /// all that is committed in the others.
+    /// all that is committed in the others, unless they dissent.
     pub(super) fn loss_after(&self, voices: &[Voice]) -> Position {
+        // The floors of epochs that the coordinator has forgotten are missing.
+        let has_all_floors =
+            self.config.outdated_by.values().all(|later| later.epoch <= self.config.floor.epoch);
         let whole_through = |&Report { durable, committed, .. }: &Report| {
             if self.is_weakened(Weakening::NameLogEnd) {
                 return durable.position;
             }
             // What it knows to be committed may have been given up since.
             let committed = committed.min(self.config.limit_of(durable.epoch));
-            self.config.whole_through(durable).unwrap_or(committed)
+            self.config.whole_through(durable).filter(|_| has_all_floors).unwrap_or(committed)
         };
-        voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default()
+        let best = voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default();
+        voices.iter().filter_map(|(_, report)| report.dissent).fold(best, Position::min)
     }
 
     /// Takes an operator's word that any write after `shown` may be lost.
@@ -90,6 +94,7 @@ impl Node {
             self.swap(|config| {
                 config.raise_epoch(leader, id);
                 config.accepted_loss = Some(AcceptedLoss { epoch: config.epoch, kept: best });
+                config.outdated_by.clear();
             });
         } else {
             self.acceptance = None;

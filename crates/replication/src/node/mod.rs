@@ -10,6 +10,7 @@
 //! | `peers` | reports, and which messages count |
 //! | `log` | this node's own log and positions |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
+//! | `evidence` | what shows that disks or the coordinator have gone back |
 //! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `sync_set` | which backups count, and changing that |
@@ -19,6 +20,7 @@
 
 mod coordinator;
 mod elect;
+mod evidence;
 mod feed;
 mod follow;
 mod fresh;
@@ -35,6 +37,7 @@ use abreast_log::{Epoch, EpochId, Position};
 
 use self::coordinator::Coordinator;
 use self::elect::{Candidate, Watch};
+use self::evidence::Evidence;
 use self::follow::Follow;
 use self::fresh::Freshness;
 use self::lead::Leader;
@@ -70,6 +73,7 @@ pub struct Node {
     /// Every other member of `config`.
     peers: Vec<Peer>,
     holdings: Holdings,
+    evidence: Evidence,
 
     state: State,
     /// The last epoch that this process led and has stopped leading.
@@ -142,6 +146,7 @@ impl Node {
             coordinator: Coordinator::default(),
             peers: Vec::new(),
             holdings: Holdings::new(),
+            evidence: Evidence::new(start.seen),
             state: State::Backup,
             resigned: Epoch::default(),
             watch: Watch::default(),
@@ -176,6 +181,7 @@ impl Node {
         // These come thousands of times a second. Whatever else follows from them can wait a tick.
         let routine = match &input {
             Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
+            Input::Watermark(_) => true,
             Input::Message(envelope) => {
                 matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
             }
@@ -191,6 +197,7 @@ impl Node {
             Input::ConfigRead(config) => self.on_config_read(config),
             Input::ConfigSwapped => self.on_config_swapped(),
             Input::CoordinatorFailed => self.on_coordinator_failed(),
+            Input::Watermark(watermark) => self.note_watermark(watermark),
             Input::Appended(end) => self.log.append(self.now, end),
             Input::Closed => self.log.closed(),
             Input::Synced(through) => self.on_synced(through),
@@ -215,6 +222,7 @@ impl Node {
     fn advance(&mut self) {
         if self.phase == Phase::Running {
             self.expire_feeds();
+            self.advance_evidence();
             self.advance_election();
             self.advance_acceptance();
             self.advance_leader();

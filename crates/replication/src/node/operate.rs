@@ -155,7 +155,10 @@ impl Node {
             return Some(Err(CommandError::Unfinished));
         }
         if !self.config.sync_set.contains(&name) {
-            self.swap(|config| config.members.retain(|member| member.name != name));
+            self.swap(|config| {
+                config.members.retain(|member| member.name != name);
+                config.outdated_by.remove(&name);
+            });
         }
         None
     }
@@ -212,7 +215,7 @@ impl Node {
         if self.phase == Phase::Running {
             let usable =
                 live.iter().filter(|(_, report)| !report.stalled && !report.rebuilding).count();
-            troubles.extend(self.blockage());
+            troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
             if usable < 2 {
                 troubles.push(Trouble::NoBackup);
             }
@@ -221,6 +224,7 @@ impl Node {
             }
         }
         troubles.extend(self.coordinator.failing.then_some(Trouble::NoCoordinator));
+        troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
         for &(name, report) in live {
             troubles.extend(match (report.footing, report.store) {
                 (Footing::LogOnly(_), _) => Some(Trouble::NoStore(name)),

@@ -144,6 +144,7 @@ impl Node {
             Message::Report(number, report, holdings) => {
                 (peer.report_number, peer.report) = (number, Some(report));
                 self.watch_report(from, &report);
+                self.note_watermark(report.watermark);
                 holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
             }
             Message::Follow(stream, request) => self.on_follow(index, stream, &request),
@@ -160,7 +161,7 @@ impl Node {
         }
     }
 
-    fn note_holding(&mut self, name: Name, held: LogId) {
+    pub(super) fn note_holding(&mut self, name: Name, held: LogId) {
         if self.config.member(name).is_some() {
             let known = self.holdings.entry(name).or_default();
             *known = held.max(*known);
@@ -198,6 +199,8 @@ impl Node {
             leaderless: self.is_leaderless(),
             durable: self.log.durable_id(),
             committed: self.log.committed,
+            watermark: self.evidence.watermark,
+            dissent: self.dissent(),
             readable: self.log.readable,
             lag: self.lag(),
         }
@@ -207,17 +210,13 @@ impl Node {
     pub(super) fn announce(&mut self) {
         let report = self.report();
         let is_news = |last: Report| {
-            let Report { durable, committed, readable, lag, .. } = report;
-            report != Report { durable, committed, readable, lag, ..last }
+            let Report { durable, committed, watermark, readable, lag, .. } = report;
+            report != Report { durable, committed, watermark, readable, lag, ..last }
         };
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;
         }
-        if let Some(committed) = self.log.history.id_at(self.log.committed)
-            && self.footing != Footing::Unproven
-        {
-            self.note_holding(self.name, committed);
-        }
+        self.note_holding(self.name, self.held());
         self.numbered += 1;
         self.reported = Some((report, self.now + self.timing.heartbeat));
         for index in 0..self.peers.len() {

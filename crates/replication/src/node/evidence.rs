@@ -1,0 +1,148 @@
+//! What shows that disks or the coordinator have gone back.
+//!
+//! An old copy of a disk looks sound to its own node, and so does an old value of the coordinator
+//! to nodes that have all restarted. So each keeps a record of the other. Both are written about
+//! once a second while the log grows, and no write or election waits for either.
+//!
+//! - The coordinator has the *watermark*, a record that is committed. Nodes that have restarted
+//!   elect no log below it. They read it as they start, after which no earlier process of theirs can
+//!   raise it, and pass it on in their reports. A quorum of trusted nodes has no need of it.
+//! - Each disk has what its node has [`Seen`]. The node does not start on an older config. And it
+//!   gives up no committed record unless an operator has accepted a loss since. If a primary was
+//!   elected without one, the node *dissents*, and nobody leads while they hear that.
+
+use abreast_log::Position;
+
+use super::{Node, State};
+use crate::weakening::Weakening;
+use crate::{Config, Edition, LogId, Output, Report, Seen, Time, Trouble};
+
+#[derive(Debug, Default)]
+pub(super) struct Evidence {
+    /// The highest that the coordinator is known to have.
+    pub(super) watermark: LogId,
+    /// Since when that has stood still while more was committed.
+    behind_since: Option<Time>,
+    /// The watermark is not raised again before this.
+    raise_at: Time,
+    /// What the disk had at the start, or was last given.
+    seen: Seen,
+    /// It is not given another before this, unless the config changes.
+    remember_at: Time,
+}
+
+impl Evidence {
+    pub(super) fn new(seen: Seen) -> Self {
+        Self { seen, ..Self::default() }
+    }
+}
+
+impl Node {
+    /// What a process that stops should leave as the watermark, if that has to rise.
+    pub fn watermark_due(&self) -> Option<LogId> {
+        let committed = self.last_committed();
+        (committed > self.evidence.watermark.max(self.config.floor)).then_some(committed)
+    }
+
+    /// What it should leave on its disk. None before it has joined the cluster.
+    pub fn seen(&self) -> Option<Seen> {
+        self.config.member(self.name)?;
+        let epoch_id = self.config.epoch_ids.get(&self.config.epoch).copied();
+        Some(Seen { edition: self.config.edition(), epoch_id, committed: self.held() })
+    }
+
+    pub(super) fn note_watermark(&mut self, watermark: LogId) {
+        if watermark > self.evidence.watermark && !self.is_weakened(Weakening::IgnoreWatermark) {
+            (self.evidence.watermark, self.evidence.behind_since) = (watermark, None);
+        }
+    }
+
+    /// The last record that this node holds, and that it or an earlier process knew to be committed.
+    pub(super) fn held(&self) -> LogId {
+        let Some(history) = self.proven_history() else { return LogId::default() };
+        let remembered = Some(self.evidence.seen.committed).filter(|id| history.contains(*id));
+        history.id_at(self.log.committed).max(remembered).unwrap_or_default()
+    }
+
+    /// The last record that is known to have been committed anywhere.
+    fn last_committed(&self) -> LogId {
+        self.holdings.values().copied().fold(self.held().max(self.evidence.watermark), LogId::max)
+    }
+
+    /// The record that the next leader's log must reach.
+    pub(super) fn saved(&self) -> LogId {
+        let committed = self.last_committed();
+        self.config.loss_since(committed.epoch).map_or(committed, |loss| loss.kept.min(committed))
+    }
+
+    /// The last record that this node will not give up. It must be of an epoch that the coordinator
+    /// has on record, since a value that was made anew has also forgotten the accepted losses.
+    pub(super) fn guarded(&self) -> LogId {
+        let held = self.held();
+        let is_guarded = self.config.epoch_ids.contains_key(&held.epoch)
+            && self.config.loss_since(held.epoch).is_none()
+            && !self.is_weakened(Weakening::YieldCommitted);
+        if is_guarded { held } else { LogId::default() }
+    }
+
+    /// See [`Report::dissent`].
+    pub(super) fn dissent(&self) -> Option<Position> {
+        let guarded = self.guarded();
+        Some(self.config.limit_of(guarded.epoch)).filter(|limit| *limit < guarded.position)
+    }
+
+    /// A report of an earlier epoch may be from before the loss was accepted.
+    pub(super) fn dissents(&self, report: &Report) -> bool {
+        report.dissent.is_some() && report.epoch == self.config.epoch && !report.stalled
+    }
+
+    /// The edition that this disk has seen, if `config` is older.
+    pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
+        let Seen { edition, epoch_id, .. } = self.evidence.seen;
+        let is_of_a_fork =
+            config.epoch_ids.get(&edition.epoch).is_some_and(|id| Some(*id) != epoch_id);
+        let mut latest = Edition { epoch: self.log.end().epoch, version: 0 };
+        if !is_of_a_fork && !self.is_weakened(Weakening::CompareOnlyEpochs) {
+            latest = latest.max(edition);
+        }
+        // Each start raises the version, which makes the value no newer.
+        let has_said_so = config.outdated_by.get(&self.name) == Some(&latest);
+        (latest > config.edition() || has_said_so).then_some(latest)
+    }
+
+    pub(super) fn coordinator_is_old(&self, after: Option<Position>) -> Option<Trouble> {
+        let witnesses: Vec<_> = self.config.outdated_by.keys().copied().collect();
+        (!witnesses.is_empty()).then_some(Trouble::CoordinatorOld { witnesses, after })
+    }
+
+    fn has_watermark_stood_for(&self, polls: u32) -> bool {
+        let since = self.evidence.behind_since;
+        since.is_some_and(|since| !self.is_within(self.timing.poll * polls, since))
+    }
+
+    pub(super) fn is_watermark_refused(&self) -> bool {
+        self.has_watermark_stood_for(10) && !self.coordinator.failing
+    }
+
+    pub(super) fn advance_evidence(&mut self) {
+        let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
+        if !matches!(self.state, State::Backup) && reports.any(|report| self.dissents(report)) {
+            self.step_down();
+        }
+
+        let due = self.watermark_due();
+        self.evidence.behind_since = due.and(self.evidence.behind_since.or(Some(self.now)));
+        // The primary may be gone, or cut off from the coordinator.
+        let is_its_task = self.leader().is_some() || self.has_watermark_stood_for(2);
+        if let Some(watermark) = due.filter(|_| is_its_task && self.now >= self.evidence.raise_at) {
+            self.evidence.raise_at = self.now + self.timing.poll;
+            self.outbox.push_back(Output::RaiseWatermark(watermark));
+        }
+
+        let Some(seen) = self.seen().filter(|seen| *seen != self.evidence.seen) else { return };
+        if seen.edition != self.evidence.seen.edition || self.now >= self.evidence.remember_at {
+            (self.evidence.seen, self.evidence.remember_at) = (seen, self.now + self.timing.poll);
+            self.outbox.push_back(Output::Remember(seen));
+        }
+    }
+}
