@@ -18,6 +18,7 @@ Replay is still parallel, and `sharded` is still the default.
 - A worker installs only a batch's last write of each member, as it did for headers.
 - A claim is served in the log's order. A worker that finds a shard taken twice goes through the key's claim too, where it used to queue at the lock.
 - A write steps over the old versions that stay, and no longer copies them.
+- A slow reader of a hot key went through every version of its header since, with the shard locked against replay. One write in sixteen now unlinks those that nobody can read. This was found by reading, and not on a cluster.
 
 The scripts' backups now served reads again 0.2 to 0.8 s after their pause, a restart took 1.6 s, and a failover 0.6 (one run each, on a busy machine).
 
@@ -25,12 +26,15 @@ The scripts' backups now served reads again 0.2 to 0.8 s after their pause, a re
 
 `replay/tests/replay/backlog.rs` runs real commands on a primary's store, and replays its log with the oldest batch of each window held. It counts the store's steps and compares digests.
 Before the fix, twice the backlog took 3.5 to 4.5 times the steps for each kind of key. Taking out the cap, the coalescing or the order of claims each fails it.
-`a_write_does_not_copy_the_versions_that_slow_readers_keep` (`store/src/mvcc/shard.rs`) fails without the last point.
+`a_write_does_not_copy_the_versions_that_slow_readers_keep` (`store/src/mvcc/shard.rs`) and `a_slow_reader_does_not_go_through_every_version_of_a_header_since` fail without the last two points.
+
+On real processes, with 2 and with 32 replay threads, a backup was stopped for 3 to 6 s under nine other loads that ran flat out: a field of 100 kB, 300 hot fields, 40 hot keys, one write a batch,
+`SUNIONSTORE`, `RENAME`, a hot deadline, and two with `FLUSHALL`. It served reads again within 2 s, or within 4 s with a `FLUSHALL` every 100 writes, as with serial replay.
 
 ## Cost
 
 Behind one slow record, the other workers stop after 128 batches, where they went on for 128 MiB. The readable position waited for that record before too, but more is now left to do after it.
-A worker sorts each key's writes by field, and the store counts its steps. Speed is not measured here. No format or protocol has changed.
+A worker sorts each key's writes by field, and the store counts its steps and looks for unread headers. Speed is not measured here. No format or protocol has changed.
 
 ## What remains
 

@@ -17,7 +17,8 @@
 //! adds a generation to each that stays until it is published. So it is the one barrier: it waits for
 //! the batches before it, and those after it wait for it.
 //!
-//! A batch with a very large record is cut by key into pieces for several workers.
+//! A batch with a very large record is cut by key into pieces for several workers. Each goes
+//! through its piece some thousands of writes at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -111,8 +112,7 @@ impl Piece {
         ticket.pass_barriers();
         let mut changes = Vec::with_capacity(ticket.batch.header().records as usize * 5);
         for (position, record) in ticket.batch.records() {
-            for write in record.writes().filter(|write| *write != Write::ClearAll) {
-                let change = ticket.change(position, write);
+            for change in ticket.changes(position, record).filter(|c| c.write().key().is_some()) {
                 if self.of == 1 || change.key_hash() % self.of == self.index {
                     changes.push(change);
                 }
@@ -213,10 +213,14 @@ fn last_writes_by_key<'a>(changes: &[Change<'a>]) -> (Vec<Change<'a>>, Vec<Range
     // A group is nearly always one key, but only its bytes can tell.
     for group in order.chunk_by_mut(|a, b| a & !PLACE == b & !PLACE) {
         let object = |number: &u64| object_of(change(number).write());
-        // This sort is stable, so each object's writes stay in the log's order.
-        group.sort_by_key(object);
+        // A record writes an object at most once.
+        let may_repeat = change(&group[0]).position() != change(&group[group.len() - 1]).position();
+        if may_repeat {
+            // This sort is stable, so each object's writes stay in the log's order.
+            group.sort_by_key(object);
+        }
         let (start, mut clear) = (kept.len(), None::<&Change<'a>>);
-        for writes in group.chunk_by(|a, b| object(a) == object(b)) {
+        for writes in group.chunk_by(|a, b| may_repeat && object(a) == object(b)) {
             let last = change(&writes[writes.len() - 1]);
             // A clear leaves the header, and the members that its own record writes.
             let deletes_it = |clear: &Change<'_>| {

@@ -74,6 +74,20 @@ impl Ticket {
         self.window.store.change(position, write)
     }
 
+    /// The writes of the record at `position`.
+    #[inline(always)]
+    pub(crate) fn changes<'a>(
+        &self,
+        position: Position,
+        record: Record<'a>,
+    ) -> impl Iterator<Item = Change<'a>> {
+        let mut last: Option<Change<'a>> = None;
+        record.writes().map(move |write| {
+            let sibling = last.and_then(|last| last.sibling(write));
+            *last.insert(sibling.unwrap_or_else(|| self.change(position, write)))
+        })
+    }
+
     pub(crate) fn install(&self, changes: &[Change<'_>]) {
         self.window.store.install(self.batch.header(), changes);
     }
@@ -105,7 +119,7 @@ impl Ticket {
 
     /// Installs one whole record, write by write.
     pub(crate) fn install_record(&self, at: Position, record: Record<'_>, hook: Option<&Hook>) {
-        let changes: SmallVec<[_; 16]> = record.writes().map(|w| self.change(at, w)).collect();
+        let changes: SmallVec<[_; 16]> = self.changes(at, record).collect();
         hook.inspect(|hook| changes.iter().for_each(|_| hook(at)));
         self.install(&changes);
     }

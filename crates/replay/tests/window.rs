@@ -64,7 +64,14 @@ impl Condvar {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct Change<'a>(PhantomData<Write<'a>>);
+
+impl<'a> Change<'a> {
+    pub fn sibling(&self, _: Write<'a>) -> Option<Self> {
+        None
+    }
+}
 
 /// Shuttle runs one thread at a time, and is not told of this lock, so it adds no interleavings.
 #[derive(Default)]

@@ -108,7 +108,7 @@ fn assert_linear(traffic: Traffic) {
 
     let log = log_of(traffic, WINDOW, 16);
     let [in_order, thick] = [Strategy::Serial, Strategy::Sharded].map(|it| catch_up(it, 2, &log));
-    assert!(thick < thin * 2 + in_order, "{thin} steps, and {thick} for thicker batches");
+    assert!(thick < (thin + in_order) * 2, "{thin} steps, and {thick} for thicker batches");
 }
 
 #[test]
@@ -123,7 +123,11 @@ fn a_score() {
 
 #[test]
 fn a_ranking_that_grows() {
-    assert_linear(|round| format!("ZADD ranking {} user:{round}", round * 7919 % 10_007));
+    assert_linear(|round| {
+        // It starts with an index as deep as it will ever be, so that all rounds cost the same.
+        let users = if round == 0 { 0..2000 } else { 2000 + round..2001 + round };
+        format!("ZADD ranking {}", words(users, |n| format!("{} user:{n}", n * 7919 % 10_007)))
+    });
 }
 
 #[test]

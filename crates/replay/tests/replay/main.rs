@@ -4,6 +4,7 @@ mod backlog;
 mod digests;
 mod equivalence;
 mod held;
+mod large;
 mod viral;
 
 use std::collections::BTreeMap;

@@ -6,6 +6,8 @@
 //!
 //! - `older` is followed only from a version that is after the checkpoint.
 //! - A version after the checkpoint is never moved, so `newer` holds for as long as it is needed.
+//!
+//! A version after the checkpoint that nobody can read is unlinked now and then, and goes with its chunk.
 
 use abreast_log::Position;
 use abreast_view::HashSecret;
@@ -14,6 +16,7 @@ use abreast_view::prefetch::Intent;
 use crate::key::Key;
 use crate::mvcc::chunks::{Address, Chunk, Chunks, Kind, Links, Version};
 use crate::mvcc::index::{Index, Place};
+use crate::mvcc::prefix::Prefix;
 use crate::mvcc::steps;
 
 #[cfg(test)]
@@ -116,6 +119,34 @@ impl Headers {
             self.chunks.relink(at, |links| *links = Links::VOID);
         }
         self.link(key, (position, value), &gap, Kind::Written);
+    }
+
+    /// Unlinks the versions of `key` that nobody can read. A reader goes through all that are newer
+    /// than its own, with the shard locked, and a hot key gains one with every batch.
+    pub(crate) fn unlink_unread(&mut self, key: Key<'_>, checkpointed: Position, prefix: &Prefix) {
+        let Some((_, mut kept_at, Version { links: mut kept, .. })) = self.find(key) else {
+            return;
+        };
+        while kept.position > checkpointed
+            && let Some(at) = kept.older
+        {
+            steps::take(1);
+            let links = self.chunks.read(at).links;
+            if links.position <= checkpointed
+                || prefix.may_read(links.position, Some(kept.position))
+            {
+                (kept_at, kept) = (at, links);
+                continue;
+            }
+            self.chunks.relink(at, |links| *links = Links::VOID);
+            kept.older = links.older;
+            self.chunks.relink(kept_at, |links| links.older = kept.older);
+            if let Some(older) = kept.older {
+                self.chunks.relink(older, |links| {
+                    (links.replaced, links.newer) = (kept.position, Some(kept_at))
+                });
+            }
+        }
     }
 
     /// Adds the engine's version, as of the checkpoint, unless one that old is here already.

@@ -23,6 +23,12 @@ pub(crate) struct Row<'a> {
 }
 
 impl Row<'_> {
+    /// No less than its encoded size, and hardly more.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        size_of::<Position>() + pair::size((self.field, self.value))
+    }
+
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.position.0.to_le_bytes());
@@ -86,9 +92,9 @@ pub(crate) struct Context<'a> {
 pub(crate) struct Rows {
     bytes: Vec<u8>,
     start_len: u32,
-    /// Where the last row starts, if the last change added it. Lists, and sets that are sorted by
-    /// time, grow at their end, and this spares them the search.
-    appended_at: Option<NonZeroU32>,
+    /// Where the rows start that the last change wrote. Lists, and sets that are sorted by time, grow
+    /// at their end, and a record's members come in order. This spares them the search.
+    changed_at: Option<NonZeroU32>,
 }
 
 /// The allocator's next size from `len` on, so that an insertion mostly finds room.
@@ -98,7 +104,7 @@ fn room_for(len: usize) -> usize {
 
 impl Rows {
     pub(crate) fn new(start: &[u8]) -> Self {
-        Self { bytes: start.to_vec(), start_len: start.len() as u32, appended_at: None }
+        Self { bytes: start.to_vec(), start_len: start.len() as u32, changed_at: None }
     }
 
     fn from_parts(start: &[u8], rows: &[u8]) -> Self {
@@ -108,7 +114,7 @@ impl Rows {
         let mut bytes = Vec::with_capacity(room_for(start.len() + rows.len()));
         bytes.extend_from_slice(start);
         bytes.extend_from_slice(rows);
-        Self { bytes, start_len: start.len() as u32, appended_at: None }
+        Self { bytes, start_len: start.len() as u32, changed_at: None }
     }
 
     #[inline]
@@ -144,14 +150,18 @@ impl Rows {
         self.bytes.capacity()
     }
 
+    /// The rows after the first that the last change wrote, if `field` comes after that one.
+    #[inline]
+    fn after_last_change(&self, field: &[u8]) -> Option<Iter<'_>> {
+        let mut rows = Iter(&self.bytes[self.changed_at?.get() as usize..]);
+        compare(rows.next()?.field, field).is_lt().then_some(rows)
+    }
+
     /// Where the versions of `field` lie, or would.
     fn locate(&self, field: &[u8]) -> Range<usize> {
-        let last = self.appended_at.and_then(|at| Iter(&self.bytes[at.get() as usize..]).next());
-        if last.is_some_and(|last| compare(last.field, field).is_lt()) {
-            return self.bytes.len()..self.bytes.len();
-        }
         let offset = |rows: &Iter<'_>| self.bytes.len() - rows.0.len();
-        let mut rows = self.iter().skip_towards(field);
+        let mut rows =
+            self.after_last_change(field).unwrap_or_else(|| self.iter()).skip_towards(field);
         let mut found = offset(&rows)..offset(&rows);
         while let Some(row) = rows.next() {
             match compare(row.field, field) {
@@ -204,6 +214,23 @@ impl Rows {
         });
     }
 
+    /// Whether it is plain, without a search, that `field` comes after all the rows.
+    #[inline]
+    pub(crate) fn ends_before(&self, field: &[u8]) -> bool {
+        self.is_empty() || self.after_last_change(field).is_some_and(|rest| rest.0.is_empty())
+    }
+
+    /// Adds a row whose field comes after all the others. If it has to make room, it does for `count` such.
+    #[inline]
+    pub(crate) fn push(&mut self, row: Row<'_>, count: usize) {
+        let old_len = self.bytes.len();
+        if old_len + row.size() > self.bytes.capacity() {
+            self.bytes.reserve_exact(room_for(old_len + row.size() * count) - old_len);
+        }
+        self.changed_at = u32::try_from(old_len).ok().and_then(NonZeroU32::new);
+        row.encode(&mut self.bytes);
+    }
+
     /// Leaves out of a field's `place` the oldest versions, as far as a write does not change them.
     /// Slow readers and unpublished batches may keep many, and copying those would be most of its cost.
     #[inline]
@@ -236,8 +263,7 @@ impl Rows {
         if new_len > self.bytes.capacity() {
             self.bytes.reserve_exact(room_for(new_len) - old_len);
         }
-        let appended_at = u32::try_from(old_len).ok().filter(|_| place.start == old_len);
-        self.appended_at = appended_at.and_then(NonZeroU32::new);
+        self.changed_at = u32::try_from(place.start).ok().and_then(NonZeroU32::new);
         // What this adds is only for its length.
         self.bytes.extend_from_slice(&with[..new_len.saturating_sub(old_len)]);
         self.bytes.copy_within(place.end..old_len, place.start + with.len());

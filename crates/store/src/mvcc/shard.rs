@@ -50,6 +50,12 @@ pub(crate) fn touch(used: &AtomicBool) {
     }
 }
 
+/// It is scrambled, so as not to fall in step with a client.
+#[inline]
+fn is_one_in_sixteen(position: Position) -> bool {
+    position.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 60 == 0
+}
+
 impl Shard {
     pub(crate) fn new(checkpointed: Position, on_disk: Filter, chunk_bytes: usize) -> Self {
         Self {
@@ -170,10 +176,30 @@ impl Shard {
                 self.deleted_newest = self.deleted_newest.max(row.position);
             }
             self.headers.insert(key, (row.position, row.value), context.batch);
+            if is_one_in_sixteen(row.position) {
+                self.headers.unlink_unread(key, self.checkpointed, context.prefix);
+            }
         } else {
             let number = self.collection_for(key, context.prefix);
             self.collections.write_measured(number, |collection| collection.insert(row, context));
         }
+    }
+
+    /// Adds as many of the members that the record at `position` writes as go in one page, and
+    /// returns how many that was.
+    pub(crate) fn insert_some<'a>(
+        &mut self,
+        key: Key<'_>,
+        position: Position,
+        members: impl ExactSizeIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        context: Context<'_>,
+    ) -> usize {
+        let rows = members.map(|(field, value)| Row { field, position, value });
+        let (number, mut count) = (self.collection_for(key, context.prefix), 0);
+        self.collections.write_measured(number, |collection| {
+            collection.insert_with(position, |pages| count = pages.insert_some(rows, context))
+        });
+        count
     }
 
     pub(crate) fn clear_members(&mut self, key: Key<'_>, position: Position, context: Context<'_>) {
@@ -324,6 +350,25 @@ mod tests {
             assert!(steps::so_far() - before < 300);
             readers.push(prefixes.publish(Mark { position, ..Mark::default() }));
         }
+    }
+
+    #[test]
+    fn a_slow_reader_does_not_go_through_every_version_of_a_header_since() {
+        let mut shard = Shard::new(Position::ZERO, Filter::new(1024, true), 1024);
+        let (key, prefixes, mut reader) = (Key::public(b"k"), Prefixes::new(Mark::default()), None);
+        for position in (1..=10_000).map(Position) {
+            let row = Row { field: HEADER, position, value: Some(&position.0.to_le_bytes()) };
+            shard.insert(
+                key,
+                row,
+                Context { batch: (position, position), prefix: &prefixes.current() },
+            );
+            let published = prefixes.publish(Mark { position, ..Mark::default() });
+            reader = reader.or((position == Position(50)).then_some(published));
+        }
+        let before = steps::so_far();
+        assert_eq!(shard.get(key, HEADER, Position(50)).unwrap(), Some(&50_u64.to_le_bytes()[..]));
+        assert!(steps::so_far() - before < 50);
     }
 
     #[test]

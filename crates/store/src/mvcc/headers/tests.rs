@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use abreast_log::Mark;
 use rand::prelude::*;
 
 use super::*;
+use crate::mvcc::prefix::Prefixes;
 
 const KEYS: u32 = 40;
 
@@ -151,6 +153,18 @@ impl Model {
         self.ends.drain(..index);
     }
 
+    /// Has the readers at some positions leave, and unlinks what only they could see.
+    fn unlink_unread(&mut self, keys: &[Vec<u8>], rng: &mut SmallRng) {
+        let stay = [self.checkpointed(), *self.ends.last().unwrap()];
+        self.ends.retain(|end| stay.contains(end) || rng.random());
+        let prefixes = Prefixes::new(Mark::default());
+        let publish = |&position| prefixes.publish(Mark { position, ..Mark::default() });
+        let held: Vec<_> = self.ends.iter().map(publish).collect();
+        for key in keys {
+            self.headers.unlink_unread(Key::public(key), stay[0], held.last().unwrap());
+        }
+    }
+
     fn roll_back(&mut self, index: usize) {
         self.ends.truncate(index + 1);
         self.headers.roll_back(&HashSecret::PUBLIC, self.ends[index]);
@@ -169,6 +183,27 @@ impl Model {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn they_match_a_plain_map_while_unread_versions_are_unlinked() {
+    let keys = keys();
+    for seed in 0..100 {
+        let (rng, mut model) = (&mut SmallRng::seed_from_u64(seed), Model::new());
+        for _ in 0..300 {
+            match rng.random_range(0..20) {
+                0..7 => model.write(&keys, rng),
+                7..10 => model.unlink_unread(&keys, rng),
+                10..12 => model.checkpoint(rng.random_range(0..model.ends.len())),
+                12 => model.roll_back(rng.random_range(0..model.ends.len())),
+                13..16 => keys.iter().for_each(|key| model.read(key)),
+                _ => (0..5).for_each(|_| model.clean(rng)),
+            }
+        }
+        model.ends = vec![Position(1 << 40)];
+        model.evict_all();
+        assert_eq!(model.headers.chunks.bytes(), 0, "seed {seed}");
     }
 }
 

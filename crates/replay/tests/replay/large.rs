@@ -1,0 +1,75 @@
+//! Records with very many members of one key, as `COPY` and the `*STORE` commands write.
+
+use std::collections::BTreeSet;
+
+use abreast_store::Pace;
+use rand::prelude::*;
+
+use super::*;
+
+const KEY: &[u8] = b"likes";
+
+fn members<'a>(
+    fields: impl IntoIterator<Item = &'a [u8; 4]>,
+    value: Option<&[u8]>,
+) -> RecordBuilder {
+    record(fields.into_iter().map(|field| Write::Object { key: KEY, field, value }))
+}
+
+/// One by one, each would search the tree, which is four steps in this one.
+#[test]
+fn members_that_come_in_order_share_their_searches() {
+    let fields = Vec::from_iter((0..200_000_u32).map(u32::to_be_bytes));
+    for strategy in STRATEGIES {
+        let dir = tempfile::tempdir().unwrap();
+        let backup = Backup::open(dir.path(), 1 << 30, || {});
+        let replay = backup.replay(strategy, 4, None);
+        // They are added, and then deleted, which takes a step for each old version.
+        for (value, most_steps) in [(Some(&b""[..]), fields.len() / 2), (None, fields.len() * 2)] {
+            let (after, before) = (backup.store.readable().position, backup.store.install_steps());
+            replay.submit(batch(after, &[members(&fields, value)], Point::Plain));
+            replay.finish();
+            let steps = backup.store.install_steps() - before;
+            assert!(steps < most_steps as u64, "{strategy} took {steps} steps");
+        }
+    }
+}
+
+/// Runs of members that are dense or scattered, small or large, and in order or not, over each other.
+#[test]
+fn they_leave_the_same_state_as_a_plain_map() {
+    for seed in 0..12 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let dir = tempfile::tempdir().unwrap();
+        let backup = Backup::open(dir.path(), *[0, 1 << 30].choose(rng).unwrap(), || {});
+        let replay = backup.replay(STRATEGIES[seed as usize % 3], 4, None);
+        let (mut model, mut end) = (MapView::default(), Position::ZERO);
+        for _ in 0..4 {
+            for point in [Point::Plain, Point::Checkpoint, Point::Plain, Point::Verify] {
+                let records = Vec::from_iter((0..rng.random_range(1..4)).map(|_| random_run(rng)));
+                records.iter().for_each(|record| model.apply(record.record()));
+                replay.submit(batch(end, &records, point));
+                end = end + records.len() as u64;
+            }
+            assert_eq!(backup.full_digest(), digest_of(&model), "seed {seed}");
+            let found = objects(&mut backup.store.snapshot(Pace::Patient), KEY).unwrap();
+            assert!(found == objects(&mut model, KEY).unwrap(), "seed {seed}");
+        }
+    }
+}
+
+fn random_run(rng: &mut StdRng) -> RecordBuilder {
+    let (count, size) = *[(40, 1000), (500, 400), (500, 3), (20_000, 3)].choose(rng).unwrap();
+    let (start, spread) = (rng.random_range(0..30_000), *[1, 3, 100].choose(rng).unwrap());
+    let numbers = (0..count).map(|_| start + rng.random_range(0..count * spread));
+    let mut fields = Vec::from_iter(BTreeSet::from_iter(numbers.map(u32::to_be_bytes)));
+    if rng.random_ratio(1, 6) {
+        fields.shuffle(rng);
+    }
+    let value = vec![rng.random(); size];
+    let mut run = members(&fields, rng.random_ratio(2, 3).then_some(&value));
+    if rng.random_ratio(1, 8) {
+        run.push(Write::ClearMembers { key: KEY });
+    }
+    run
+}
