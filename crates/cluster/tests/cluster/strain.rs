@@ -82,18 +82,22 @@ fn the_primary_outruns_one_slow_backup_of_three_but_not_two() {
 fn time_records_pile_no_checkpoints_on_a_store_that_is_behind_with_them() {
     let mut cluster = Cluster::start_with(unsuspecting(), None);
     let service = cluster.primary().1;
-    // Each checkpoint waits some seconds for this reader.
-    let reader = service.store.snapshot(Pace::Patient);
+    // No checkpoint gets past the shard that this holds, however long the test takes.
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    scope.add(b"held");
+    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
     let draft = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
-    service.sequencer.as_ref().unwrap().append(draft).unwrap();
+    sequencer.append(draft).unwrap();
+    // Writes are refused for other reasons too, on a busy machine.
+    eventually(|| service.store.is_congested().then_some(()));
     eventually(|| (service.may_write() == Err(Unavailable::Overloaded)).then_some(()));
     // Two seconds of time records, which is time for six checkpoints.
-    let position = service.sequencer.as_ref().unwrap().assigned();
+    let position = sequencer.assigned();
     assert!(cluster.is_saved(&service, position));
     let due = service.store.stats().checkpoints_due;
     assert!(cluster.is_saved(&service, position + 200));
     assert!(service.store.stats().checkpoints_due <= due + 1);
-    drop(reader);
+    drop(holder);
     cluster.write(100);
     cluster.check();
 }

@@ -1,0 +1,27 @@
+# B24: a new primary could queue checkpoints out of order
+
+## How it showed
+
+Only on a build with a sleep inside `Store::publish` (`tests/bugs/checkpoints_out_of_order.patch`): every backup's digests then differed from the primary's.
+
+## Cause
+
+`publish` made a batch readable before it queued the batch's checkpoint. Replay publishes an epoch's first record, and the driver all later ones,
+as soon as it sees the first readable. So a replay thread that lost its core between the two steps was overtaken.
+
+## Fix
+
+`publish` holds a lock from its first step to its last.
+
+## Test
+
+`a_batch_is_not_published_before_the_checkpoint_of_the_last_is_queued`, in `crates/store/src/lib.rs`, stops one thread between the two steps and publishes from another. It fails without the lock.
+
+`strain::time_records_pile_no_checkpoints_on_a_store_that_is_behind_with_them` failed now and then, and this bug is not why. Sixteen copies on one core
+failed six times, and in each of the six the store was not yet congested when the test took its first count (2 to 7 checkpoints were due, not 16).
+The test took `Overloaded` to mean congested, but admission control says that too when commits are slow. It also held checkpoints up with a reader, which works for 5 s at a time.
+It now holds a shard's lock, which works for as long as it likes, and waits for the congestion itself. Its assertion is the same.
+
+## Cost
+
+One lock for each batch, which is contended only at a change of primary. Not measured.
