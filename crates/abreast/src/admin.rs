@@ -150,7 +150,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
                 true => println!("No node is known to differ from {name}."),
                 false => println!("Rebuilding {}.", rebuilt.join(", ")),
             }
-            println!("Run `abreast verify` once every member is back.");
+            println!("Any member that is down will be compared before it serves again.");
         }
         Command::AcceptLoss { node, yes } => {
             let report = node.report()?;

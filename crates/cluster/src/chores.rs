@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
+use abreast_vfs::Vfs;
 
 use crate::clock;
 use crate::digests::Jury;
@@ -65,7 +66,7 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
 }
 
 fn announce(shared: &Shared) {
-    let digests = shared.outlets.digests.lock().own.latest();
+    let digests = shared.outlets.digests.lock().announcement();
     let remarks = Remarks::own(shared);
     shared
         .driver
@@ -100,17 +101,30 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
     if let Some(Err(error)) = coverage.map(save) {
         tracing::warn!("the scrub's progress could not be saved: {error}");
     }
+    if let Err(error) = save_case(shared, &shared.options.storage.vfs, false) {
+        tracing::warn!("this node's digests could not be saved: {error}");
+    }
     Ok(())
+}
+
+fn save_case(shared: &Shared, vfs: &Arc<dyn Vfs>, anyway: bool) -> io::Result<()> {
+    let case = shared.outlets.digests.lock().take_case(anyway);
+    case.map_or(Ok(()), |case| shared.folder.set_case(vfs, &shared.folder.store(), &case))
 }
 
 /// The caller holds `swapping`, so that the verdict stays with the store that it is about.
 pub(crate) fn set_health(shared: &Arc<Shared>, health: StoreHealth) -> io::Result<()> {
     shared.handle(Input::Store(health));
-    shared.folder.set_health(health)
+    // The case says whether a suspect may go on by itself, so it is on disk for as long as that is.
+    if health == StoreHealth::Sound {
+        shared.folder.set_health(health)?;
+    }
+    save_case(shared, shared.folder.vfs(), true)?;
+    if health == StoreHealth::Sound { Ok(()) } else { shared.folder.set_health(health) }
 }
 
-/// Gives up the log behind the checkpoint, except what some member lacks, within a bound. Backups
-/// keep that too, since any of them may be the next primary.
+/// Gives up the log behind the checkpoint, except what some member lacks or an audit may need, within
+/// a bound. Backups keep that too, since any of them may be the next primary.
 fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()> {
     let last_heard =
         |m: &MemberStatus| m.report.map(|r| r.committed).or(held.get(&m.name).copied());
@@ -120,6 +134,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
         (driver.machine.trim_limit(), driver.store.checkpointed().position)
     };
     let needed_after = held.values().copied().min().unwrap_or_default();
+    let needed_after = needed_after.min(shared.outlets.digests.lock().audits_after());
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
     log.trim(Position::ZERO, checkpointed, shared.room_for_log())?;

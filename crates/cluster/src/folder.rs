@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::digests::{Coverage, Lineage, Verdict};
+use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::{Error, clock, format, reserve};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
@@ -30,6 +30,7 @@ const HEALTH: &str = "health.json";
 const VERDICT: &str = "verdict.json";
 const LINEAGE: &str = "lineage.json";
 const COVERAGE: &str = "scrub.json";
+const CASE: &str = "digests.json";
 /// Inside the store too. Damage was found in it while it was open.
 const CONDEMNED: &str = "condemned";
 /// What is of no use after a restart.
@@ -260,6 +261,15 @@ impl Folder {
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
     pub(crate) fn set_coverage(&self, vfs: &Arc<dyn Vfs>, coverage: &Coverage) -> io::Result<()> {
         write_json(vfs, &self.store().join(COVERAGE), coverage)
+    }
+
+    pub(crate) fn case(&self) -> Result<Case, Error> {
+        Ok(self.read_note(CASE)?.unwrap_or_default())
+    }
+
+    /// For the store in `dir`, as [`Self::set_lineage`], and through `vfs`, as [`Self::set_coverage`].
+    pub(crate) fn set_case(&self, vfs: &Arc<dyn Vfs>, dir: &Path, case: &Case) -> io::Result<()> {
+        write_json(vfs, &dir.join(CASE), case)
     }
 
     /// The default, if the file is missing, unreadable, damaged or another cluster's.

@@ -22,6 +22,7 @@
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `admission`, `coordination` | time, backpressure and the coordinator; it never waits for a disk |
 //! | chores | `chores` | measures the room on the disk, trims the log, and compares digests |
+//! | auditor | `auditing` | works out from the log whose digest is right, where they differ |
 //! | herald | `chores`, `slow_disk` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
 //! The driver starts the threads that make calls, and they report to it through `shared`. Those
@@ -31,6 +32,7 @@
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
 mod admission;
+mod auditing;
 mod backup;
 mod callers;
 mod chores;

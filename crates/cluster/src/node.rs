@@ -28,7 +28,7 @@ use crate::{
     ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
     Verification,
 };
-use crate::{callers, chores, clock, coordination, evidence, slow_disk, writing};
+use crate::{auditing, callers, chores, clock, coordination, evidence, slow_disk, writing};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -71,7 +71,7 @@ impl Node {
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
         })?;
-        outlets.begin_digests(&folder, name)?;
+        outlets.begin_digests(&folder, name, &store)?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),
@@ -138,8 +138,13 @@ impl Node {
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
             shared.spawn("scribe", evidence::keep_remembering),
             shared.spawn("chores", chores::run),
+            shared.spawn("auditor", auditing::keep_auditing),
             shared.spawn("herald", async |shared| {
-                tokio::join!(chores::keep_announcing(shared), slow_disk::keep_watch(shared));
+                tokio::join!(
+                    chores::keep_announcing(shared),
+                    slow_disk::keep_watch(shared),
+                    auditing::keep_clearing_doubts(shared),
+                );
             }),
         ];
         Ok(Arc::new(Self { shared, workers: Some(workers).into() }))

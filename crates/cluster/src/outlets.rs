@@ -47,21 +47,32 @@ impl Outlets {
     }
 
     /// Forgets the digests of any earlier store, and takes up the records of the one just opened.
-    pub(crate) fn begin_digests(&self, folder: &Folder, name: Name) -> Result<(), Error> {
-        let (lineage, coverage) = (folder.lineage(name)?, folder.coverage()?);
-        self.digests.lock().begin(lineage, coverage);
+    pub(crate) fn begin_digests(
+        &self,
+        folder: &Folder,
+        name: Name,
+        store: &Store,
+    ) -> Result<(), Error> {
+        let (lineage, coverage, case) = (folder.lineage(name)?, folder.coverage()?, folder.case()?);
+        self.digests.lock().begin(lineage, coverage, case, store.earlier_checkpoints());
         Ok(())
     }
 
     fn take(&self, event: Event) {
         match event {
             Event::Readable(mark) => self.services.advance(mark.position),
-            Event::Checkpointed { mark, digest } => {
-                self.digests.lock().checkpointed(mark.into(), digest)
+            Event::Checkpointed { mark, after, digest } => {
+                self.digests.lock().checkpointed(after, mark.into(), digest)
             }
             Event::Verified { mark, digest } => self.digests.lock().verified(mark.into(), digest),
             Event::Scrubbed { mark, slice, digest } => {
                 self.digests.lock().scanned(mark.into(), slice, digest)
+            }
+            Event::CacheDiffers => {
+                tracing::error!(
+                    "this node's cache differs from its files: check its memory, and restart it"
+                );
+                self.digests.lock().own.has_wrong_cache = true;
             }
             Event::Failed(error) => self.fail(error.into()),
         }

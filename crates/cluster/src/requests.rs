@@ -120,36 +120,49 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
         return Err(CommandError::NotRunning);
     }
     match request {
-        Request::Command(command) => {
-            let (commander, finished) = oneshot::channel();
-            shared.drive(|driver| {
-                driver
-                    .machine
-                    .command(clock::now(), command)
-                    .map(|()| driver.commander = Some(commander))
-            })?;
-            finished.await.unwrap_or(Err(CommandError::Unfinished)).map(|()| None)
-        }
+        Request::Command(order) => command(shared, order).await.map(|()| None),
         Request::Verify => mark_point(shared).await,
         Request::ResetClock => reset_clock(shared).await,
         Request::Judge(health, verdict) => {
-            let shared = Arc::clone(shared);
-            let judge = move || {
-                let _swapping = shared.swapping.lock();
-                shared.outlets.digests.lock().overrule();
-                (shared.folder.set_verdict(verdict.as_ref()))
-                    .and_then(|()| chores::set_health(&shared, health))
-                    .map_err(|error| shared.fail(error.into()))
-            };
-            match tokio::task::spawn_blocking(judge).await {
-                Ok(Ok(())) => Ok(None),
-                _ => Err(CommandError::Unfinished),
-            }
+            let doubt = shared.driver.lock().machine.doubt();
+            judge(shared, health, verdict, doubt).await.map(|()| None)
         }
         Request::ProbeDisk(limit) => match slow_disk::probe(shared) {
             Ok(latency) if latency <= limit => Ok(None),
             _ => Err(CommandError::Unfinished),
         },
+    }
+}
+
+async fn command(shared: &Arc<Shared>, command: Command) -> Result<(), CommandError> {
+    let (commander, finished) = oneshot::channel();
+    shared.drive(|driver| {
+        driver.machine.command(clock::now(), command).map(|()| driver.commander = Some(commander))
+    })?;
+    finished.await.unwrap_or(Err(CommandError::Unfinished))
+}
+
+/// Records the `health` of this node's store, and then settles that `doubt` of it.
+pub(crate) async fn judge(
+    shared: &Arc<Shared>,
+    health: StoreHealth,
+    verdict: Option<Verdict>,
+    doubt: Option<u64>,
+) -> Result<(), CommandError> {
+    let record = {
+        let shared = Arc::clone(shared);
+        move || {
+            let _swapping = shared.swapping.lock();
+            shared.outlets.digests.lock().overrule();
+            (shared.folder.set_verdict(verdict.as_ref()))
+                .and_then(|()| chores::set_health(&shared, health))
+                .map_err(|error| shared.fail(error.into()))
+        }
+    };
+    match (tokio::task::spawn_blocking(record).await, doubt) {
+        (Ok(Ok(())), Some(doubt)) => command(shared, Command::Settle { doubt }).await,
+        (Ok(Ok(())), None) => Ok(()),
+        _ => Err(CommandError::Unfinished),
     }
 }
 
@@ -200,7 +213,8 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
 }
 
 /// Settles a disagreement in favour of the store of `trusted`. The members on its side are cleared,
-/// and the others that can be reached are marked as wrong. Returns the names of those.
+/// and the others that can be reached are marked as wrong. Returns the names of those. Any that
+/// cannot are put in doubt in the coordinator, and have their stores compared when they are back.
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let status = shared.driver.lock().machine.status();
@@ -222,26 +236,40 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     {
         return Err(unheard(missing.name));
     }
-    // A restart forgets the digests that differed, but not which side served and which did not.
+    // One that is in doubt already is suspect for that, which puts it on neither side.
+    let is_doubted = |name| status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some();
+    let mut judged: Vec<_> = healths(&status.members).collect();
+    judged.retain(|&(name, health)| {
+        name == trusted || health != StoreHealth::Suspect || !is_doubted(name)
+    });
+    let mut names: Vec<_> = status.members.iter().map(|member| member.name).collect();
+    names.retain(|name| judged.iter().all(|(other, _)| other != name));
+    let has_absentees = !names.is_empty();
+    // The digests that differed may be forgotten by now, but not which side served and which did not.
     let is_on_its_side = |&(name, health): &(Name, StoreHealth)| {
         let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
         health == standing && !matches!(check, DigestCheck::Differs(_))
     };
-    let (right, mut wrong): (Vec<_>, Vec<_>) = healths(&status.members).partition(is_on_its_side);
+    let (right, mut wrong): (Vec<_>, Vec<_>) = judged.into_iter().partition(is_on_its_side);
     let verdict = {
         let digests = shared.outlets.digests.lock();
         let lineage = |name| Some(&digests.of(name, shared.name)?.lineage);
         let lineages = right.iter().map(|&(name, _)| lineage(name).ok_or_else(|| unheard(name)));
         Verdict::trusting(lineages.collect::<Result<Vec<_>, _>>()?)
     };
+    // The others can be told even while the coordinator is down.
+    let recorded =
+        if has_absentees { command(shared, Command::Doubt { names }).await } else { Ok(()) };
     // The primary goes last, so that no other wrong store takes over from it.
     wrong.sort_by_key(|(name, _)| Some(*name) == status.primary);
     for (name, _) in &wrong {
         ask(shared, *name, Request::Judge(StoreHealth::Wrong, Some(verdict.clone()))).await?;
     }
-    for (name, _) in right.into_iter().filter(|(_, health)| *health != StoreHealth::Sound) {
+    // Even a sound one must forget its digests, if others may yet come back to dispute them.
+    for (name, _) in right.into_iter().filter(|it| it.1 != StoreHealth::Sound || has_absentees) {
         ask(shared, name, Request::Judge(StoreHealth::Sound, None)).await?;
     }
+    recorded?;
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
 }
 
@@ -250,7 +278,7 @@ fn has_store(report: &Report) -> bool {
 }
 
 /// The members that can be reached and have a store to be judged, and what each says of it.
-fn healths(members: &[MemberStatus]) -> impl Iterator<Item = (Name, StoreHealth)> {
+pub(crate) fn healths(members: &[MemberStatus]) -> impl Iterator<Item = (Name, StoreHealth)> {
     members
         .iter()
         .filter(|m| m.reachable)
@@ -338,7 +366,10 @@ impl Wait {
     ) -> Option<Result<Digest, &'static str>> {
         let position = point.position;
         if let Some(digest) = bulletin.whole_at(point) {
-            return Some(Ok(digest));
+            return Some(match bulletin.has_wrong_cache {
+                true => Err("its cache differs from its files: check its memory, and restart it"),
+                false => Ok(digest),
+            });
         }
         let Some(report) = report else {
             self.silent += POLL_INTERVAL;

@@ -255,6 +255,10 @@ impl Ingest for MapIngest<'_> {
         Ok(Box::new(MapWriter { ingest: self, hashes, last: None }))
     }
 
+    fn set_metadata(&self, metadata: Vec<u8>) {
+        self.next.lock().metadata = Some(metadata);
+    }
+
     fn commit(&self) -> Result<()> {
         let (engine, next) = (self.engine, self.next.lock().clone());
         engine.backend.attempt(Operation::Commit)?;

@@ -33,6 +33,16 @@ pub enum Command {
         /// What the operator was shown. No write through this position is given up.
         after: Position,
     },
+    /// To any node: record a [doubt](crate::Member::doubt) of these members' stores.
+    Doubt {
+        /// The members.
+        names: Vec<Name>,
+    },
+    /// To a member whose store has been judged after all: take this doubt off the record.
+    Settle {
+        /// The doubt. A later one stays.
+        doubt: u64,
+    },
 }
 
 /// Why a [`Command`] was not carried out.

@@ -77,12 +77,16 @@ pub struct Member {
     pub client_address: Option<String>,
     /// The only process that counts under this name, once one has started.
     pub incarnation: Option<Incarnation>,
+    /// An operator has judged the stores without this member's, and this [`Config::version`]
+    /// recorded that. For as long as it is set, the member is suspect at best.
+    #[serde(default)]
+    pub doubt: Option<u64>,
 }
 
 impl Member {
     /// A member that has never started.
     pub fn new(name: Name, peer_address: String) -> Self {
-        Self { name, peer_address, client_address: None, incarnation: None }
+        Self { name, peer_address, client_address: None, incarnation: None, doubt: None }
     }
 }
 

@@ -32,6 +32,8 @@ pub enum Weakening {
     VouchWithoutLease,
     /// After a pause that the clock missed, go on trusting its earlier readings.
     IgnorePause,
+    /// Go on with a store that was passed over when an operator judged the others.
+    IgnoreDoubt,
     /// Force an election among whichever nodes answer at that moment.
     ForceAtOnce,
     /// Tell the operator that nothing is lost before the end of the best log.
@@ -58,7 +60,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -71,6 +73,7 @@ impl Weakening {
         Self::IgnoreLease,
         Self::VouchWithoutLease,
         Self::IgnorePause,
+        Self::IgnoreDoubt,
         Self::ForceAtOnce,
         Self::NameLogEnd,
         Self::BelieveZeroFloor,

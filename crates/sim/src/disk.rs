@@ -34,6 +34,8 @@ pub(crate) struct Disk {
     pub(crate) synced: Position,
     pub(crate) checkpoint: State,
     pub(crate) health: StoreHealth,
+    /// The store is wrong, whatever `health` says.
+    pub(crate) is_rotten: bool,
     pub(crate) seen: Seen,
     /// The next start will find that synced records are missing.
     pub(crate) damaged: bool,

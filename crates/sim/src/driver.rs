@@ -344,7 +344,7 @@ impl World {
 
     fn install(&mut self, machine: usize, state: State, install: Install) {
         let disk = &mut self.machines[machine].disk;
-        (disk.checkpoint, disk.health) = (state, StoreHealth::Sound);
+        (disk.checkpoint, disk.health, disk.is_rotten) = (state, StoreHealth::Sound, false);
         if install == Install::ResetLog {
             disk.reset_log();
             disk.unproven = false;
@@ -387,7 +387,7 @@ impl World {
         let mut checkpoint = disk.checkpoint;
         for &record in disk.between(process.store.id.position, process.committed) {
             process.store = process.store.after(record);
-            if disk.health == StoreHealth::Sound {
+            if disk.health == StoreHealth::Sound && !disk.is_rotten {
                 self.checker.observe(process.store);
             }
             if record.id.position.0 % self.settings.checkpoint_every == 0 {

@@ -43,6 +43,8 @@ pub enum Fault {
     BreakConnections(usize),
     /// The store goes wrong, and a digest shows it.
     Corrupt(usize),
+    /// The store of a stopped machine goes wrong, and nothing shows it.
+    Rot(usize),
     /// Somebody finds that the suspect store is the wrong one.
     Condemn(usize),
     /// Nothing gets from the first set to the second. The other way stays open.
@@ -136,6 +138,10 @@ impl World {
                 self.close_connections(machine);
             }
             Fault::Corrupt(machine) => self.corrupt(machine),
+            Fault::Rot(machine) => {
+                let disk = &mut self.machines[machine].disk;
+                (disk.checkpoint.digest, disk.is_rotten) = (disk.checkpoint.digest ^ 1, true);
+            }
             Fault::Condemn(machine) => self.condemn(machine),
             Fault::CutOneWay(from, to) => self.network.cuts.push((from, to)),
             Fault::Isolate(set) => self.network.cuts.extend([(set, !set), (!set, set)]),
@@ -225,7 +231,8 @@ impl World {
     }
 
     fn condemn(&mut self, machine: usize) {
-        if self.machines[machine].disk.health == StoreHealth::Suspect {
+        let disk = &self.machines[machine].disk;
+        if disk.health == StoreHealth::Suspect || disk.is_rotten {
             self.machines[machine].disk.health = StoreHealth::Wrong;
             self.give(machine, Input::Store(StoreHealth::Wrong));
         }

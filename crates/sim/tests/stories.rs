@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use abreast_log::{Epoch, Position};
-use abreast_replication::{Command, CommandError, Trouble};
+use abreast_replication::{Command, CommandError, Trouble, Weakening};
 use abreast_sim::Fault::*;
-use abreast_sim::{Loss, Settings, Violation, World, name_of};
+use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
 
 type Outcome = Result<(), Violation>;
 
@@ -240,6 +240,33 @@ fn a_store_that_differs_serves_nothing_until_it_is_rebuilt() {
         assert_eq!((trouble(world, 0), world.counts.installs), (None, 1));
         Ok(())
     });
+}
+
+#[test]
+fn a_store_that_was_away_when_the_others_were_judged_neither_serves_nor_leads() {
+    let tell = |world: &mut World| {
+        world.inject(Kill(0));
+        world.inject(Rot(0));
+        assert_eq!(command(world, 1, Command::Doubt { names: vec![name_of(0)] }), Ok(()));
+        world.inject(Start(0));
+        world.run_for(ms(3000))?;
+        assert_eq!(trouble(world, 1), Some(Trouble::Diverged(name_of(0))));
+        let primary = world.primary().unwrap();
+        world.inject(Kill(primary));
+        failover(world)?;
+        assert_eq!(world.primary(), Some(3 - primary));
+
+        world.inject(Start(primary));
+        world.inject(Condemn(0));
+        let doubt = world.config().members[0].doubt.unwrap();
+        assert_eq!(command(world, 0, Command::Settle { doubt }), Ok(()));
+        world.run_until_whole().map(drop)
+    };
+    story(3, tell);
+    let weakening = Some(Weakening::IgnoreDoubt);
+    let mut world = World::new(0, Settings { members: 3, weakening, ..Settings::default() });
+    world.run_until_whole().and_then(|_| world.run_for(ms(1000))).unwrap();
+    assert_eq!(tell(&mut world).map_err(|violation| violation.promise), Err(Promise::Saved));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use abreast_engine::ExportedFile;
-use abreast_log::{Mark, Slice};
+use abreast_log::{Epoch, Mark, Position, Slice};
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,19 @@ impl Export {
     }
 }
 
+/// What a checkpoint saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The end of the one before.
+    pub after: Position,
+    /// That of its last record.
+    pub epoch: Epoch,
+    /// Its end.
+    pub end: Position,
+    /// Covers the objects that changed between the two.
+    pub digest: Digest,
+}
+
 /// What the store tells its owner, from any thread.
 #[derive(Debug)]
 pub enum Event {
@@ -63,7 +76,9 @@ pub enum Event {
     Checkpointed {
         /// Its end.
         mark: Mark,
-        /// Covers the objects that changed since the one before.
+        /// The end of the one before.
+        after: Position,
+        /// Covers the objects that changed since then.
         digest: Digest,
     },
     /// The whole state was digested, as a [`Point::Verify`](abreast_log::Point::Verify) asked.
@@ -82,6 +97,9 @@ pub enum Event {
         /// Covers every live object in it.
         digest: Digest,
     },
+    /// Memory has another value for some object than the engine has. It comes before the digest of
+    /// the slice or the whole state in which that was found, which is of the engine's value.
+    CacheDiffers,
     /// The disk failed, or holds damaged data. The node must stop serving from this store.
     Failed(Error),
 }

@@ -11,8 +11,8 @@ use std::sync::mpsc::{Receiver, channel};
 
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
-use abreast_store::{Backend, Digest, Event, Options, Pace, Store, default_backend};
-use abreast_view::{Direction, HEADER, MapView, View};
+use abreast_store::{Backend, Digest, Event, Options, Pace, Store, audit, default_backend};
+use abreast_view::{Direction, HEADER, HashSecret, MapView, View};
 use rand::prelude::*;
 
 const KEYS: u32 = 12;
@@ -35,6 +35,7 @@ impl Node {
                 let _ = sender.send(digest);
             }
             Event::Failed(error) => panic!("{error}"),
+            Event::CacheDiffers => panic!("the cache differs"),
             Event::Readable(_) | Event::Scrubbed { .. } => {}
         };
         Self {
@@ -178,6 +179,12 @@ fn lead(store: &Store, model: &mut MapView, point: Point, rng: &mut StdRng) -> V
     batches
 }
 
+fn audit_of(batches: &[Batch], memory: u64) -> Digest {
+    let span = batches[0].header().first()..=batches[batches.len() - 1].end().position;
+    let next = |after| batches.iter().find(|batch| batch.end().position > after).cloned();
+    audit(&HashSecret::PUBLIC, span, memory, |after| Some(vec![next(after)?])).unwrap()
+}
+
 fn run(backend: &dyn Backend, seed: u64) -> u64 {
     let rng = &mut StdRng::seed_from_u64(seed);
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -186,13 +193,19 @@ fn run(backend: &dyn Backend, seed: u64) -> u64 {
     let (mut model, mut fills) = (MapView::default(), 0);
     for _ in 0..25 {
         let [primary, backup] = &nodes;
-        replay_shuffled(&backup.store, &lead(&primary.store, &mut model, Point::Verify, rng), rng);
+        let batches = lead(&primary.store, &mut model, Point::Verify, rng);
+        replay_shuffled(&backup.store, &batches, rng);
         for node in &nodes {
             compare(&mut node.store.snapshot(Pace::Patient), &mut model, 20, rng);
         }
-        for which in ["rolling", "full"] {
+        let [rolling, _] = ["rolling", "full"].map(|which| {
             let digests = nodes.each_ref().map(|node| node.digests.recv().unwrap());
             assert_eq!(digests[0], digests[1], "the {which} digests of seed {seed}");
+            digests[0]
+        });
+        // With room for every object, and for only a few at a time.
+        for memory in [1 << 30, 1 << 14] {
+            assert_eq!(audit_of(&batches, memory), rolling, "the audit of seed {seed}");
         }
         if rng.random_ratio(1, 5) {
             let index = rng.random_range(0..2);

@@ -33,6 +33,7 @@ impl Node {
         let on_event = move |event| match event {
             Event::Checkpointed { digest, .. } => sender.send(digest).unwrap_or(()),
             Event::Failed(error) => panic!("{error}"),
+            Event::CacheDiffers => panic!("the cache differs"),
             Event::Readable(_) | Event::Verified { .. } | Event::Scrubbed { .. } => {}
         };
         let store = Store::open(dir, Options::with_public_secret(0), on_event).unwrap();

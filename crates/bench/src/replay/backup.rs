@@ -50,6 +50,7 @@ impl Backup {
                             .or(state.verified);
                     }
                     Event::Scrubbed { .. } => {}
+                    Event::CacheDiffers => state.failure = Some("the cache is wrong".to_owned()),
                     Event::Failed(error) => state.failure = Some(error.to_string()),
                 }
                 changed.notify_all();

@@ -11,7 +11,7 @@ use super::{Lineage, ScrubProgress};
 
 /// How many digests of each kind a node tells the others, and compares. One set of files may
 /// end nearly 50 checkpoints at once.
-const ANNOUNCED: usize = 64;
+pub(super) const ANNOUNCED: usize = 64;
 /// How many it remembers of each node. One that is further behind than that cannot compare.
 const REMEMBERED: usize = 4096;
 
@@ -31,12 +31,16 @@ pub(crate) struct Bulletin {
     series: Series,
     /// Of what changed before each checkpoint.
     pub(super) changes: List,
+    /// What the log says of the `changes` that were disputed.
+    pub(super) audits: List,
     /// Of the state: the scrub's slices, and all of it for `abreast verify`.
     pub(super) states: List,
     /// Those of `states` that an operator asked for. Any number of slices may overtake one.
     pub(super) wholes: List,
     /// Whether its `states` count in a vote. They do not once anything but a vote has faulted it.
     pub(super) is_witness: bool,
+    /// Its memory differs from the files that its `states` are of.
+    pub(crate) has_wrong_cache: bool,
     pub(crate) lineage: Lineage,
     pub(crate) scrub: ScrubProgress,
 }
@@ -51,6 +55,11 @@ impl Bulletin {
         self.wholes.find(point)
     }
 
+    /// Whether this store got to `at` by itself. A digest that came with a copy bears nobody out.
+    pub(super) fn is_original_at(&self, at: LogId) -> bool {
+        at.position > self.lineage.since()
+    }
+
     /// As much as is announced.
     pub(crate) fn latest(&self) -> Self {
         let latest = |list: &List| List(list.latest().collect());
@@ -59,6 +68,7 @@ impl Bulletin {
             changes,
             states,
             wholes: latest(&self.wholes),
+            audits: latest(&self.audits),
             lineage: self.lineage.clone(),
             ..*self
         }
@@ -68,7 +78,11 @@ impl Bulletin {
     pub(super) fn update(&mut self, later: Self) {
         let earlier = std::mem::replace(self, later);
         if earlier.series == self.series {
-            let lists = [(&mut self.changes, earlier.changes), (&mut self.states, earlier.states)];
+            let lists = [
+                (&mut self.changes, earlier.changes),
+                (&mut self.audits, earlier.audits),
+                (&mut self.states, earlier.states),
+            ];
             for (list, known) in lists {
                 let news = std::mem::replace(list, known);
                 news.0.into_iter().for_each(|entry| list.remember(entry));
@@ -87,8 +101,20 @@ impl Bulletin {
 pub(super) struct Entry {
     /// It names the epoch too, because after a loss has been accepted a position may be used again.
     pub(super) at: LogId,
+    /// The checkpoint before, for a digest of changes.
+    pub(super) after: Position,
     pub(super) slice: Slice,
     pub(super) digest: Digest,
+}
+
+impl Entry {
+    pub(super) fn of_changes(after: Position, at: LogId, digest: Digest) -> Self {
+        Self { at, after, slice: Slice::ALL, digest }
+    }
+
+    pub(super) fn of_state(at: LogId, slice: Slice, digest: Digest) -> Self {
+        Self { at, after: Position::ZERO, slice, digest }
+    }
 }
 
 /// Digests of one kind, in the order of their positions.
@@ -119,6 +145,20 @@ impl List {
         let shared = self.0.partition_point(|entry| Some(entry.at.position) <= reached);
         let entries = self.0.range(shared.saturating_sub(ANNOUNCED)..shared);
         entries.filter_map(|entry| Some((*entry, other.find(entry.at)? == entry.digest)))
+    }
+
+    /// All the entries for which `other` has another digest, newest first.
+    pub(super) fn differences(&self, other: &Self) -> impl Iterator<Item = Entry> {
+        let theirs = other.0.iter().rev();
+        theirs.filter_map(|it| {
+            self.at(it.at.position)
+                .filter(|own| own.at == it.at && own.digest != it.digest)
+                .copied()
+        })
+    }
+
+    pub(super) fn end(&self) -> Position {
+        self.0.back().map_or(Position::ZERO, |entry| entry.at.position)
     }
 
     fn at(&self, position: Position) -> Option<&Entry> {

@@ -50,6 +50,11 @@ impl Lineage {
         Some(self.0.last()?.id)
     }
 
+    /// The checkpoint that this store began from.
+    pub(super) fn since(&self) -> Position {
+        self.0.last().map_or(Position::ZERO, |store| store.since)
+    }
+
     /// Whether this store, or an ancestor, replaced a store that `verdict` had condemned.
     pub(super) fn was_repaired_under(&self, verdict: VerdictId) -> bool {
         self.0.iter().any(|generation| generation.verdict == Some(verdict))

@@ -3,10 +3,8 @@
 //! There are two kinds of digest, and they prove different things.
 //!
 //! A **change digest** covers what was written since the last checkpoint. It follows from the log
-//! alone, whatever the store held. A backup whose digest differs from the primary's is *suspect*.
-//! Backups that agree with each other prove nothing, since they share replay's bugs. But if another
-//! backup agrees with the primary, then running the commands and replaying their log both gave that
-//! digest. So the log shows that the node that differs is *wrong*, and it is rebuilt.
+//! alone, whatever the store held. So where they differ, [the log shows](disputes) which node is
+//! *wrong*, and that one is rebuilt.
 //!
 //! A **state digest** covers all that the store holds in one slice of the keys. The *scrub* takes
 //! one slice after another, for ever. The log that made that state is long gone, so a difference
@@ -14,21 +12,27 @@
 //! goes on serving meanwhile: the side with the most [independent witnesses](lineage), and failing
 //! a clear winner, the primary's. The others are suspect, the primary too if it has lost. The
 //! operator's [verdict] then says which stores the others may be rebuilt from.
+//!
+//! State digests are of a store's files. A node whose cache differs from those is suspect until it
+//! is restarted or rebuilt.
 
 mod bulletin;
+mod case;
 mod coverage;
+mod disputes;
 mod lineage;
 mod verdict;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use abreast_log::{Position, Slice};
 use abreast_replication::{LogId, Name, StoreHealth};
-use abreast_store::Digest;
+use abreast_store::{Checkpoint, Digest};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::bulletin::Bulletin;
-use self::bulletin::Entry;
+use self::bulletin::{Entry, List};
+pub(crate) use self::case::Case;
 pub(crate) use self::coverage::Coverage;
 pub use self::coverage::{Pass, ScrubProgress};
 pub(crate) use self::lineage::Lineage;
@@ -61,36 +65,80 @@ pub(crate) struct Digests {
     pub(crate) own: Bulletin,
     /// One for each member that has been heard from.
     others: HashMap<Name, Bulletin>,
-    /// The votes that this node is losing, if they are the only reason that it is suspect.
-    lost_votes: BTreeSet<LogId>,
+    case: Case,
+    /// The case as it was last saved.
+    saved: Case,
+    /// The votes that it was losing when they were last counted.
+    losses: Vec<LogId>,
+    /// The last of its change digests that has [matched](Self::is_matched).
+    matched: Position,
     coverage: Coverage,
     /// The last of its state digests that `coverage` has.
     covered: Position,
 }
 
 impl Digests {
-    /// Starts afresh, with a store that has just been opened.
-    pub(crate) fn begin(&mut self, lineage: Lineage, coverage: Coverage) {
-        let own = Bulletin::new(lineage, coverage.progress());
-        *self = Self { own, coverage, others: std::mem::take(&mut self.others), ..Self::default() };
+    /// Starts afresh, with a store that has just been opened, and its `earlier` checkpoints.
+    pub(crate) fn begin(
+        &mut self,
+        lineage: Lineage,
+        coverage: Coverage,
+        case: Case,
+        earlier: &[Checkpoint],
+    ) {
+        let void = case.overruled;
+        let mut own = Bulletin::new(lineage, coverage.progress());
+        for &Checkpoint { after, epoch, end, digest } in earlier.iter().filter(|it| it.end > void) {
+            own.changes.remember(Entry::of_changes(after, LogId { epoch, position: end }, digest));
+        }
+        case.disputes.iter().for_each(|dispute| own.changes.remember(dispute.entry));
+        case.states.iter().for_each(|entry| own.states.remember(*entry));
+        let (matched, covered) = (earlier.first().map_or(void, |it| it.after), own.states.end());
+        let (saved, others) = (case.clone(), std::mem::take(&mut self.others));
+        *self = Self { own, others, case, saved, losses: Vec::new(), matched, coverage, covered };
     }
 
     /// An operator has judged the store, and the digests so far must not overturn that.
     pub(crate) fn overrule(&mut self) {
-        self.begin(self.own.lineage.clone(), self.coverage.clone());
+        let overruled = self.case.overruled.max(self.own.changes.end());
+        self.case = Case { overruled, ..Case::default() };
+        let own = Bulletin::new(self.own.lineage.clone(), self.own.scrub);
+        self.own.has_wrong_cache = std::mem::replace(&mut self.own, own).has_wrong_cache;
     }
 
-    pub(crate) fn checkpointed(&mut self, at: LogId, digest: Digest) {
-        self.own.changes.remember(Entry { at, slice: Slice::ALL, digest });
+    /// The case that a copy of this store begins with. The copy has its digests too, and is judged
+    /// by them, since it has the faults that they may show.
+    pub(crate) fn case_of_copy(&self) -> Case {
+        Case { overruled: self.case.overruled, ..Case::default() }
+    }
+
+    /// The case, if it has changed since it was last taken to be saved, or `anyway`.
+    pub(crate) fn take_case(&mut self, anyway: bool) -> Option<Case> {
+        self.case.states = self.own.states.latest().collect();
+        (anyway || self.case != self.saved).then(|| {
+            self.saved = self.case.clone();
+            self.case.clone()
+        })
+    }
+
+    /// What the others are told. A node that was away for long can still compare what is disputed.
+    pub(crate) fn announcement(&self) -> Bulletin {
+        let mut bulletin = self.own.latest();
+        self.case.disputes.iter().for_each(|dispute| bulletin.changes.remember(dispute.entry));
+        bulletin
+    }
+
+    pub(crate) fn checkpointed(&mut self, after: Position, at: LogId, digest: Digest) {
+        self.own.changes.remember(Entry::of_changes(after, at, digest));
     }
 
     pub(crate) fn verified(&mut self, at: LogId, digest: Digest) {
         self.scanned(at, Slice::ALL, digest);
-        self.own.wholes.remember(Entry { at, slice: Slice::ALL, digest });
+        self.own.wholes.remember(Entry::of_state(at, Slice::ALL, digest));
     }
 
     pub(crate) fn scanned(&mut self, at: LogId, slice: Slice, digest: Digest) {
-        self.own.states.remember(Entry { at, slice, digest });
+        self.own.states.remember(Entry::of_state(at, slice, digest));
     }
 
     pub(crate) fn heard(&mut self, from: Name, bulletin: Bulletin) {
@@ -113,59 +161,60 @@ impl Digests {
 
     /// What the digests say of this node's store, whose `health` is so far as given.
     pub(crate) fn judge(&mut self, health: StoreHealth, jury: &Jury) -> StoreHealth {
-        let faulted = match (health, self.judge_changes(jury)) {
-            (StoreHealth::Wrong, _) | (_, StoreHealth::Wrong) => Some(StoreHealth::Wrong),
-            (_, StoreHealth::Suspect) => Some(StoreHealth::Suspect),
-            (StoreHealth::Suspect, _) if self.lost_votes.is_empty() => Some(StoreHealth::Suspect),
-            _ => None,
+        let changes = self.judge_changes(jury);
+        let health = if changes == StoreHealth::Wrong { changes } else { health };
+        let is_final = match health {
+            StoreHealth::Sound => false,
+            StoreHealth::Suspect => !self.case.is_provisional,
+            StoreHealth::Wrong => true,
         };
-        self.own.is_witness = faulted.is_none();
-        if let Some(verdict) = faulted {
-            self.lost_votes.clear();
-            return verdict;
+        self.own.is_witness = !is_final && changes == StoreHealth::Sound;
+        if is_final {
+            self.case.is_provisional = false;
+            return health;
         }
-        // A backup that differs from the primary stops at once, and goes on if it then wins.
-        for Entry { at, digest, .. } in self.own.states.latest() {
-            if self.bulletins(jury).filter_map(|it| it.states.find(at)).all(|it| it == digest) {
-                continue;
-            }
-            let winner = self.winner(at, jury);
-            let reference = winner.or_else(|| self.primary(jury)?.states.find(at));
-            if reference.is_some_and(|reference| reference != digest) {
-                self.lost_votes.insert(at);
-            } else if winner.is_some() {
-                self.lost_votes.remove(&at);
-            }
-        }
-        if self.lost_votes.is_empty() { StoreHealth::Sound } else { StoreHealth::Suspect }
+        self.count_votes(jury);
+        self.case.is_provisional =
+            changes != StoreHealth::Sound || !self.case.lost.is_empty() || self.own.has_wrong_cache;
+        if self.case.is_provisional { StoreHealth::Suspect } else { StoreHealth::Sound }
     }
 
-    fn judge_changes(&self, jury: &Jury) -> StoreHealth {
-        let Some(primary) = self.primary(jury) else { return StoreHealth::Sound };
-        let compared = self.own.changes.compare(&primary.changes);
-        let mut differences = compared.filter(|(_, agree)| !agree).peekable();
-        let is_witnessed = |(Entry { at, .. }, _)| {
-            let backups = jury.others.iter().filter(|name| Some(**name) != jury.primary);
-            let mut backups = backups.filter_map(|name| self.others.get(name));
-            backups.any(|backup| backup.changes.find(at) == primary.changes.find(at))
+    /// A backup that differs from the primary stops at once. It goes on if it then wins that vote,
+    /// or later ones on the same keys.
+    fn count_votes(&mut self, jury: &Jury) {
+        let won = std::mem::take(&mut self.case.won);
+        // If the two differ in what changed, it is for the log to say who is wrong.
+        let primary = self.primary(jury).filter(|primary| self.replays_alike(primary));
+        let outcome = |entry: Entry| {
+            let winner = won.contains(&entry.at).then_some(entry.digest);
+            let winner = winner.or_else(|| self.winner(entry.at, jury));
+            let has_lost = winner.or_else(|| primary?.states.find(entry.at))? != entry.digest;
+            (has_lost || winner.is_some()).then_some((entry, has_lost))
         };
-        match differences.peek() {
-            None => StoreHealth::Sound,
-            Some(_) => match differences.any(is_witnessed) {
-                true => StoreHealth::Wrong,
-                false => StoreHealth::Suspect,
-            },
+        // A long `verify` is overtaken by many slices. Its loss counts once, or it would undo the
+        // wins of those that are no longer among the latest.
+        let first = self.own.states.latest().next().map(|entry| entry.at.position);
+        let overtaken = self.own.wholes.latest().filter(|entry| Some(entry.at.position) < first);
+        let votes: Vec<_> = overtaken.chain(self.own.states.latest()).filter_map(outcome).collect();
+        let losses = std::mem::take(&mut self.losses);
+        for (Entry { at, slice, .. }, has_lost) in votes {
+            if !has_lost || Some(at.position) >= first || !losses.contains(&at) {
+                self.case.note_vote(at.position, slice, has_lost);
+            }
+            if has_lost { self.losses.push(at) } else { self.case.won.push(at) }
         }
+    }
+
+    fn replays_alike(&self, other: &Bulletin) -> bool {
+        self.own.changes.compare(&other.changes).all(|(_, agree)| agree)
     }
 
     /// The state digest at `at` that has more independent witnesses than any other could have, even
     /// with every member that has not voted. So the absence of a node never changes the winner.
     fn winner(&self, at: LogId, jury: &Jury) -> Option<Digest> {
         // A backup whose replay went wrong may not have said so yet.
-        let replays_alike =
-            |other: &Bulletin| self.own.changes.compare(&other.changes).all(|(_, agree)| agree);
         let votes: Vec<_> = (self.bulletins(jury))
-            .filter(|other| other.is_witness && replays_alike(other))
+            .filter(|other| other.is_witness && self.replays_alike(other))
             .chain([&self.own])
             .filter_map(|voter| vote(voter, at))
             .collect();
@@ -185,16 +234,20 @@ impl Digests {
         self.own.states.find(at).is_some_and(is_upheld)
     }
 
-    /// Counts the slices that have newly matched: the primary's, or on the primary any backup's.
-    /// Returns the coverage if that changed it.
-    pub(crate) fn update_coverage(&mut self, jury: &Jury, now_ms: u64) -> Option<Coverage> {
-        let is_primary = !jury.others.contains(&jury.primary?);
-        let matches = |entry: &Entry| {
-            let agrees = |other: &Bulletin| other.states.find(entry.at) == Some(entry.digest);
-            self.primary(jury).is_some_and(agrees) || is_primary && self.bulletins(jury).any(agrees)
+    /// Whether the primary has `entry` in the same `list`, or on the primary whether any backup has.
+    fn is_matched(&self, entry: Entry, jury: &Jury, list: fn(&Bulletin) -> &List) -> bool {
+        let is_primary = jury.primary.is_some_and(|name| !jury.others.contains(&name));
+        let agrees = |other: &Bulletin| {
+            other.is_original_at(entry.at) && list(other).find(entry.at) == Some(entry.digest)
         };
+        self.primary(jury).is_some_and(agrees) || is_primary && self.bulletins(jury).any(agrees)
+    }
+
+    /// Counts the slices that have newly matched. Returns the coverage if that changed it.
+    pub(crate) fn update_coverage(&mut self, jury: &Jury, now_ms: u64) -> Option<Coverage> {
         let new = self.own.states.latest().filter(|entry| entry.at.position > self.covered);
-        let matched: Vec<_> = new.filter(matches).collect();
+        let matched: Vec<_> =
+            new.filter(|it| self.is_matched(*it, jury, |of| &of.states)).collect();
         self.covered = matched.last()?.at.position;
         matched.iter().for_each(|entry| self.coverage.add(entry.slice, now_ms));
         self.own.scrub = self.coverage.progress();

@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use StoreHealth::{Sound, Suspect, Wrong};
 
 use super::*;
@@ -14,48 +16,76 @@ fn at(position: u64) -> LogId {
 struct Nodes {
     digests: [Digests; 4],
     health: [StoreHealth; 4],
+    saved: [Vec<Checkpoint>; 4],
+    /// What each node's audits give: 0 if its log is gone, and None while they have not ended.
+    logs: [Option<u128>; 4],
 }
 
 impl Nodes {
     fn new() -> Self {
-        let mut nodes = Self { digests: Default::default(), health: [Sound; 4] };
+        let (digests, saved) = Default::default();
+        let mut nodes = Self { digests, health: [Sound; 4], saved, logs: [Some(0); 4] };
         for (index, node) in nodes.digests.iter_mut().enumerate() {
-            node.begin(Lineage::root(name(index)), Coverage::default());
+            node.begin(Lineage::root(name(index)), Coverage::default(), Case::default(), &[]);
         }
         nodes.settle();
         nodes
     }
 
     fn copy(&mut self, from: usize, to: usize) {
-        let lineage = self.digests[from].own.lineage.copied_to(name(to), Position(1), None);
-        self.digests[to].begin(lineage, Coverage::default());
+        let lineage = self.digests[from].own.lineage.copied_to(
+            name(to),
+            self.digests[from].own.changes.end() + 1,
+            None,
+        );
+        let case = self.digests[from].case_of_copy();
+        self.saved[to] = self.saved[from].clone();
+        self.digests[to].begin(lineage, Coverage::default(), case, &self.saved[to]);
+    }
+
+    /// It forgets all that is not on its disk.
+    fn restart(&mut self, index: usize) {
+        let mut old = std::mem::take(&mut self.digests[index]);
+        let case = serde_json::to_vec(&old.take_case(true)).unwrap();
+        let (case, node) = (serde_json::from_slice(&case).unwrap(), &mut self.digests[index]);
+        node.begin(old.own.lineage, Coverage::default(), case, &self.saved[index]);
     }
 
     /// A digest of 0 stands for none.
     fn scan(&mut self, position: u64, digests: [u128; 4]) -> [StoreHealth; 4] {
+        self.scrub(position, 0..Slice::BUCKETS, digests)
+    }
+
+    fn scrub(&mut self, position: u64, keys: Range<u16>, digests: [u128; 4]) -> [StoreHealth; 4] {
         for (node, digest) in self.digests.iter_mut().zip(digests).filter(|it| it.1 != 0) {
-            node.scanned(at(position), Slice::ALL, Digest(digest));
+            node.scanned(at(position), Slice { start: keys.start, end: keys.end }, Digest(digest));
         }
         self.settle()
     }
 
     fn checkpoint(&mut self, position: u64, digests: [u128; 4]) {
-        for (node, digest) in self.digests.iter_mut().zip(digests) {
-            node.checkpointed(at(position), Digest(digest));
+        for (index, digest) in digests.map(Digest).into_iter().enumerate().filter(|it| it.1.0 != 0)
+        {
+            let (after, LogId { epoch, position: end }) = (Position(position - 1), at(position));
+            self.digests[index].checkpointed(after, at(position), digest);
+            self.saved[index].push(Checkpoint { after, epoch, end, digest });
         }
     }
 
     /// Has each in turn hear the others and judge itself, a few times over.
     fn settle(&mut self) -> [StoreHealth; 4] {
-        for me in (0..4).cycle().take(12) {
+        for me in (0..4).cycle().take(16) {
             let others = || (0..4).filter(|other| *other != me);
             for other in others() {
-                let bulletin = self.digests[other].own.latest();
+                let bulletin = self.digests[other].announcement();
                 self.digests[me].heard(name(other), bulletin);
             }
             let primary = (self.health[0] == Sound).then(|| name(0));
             let jury = Jury { others: others().map(name).collect(), primary };
             self.health[me] = self.digests[me].judge(self.health[me], &jury);
+            if let Some((audit, log)) = self.digests[me].next_audit().zip(self.logs[me]) {
+                self.digests[me].audited(audit, (log != 0).then_some(Digest(log)));
+            }
             self.digests[me].update_coverage(&jury, 1);
         }
         self.health
@@ -63,7 +93,7 @@ impl Nodes {
 }
 
 #[test]
-fn only_a_backup_that_replays_as_the_primary_ran_shows_who_is_wrong() {
+fn with_no_log_only_a_backup_that_replays_as_the_primary_ran_shows_who_is_wrong() {
     let verdicts = |digests| {
         let mut nodes = Nodes::new();
         nodes.checkpoint(5, digests);
@@ -100,10 +130,122 @@ fn copies_of_one_backup_do_not_outvote_the_primary() {
 #[test]
 fn backups_that_differ_stop_at_once_and_go_on_when_the_last_vote_is_for_them() {
     let mut nodes = Nodes::new();
-    assert_eq!(nodes.scan(5, [2, 1, 1, 0]), [Sound, Suspect, Suspect, Sound]);
-    assert_eq!(nodes.scan(5, [0, 0, 0, 1]), [Suspect, Sound, Sound, Sound]);
+    assert_eq!(nodes.scrub(5, 0..9, [2, 1, 1, 0]), [Sound, Suspect, Suspect, Sound]);
+    assert_eq!(nodes.scrub(5, 0..9, [0, 0, 0, 1]), [Suspect, Sound, Sound, Sound]);
     // Other slices that match clear nobody.
-    assert_eq!(nodes.scan(6, [3, 3, 3, 3]), [Suspect, Sound, Sound, Sound]);
+    assert_eq!(nodes.scrub(6, 9..Slice::BUCKETS, [3; 4]), [Suspect, Sound, Sound, Sound]);
+}
+
+#[test]
+fn a_vote_outlasts_the_restart_of_either_side() {
+    for restarted in 0..2 {
+        let mut nodes = Nodes::new();
+        assert_eq!(nodes.scan(5, [2, 1, 0, 0]), [Sound, Suspect, Sound, Sound]);
+        nodes.restart(restarted);
+        assert_eq!(nodes.settle(), [Sound, Suspect, Sound, Sound]);
+        assert_eq!(nodes.scan(5, [0, 0, 1, 1]), [Suspect, Sound, Sound, Sound]);
+    }
+}
+
+#[test]
+fn a_backup_that_wins_goes_on_though_its_rival_has_forgotten_the_vote() {
+    let mut nodes = Nodes::new();
+    nodes.scan(5, [2, 1, 0, 0]);
+    nodes.digests[0].overrule();
+    // Nobody contradicts it now, but nobody bears it out either.
+    assert_eq!(nodes.settle(), [Sound, Suspect, Sound, Sound]);
+    assert_eq!(nodes.scan(5, [0, 0, 1, 1]), [Sound; 4]);
+}
+
+#[test]
+fn later_votes_clear_a_backup_once_they_cover_all_that_it_lost() {
+    let mut nodes = Nodes::new();
+    nodes.scrub(5, 10..20, [2, 1, 0, 0]);
+    assert_eq!(nodes.scrub(6, 0..12, [3; 4]), [Sound, Suspect, Sound, Sound]);
+    assert_eq!(nodes.scrub(7, 13..30, [4; 4]), [Sound, Suspect, Sound, Sound]);
+    assert_eq!(nodes.scrub(8, 12..13, [0, 5, 0, 0]), [Sound, Suspect, Sound, Sound]);
+    assert_eq!(nodes.scrub(9, 12..13, [5; 4]), [Sound; 4]);
+    // What it has won does not depend on the voters' staying.
+    (2..4).for_each(|to| nodes.copy(0, to));
+    assert_eq!(nodes.settle(), [Sound; 4]);
+}
+
+#[test]
+fn a_verify_that_many_slices_have_overtaken_is_still_a_vote() {
+    let mut nodes = Nodes::new();
+    (6..100).for_each(|position| _ = nodes.scrub(position, 0..1, [3; 4]));
+    (0..4).for_each(|index| nodes.digests[index].verified(at(5), Digest([1, 2, 1, 1][index])));
+    assert_eq!(nodes.settle(), [Sound, Suspect, Sound, Sound]);
+    let slices = (1..Slice::BUCKETS).step_by(45).zip(100..);
+    slices.for_each(|(start, position)| _ = nodes.scrub(position, start..start + 45, [4; 4]));
+    assert_eq!(nodes.settle(), [Sound; 4]);
+}
+
+#[test]
+fn the_log_says_whose_changes_are_right_however_many_differ() {
+    let verdicts = |digests, logs: [u128; 4]| {
+        let mut nodes = Nodes::new();
+        nodes.logs = logs.map(Some);
+        nodes.checkpoint(5, digests);
+        nodes.scan(5, digests)
+    };
+    for logs in [[1; 4], [1, 0, 0, 0], [9, 1, 1, 1]] {
+        assert_eq!(verdicts([2, 1, 1, 1], logs), [Wrong, Sound, Sound, Sound], "{logs:?}");
+        assert_eq!(verdicts([2, 1, 0, 0], logs), [Wrong, Sound, Sound, Sound], "{logs:?}");
+        assert_eq!(verdicts([1, 2, 2, 2], logs), [Sound, Wrong, Wrong, Wrong], "{logs:?}");
+    }
+    assert_eq!(verdicts([2, 2, 2, 1], [1; 4]), [Wrong, Wrong, Wrong, Sound]);
+    // A node with another history cannot condemn those whose logs bear them out.
+    assert_eq!(verdicts([1, 1, 1, 2], [1, 1, 1, 2])[..3], [Sound; 3]);
+    // An audit that nothing bears out condemns nobody.
+    assert_eq!(verdicts([1, 2, 0, 0], [8, 9, 0, 0]), [Sound, Suspect, Sound, Sound]);
+}
+
+#[test]
+fn during_an_audit_only_a_backup_that_two_nodes_contradict_stops_and_the_log_is_kept() {
+    let mut nodes = Nodes::new();
+    nodes.logs = [None; 4];
+    nodes.checkpoint(5, [2, 1, 1, 0]);
+    nodes.checkpoint(6, [3; 4]);
+    assert_eq!(nodes.scan(6, [2, 1, 1, 0]), [Sound; 4]);
+    assert!(nodes.digests[..3].iter().all(|node| node.audits_after() == Position(4)));
+    nodes.checkpoint(5, [0, 0, 0, 2]);
+    assert_eq!(nodes.settle(), [Sound, Suspect, Suspect, Sound]);
+    nodes.restart(1);
+    nodes.logs = [Some(1); 4];
+    assert_eq!(nodes.settle(), [Wrong, Sound, Sound, Wrong]);
+    assert!(nodes.digests[1].next_audit().is_none());
+}
+
+#[test]
+fn a_checkpoint_is_compared_after_a_restart_however_far_the_others_have_gone() {
+    let mut nodes = Nodes::new();
+    nodes.logs[1] = Some(1);
+    nodes.checkpoint(5, [0, 2, 0, 0]);
+    nodes.restart(1);
+    (5..1000).for_each(|position| nodes.checkpoint(position, [1, 0, 1, 1]));
+    assert_eq!(nodes.settle(), [Sound, Wrong, Sound, Sound]);
+}
+
+#[test]
+fn a_copy_is_judged_by_its_sources_digests_and_does_not_bear_them_out() {
+    let mut nodes = Nodes::new();
+    nodes.logs = [None, Some(0), Some(0), Some(0)];
+    nodes.checkpoint(5, [2, 1, 0, 0]);
+    nodes.copy(0, 2);
+    assert_eq!(nodes.settle(), [Sound, Suspect, Sound, Sound]);
+    nodes.logs[0] = Some(1);
+    assert_eq!(nodes.settle(), [Wrong, Sound, Wrong, Sound]);
+}
+
+#[test]
+fn saved_digests_do_not_overturn_an_operator() {
+    let mut nodes = Nodes::new();
+    nodes.checkpoint(5, [2, 1, 0, 0]);
+    nodes.digests[1].overrule();
+    nodes.restart(1);
+    nodes.copy(1, 2);
+    assert_eq!(nodes.settle(), [Sound; 4]);
 }
 
 #[test]
@@ -122,17 +264,17 @@ fn a_slice_is_covered_only_where_it_has_matched() {
 fn a_backup_that_is_far_behind_is_compared_with_what_it_heard_earlier() {
     let [me, primary] = [0, 1].map(name);
     let (mut digests, mut ahead) = (Digests::default(), Digests::default());
-    digests.checkpointed(at(5), Digest(5));
+    digests.checkpointed(Position(4), at(5), Digest(5));
     for position in 1..1000 {
-        ahead.checkpointed(at(position), Digest(position.into()));
+        ahead.checkpointed(Position(position - 1), at(position), Digest(position.into()));
         digests.heard(primary, ahead.own.latest());
     }
     assert_eq!(digests.check(me, primary, me), DigestCheck::Agrees(Position(5)));
-    digests.checkpointed(at(6), Digest(0));
+    digests.checkpointed(Position(5), at(6), Digest(0));
     ahead.heard(me, digests.own.latest());
     assert_eq!(ahead.check(me, primary, primary), DigestCheck::Differs(Position(6)));
 
-    ahead.begin(Lineage::default(), Coverage::default());
+    ahead.begin(Lineage::default(), Coverage::default(), Case::default(), &[]);
     digests.heard(primary, ahead.own.latest());
     assert_eq!(digests.check(me, primary, me), DigestCheck::Unknown);
 }

@@ -11,7 +11,7 @@ use abreast_replication::{Footing, Input, Install, StreamId};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
-use crate::digests::{Lineage, Verdict};
+use crate::digests::{Case, Lineage, Verdict};
 use crate::link::Link;
 use crate::room::Room;
 use crate::shared::Shared;
@@ -24,7 +24,7 @@ const ROOM_WAIT: Duration = Duration::from_secs(60);
 
 /// Takes a checkpoint, and installs it if the state machine still wants it.
 pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
-    let (stream, source): (StreamId, Lineage) = link.receiver.receive().await?;
+    let (stream, source, case): (StreamId, Lineage, Case) = link.receiver.receive().await?;
     let download = async {
         check_source(shared, &source)?;
         let scratch = shared.folder.scratch()?;
@@ -33,6 +33,7 @@ pub(crate) async fn take(shared: &Arc<Shared>, mut link: Link) -> io::Result<()>
         let mark = take_rounds(shared, stream, &mut link, scratch.path()).await?;
         let verdict = check_source(shared, &source)?.map(|verdict| verdict.id);
         let lineage = source.copied_to(shared.name, mark.position, verdict);
+        shared.folder.set_case(shared.folder.vfs(), scratch.path(), &case)?;
         // This syncs the folder, and with it the names of all the files.
         shared.folder.set_lineage(scratch.path(), &lineage)?;
         io::Result::Ok((scratch, mark))
@@ -232,7 +233,7 @@ fn install(
         &shared.reserve,
         shared.hash_secret,
     )?;
-    shared.outlets.begin_digests(&shared.folder, shared.name)?;
+    shared.outlets.begin_digests(&shared.folder, shared.name, &store)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
     writing::flush(shared, None);

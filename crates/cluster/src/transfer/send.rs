@@ -10,7 +10,7 @@ use abreast_replication::{Input, StreamId};
 use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
-use crate::digests::Lineage;
+use crate::digests::{Case, Lineage};
 use crate::link::{Link, Purpose};
 use crate::peers::Contact;
 use crate::shared::Shared;
@@ -51,10 +51,13 @@ pub(crate) fn start(
     store: &Arc<Store>,
 ) -> Worker {
     let store = Arc::clone(store);
-    let lineage = shared.outlets.digests.lock().own.lineage.clone();
+    let origin = {
+        let digests = shared.outlets.digests.lock();
+        (digests.own.lineage.clone(), digests.case_of_copy())
+    };
     shared.spawn("transfer", async move |shared| {
         tracing::info!(peer = %to.name, "sending a checkpoint");
-        if let Err(error) = send(shared, &to, stream, &store, lineage).await {
+        if let Err(error) = send(shared, &to, stream, &store, origin).await {
             tracing::warn!(peer = %to.name, "the checkpoint was not delivered: {error}");
             tokio::time::sleep(RETRY_PAUSE).await;
             shared.handle(Input::StreamFailed(stream));
@@ -67,11 +70,11 @@ async fn send(
     to: &Contact,
     stream: StreamId,
     store: &Store,
-    lineage: Lineage,
+    (lineage, case): (Lineage, Case),
 ) -> io::Result<()> {
     wait_until_mended(store).await.map_err(io::Error::other)?;
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
-    link.sender.send(&(stream, lineage)).await?;
+    link.sender.send(&(stream, lineage, case)).await?;
     link.receiver.receive::<Receipt>().await?;
     let mut held = BTreeMap::new();
     loop {

@@ -11,10 +11,13 @@ use std::fs;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
-use abreast_cluster::{DigestCheck, Error, Node, Options, StoreHealth, Tuning, Unavailable, Url};
+use abreast_cluster::{
+    DigestCheck, Error, Node, Options, StoreHealth, Timing, Tuning, Unavailable, Url,
+};
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
-use harness::{Cluster, eventually, get, name, noise, put, small};
+use abreast_store::Pace;
+use harness::{Cluster, eventually, get, name, noise, put, small, unsuspecting};
 
 #[test]
 fn writes_reach_every_backup_and_the_log_is_trimmed() {
@@ -280,21 +283,71 @@ fn a_backup_that_alone_differs_is_rebuilt_once_and_then_waits_for_an_operator() 
     cluster.check();
 }
 
-#[test]
-fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
-    let mut cluster = Cluster::start();
-    let (primary, service) = cluster.primary();
-    plant(&cluster, primary);
-    assert!((0..100).all(|_| put(&service, b"filler", b"").is_some()));
-    eventually(|| {
-        let status = cluster.node(primary).status();
-        let suspects = status.members.iter().filter(|m| m.store == StoreHealth::Suspect);
-        (suspects.count() == 3).then_some(())
-    });
-    cluster.runtime.block_on(cluster.node(primary).rebuild(name(primary))).unwrap();
-    cluster.write(100);
+/// Logs enough records to bring what was planted into a checkpoint. They change nothing.
+fn pass_planted(cluster: &Cluster) -> Position {
+    let service = cluster.primary().1;
+    let tick = |_| service.sequencer.as_ref().unwrap().append(Draft::tick(0)).unwrap().position;
+    let end = (0..100).map(tick).max().unwrap();
+    assert!(cluster.is_saved(&service, end));
+    end
+}
+
+/// Waits until the node `wrong` has been rebuilt, which no other may have been.
+fn await_repair(cluster: &Cluster, wrong: usize) {
+    let was_replaced = |index: &usize| cluster.dir(*index).join("kept").exists();
+    eventually(|| was_replaced(&wrong).then_some(()));
     cluster.check();
-    assert_eq!(get(&cluster.node(primary).service().unwrap(), b"planted"), None);
+    assert!(cluster.running().filter(was_replaced).eq([wrong]));
+    assert_eq!(get(&cluster.node(wrong).service().unwrap(), b"planted"), None);
+}
+
+/// Checkpoints come only with elections and `verify`.
+fn start_with_few_checkpoints() -> Cluster {
+    let mut tuning = Tuning { checkpoint_interval: Duration::from_secs(3600), ..unsuspecting() };
+    // It also spaces a node's rebuilds.
+    tuning.timing.poll = Timing::default().poll;
+    Cluster::start_with(tuning, None)
+}
+
+#[test]
+fn a_primary_that_goes_wrong_is_found_out_by_the_log() {
+    let cluster = start_with_few_checkpoints();
+    let primary = cluster.primary().0;
+    plant(&cluster, primary);
+    pass_planted(&cluster);
+    assert!(!cluster.runtime.block_on(cluster.node(primary).verify()).unwrap().passed());
+    await_repair(&cluster, primary);
+}
+
+#[test]
+fn a_wrong_backup_that_is_elected_is_found_out_by_the_log() {
+    let cluster = start_with_few_checkpoints();
+    let backup = cluster.backup();
+    plant(&cluster, backup);
+    pass_planted(&cluster);
+    // It may be deposed again before this ends.
+    _ = cluster.runtime.block_on(cluster.node(backup).switchover(Some(name(backup))));
+    await_repair(&cluster, backup);
+}
+
+#[test]
+fn a_digest_that_nobody_could_compare_yet_outlasts_a_restart() {
+    let mut cluster = Cluster::start_with(Tuning { scrub_bytes: 0, ..unsuspecting() }, None);
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+    (0..4).filter(|index| ![primary, backup].contains(index)).for_each(|it| cluster.kill(it));
+    // None of the primary's checkpoints gets past the shard that this holds.
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    scope.add(b"held");
+    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    plant(&cluster, backup);
+    let end = pass_planted(&cluster);
+    eventually(|| {
+        (cluster.node(backup).service()?.store.checkpointed().position >= end).then_some(())
+    });
+    cluster.kill(backup);
+    cluster.launch(backup);
+    drop(holder);
+    await_repair(&cluster, backup);
 }
 
 #[test]

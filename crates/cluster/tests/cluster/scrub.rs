@@ -56,6 +56,8 @@ fn plant(cluster: &mut Cluster, index: usize) {
     store.publish(batch.header());
     eventually(|| (store.checkpointed() == mark).then_some(()));
     store.close();
+    // The digest of that checkpoint would give it away.
+    fs::write(dir.join("digests.json"), format!(r#"{{"overruled":{}}}"#, mark.position.0)).unwrap();
     cluster.launch(index);
 }
 
@@ -168,6 +170,66 @@ fn the_one_right_store_outlives_three_wrong_ones_and_a_restart_and_can_be_truste
     assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
     cluster.check();
     assert_eq!(was_replaced(&cluster), [false, true, true, true]);
+}
+
+#[test]
+fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 1);
+    (2..4).for_each(|index| copy_primary_to(&cluster, index));
+    switch_to(&cluster, 1);
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0, 2, 3]);
+    cluster.runtime.block_on(cluster.node(1).rebuild(name(1))).unwrap();
+    cluster.write(100);
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, true, false, false]);
+}
+
+#[test]
+fn members_that_trust_passed_over_serve_nothing_until_they_have_been_compared() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 3);
+    (2..4).for_each(|index| cluster.kill(index));
+    cluster.settle();
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+
+    (2..4).for_each(|index| cluster.launch(index));
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, false, false, true]);
+    eventually(|| {
+        let members = cluster.stored()["config"]["members"].take();
+        members.as_array().unwrap().iter().all(|member| member["doubt"].is_null()).then_some(())
+    });
+}
+
+#[test]
+fn a_node_whose_cache_is_wrong_fails_verify_and_serves_nothing_until_it_is_restarted() {
+    let mut cluster = start_without_scrubbing();
+    let (primary, service) = cluster.primary();
+    // No checkpoint looks at this position again.
+    let (store, end) = (&service.store, service.store.checkpointed());
+    let write = Write::Object { key: &WRONG_KEY, field: HEADER, value: Some(b"wrong") };
+    let batch = Batch::new([Record::default()], end, Point::Plain);
+    eventually(|| {
+        store.install(batch.header(), &[store.change(end.position, write)]);
+        // It may have been evicted before it was compared.
+        let verification = cluster.runtime.block_on(cluster.node(0).verify()).unwrap();
+        let failed = verification.members.iter().filter(|member| member.digest.is_err());
+        failed.map(|member| member.name.clone()).eq([name(primary)]).then_some(())
+    });
+    await_suspects(&cluster, &[primary]);
+    cluster.write(100);
+
+    drop(service);
+    cluster.kill(primary);
+    cluster.launch(primary);
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false; 4]);
 }
 
 /// Node 0 alone is right, and suspect. Node 1 is the primary.

@@ -12,7 +12,7 @@ use crate::{Ingest, Key, Result, Writer};
 
 pub(super) struct Checkpoint<'a> {
     tree: &'a Tree,
-    metadata: Vec<u8>,
+    metadata: Mutex<Vec<u8>>,
     finished: Mutex<Vec<Change>>,
 }
 
@@ -25,7 +25,7 @@ struct Change {
 
 impl<'a> Checkpoint<'a> {
     pub(super) fn begin(tree: &'a Tree, metadata: Vec<u8>) -> Self {
-        Self { tree, metadata, finished: Mutex::default() }
+        Self { tree, metadata: metadata.into(), finished: Mutex::default() }
     }
 }
 
@@ -41,6 +41,10 @@ impl Ingest for Checkpoint<'_> {
         Ok(Box::new(PartitionWriter { checkpoint: self, partition, wipe, writer }))
     }
 
+    fn set_metadata(&self, metadata: Vec<u8>) {
+        *self.metadata.lock() = metadata;
+    }
+
     /// Nothing changes until the manifest is saved, so it can be called again after a failure.
     fn commit(&self) -> Result<()> {
         let (tree, changes) = (self.tree, self.finished.lock());
@@ -54,7 +58,7 @@ impl Ingest for Checkpoint<'_> {
         // The dictionary was learnt from the old data, so a wipe takes that too.
         let wipes = changes.iter().any(|change| change.wipe);
         let dictionary = tree.dictionary.load_full().filter(|_| !wipes);
-        tree.save(&mut state, Some(self.metadata.clone()), dictionary.as_ref(), &next)?;
+        tree.save(&mut state, Some(self.metadata.lock().clone()), dictionary.as_ref(), &next)?;
 
         tree.partitions.iter().zip(next).for_each(|(slot, partition)| slot.store(partition));
         if wipes {

@@ -41,6 +41,7 @@ impl Backup {
                 verified.send((mark.position, digest)).unwrap_or(())
             }
             Event::Scrubbed { .. } => {}
+            Event::CacheDiffers => panic!("the cache differs"),
             Event::Failed(error) => panic!("{error}"),
         };
         let store =

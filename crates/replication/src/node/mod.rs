@@ -92,6 +92,8 @@ pub struct Node {
 
     log: Log,
     store: StoreHealth,
+    /// The store was sound until a [doubt](crate::Member::doubt) made it suspect.
+    is_only_doubted: bool,
     footing: Footing,
     /// The durable log holds every committed record that any process of this name has confirmed.
     trusted: bool,
@@ -163,6 +165,7 @@ impl Node {
             lost: start.damaged,
             freshness: Freshness::default(),
             numbered: 0,
+            is_only_doubted: false,
             reported: None,
             outbox: VecDeque::new(),
             #[cfg(feature = "weakenings")]
@@ -221,6 +224,7 @@ impl Node {
     /// Does whatever the facts now call for.
     fn advance(&mut self) {
         if self.phase == Phase::Running {
+            self.heed_doubt();
             self.expire_feeds();
             self.advance_evidence();
             self.advance_election();
@@ -268,11 +272,22 @@ impl Node {
         }
     }
 
+    /// A store that is otherwise sound is suspect for as long as it is in doubt.
+    fn heed_doubt(&mut self) {
+        let is_in_doubt = self.doubt().is_some() && !self.is_weakened(Weakening::IgnoreDoubt);
+        if is_in_doubt && self.store == StoreHealth::Sound {
+            self.on_store_judged(StoreHealth::Suspect);
+            self.is_only_doubted = true;
+        } else if !is_in_doubt && self.is_only_doubted {
+            self.on_store_judged(StoreHealth::Sound);
+        }
+    }
+
     fn on_store_judged(&mut self, health: StoreHealth) {
         if matches!(self.footing, Footing::LogOnly(_)) {
             return;
         }
-        self.store = health;
+        (self.store, self.is_only_doubted) = (health, false);
         if health != StoreHealth::Sound {
             self.stop_serving();
             if !matches!(self.state, State::Backup) {

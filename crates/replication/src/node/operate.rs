@@ -26,6 +26,9 @@ enum Goal {
     Add(Member),
     Remove(Name),
     AcceptLoss,
+    /// With the version of the config at first. Doubts that are no later do not count.
+    Doubt(Vec<Name>, u64),
+    Settle(u64),
 }
 
 type Outcome = Result<(), CommandError>;
@@ -76,6 +79,8 @@ impl Node {
                 if needed { Err(CommandError::NoBackup) } else { Ok(Goal::Remove(name)) }
             }
             Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
+            Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
+            Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
         }
     }
 
@@ -95,6 +100,8 @@ impl Node {
             Goal::Add(member) => self.advance_add(member),
             Goal::Remove(name) => self.advance_remove(name),
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
+            Goal::Doubt(names, known) => self.advance_doubt(&names, known),
+            Goal::Settle(doubt) => self.advance_settle(doubt),
         };
         match outcome {
             Some(outcome) => self.finish_operation(outcome),
@@ -161,6 +168,34 @@ impl Node {
             });
         }
         None
+    }
+
+    fn advance_doubt(&mut self, names: &[Name], known: u64) -> Option<Outcome> {
+        let is_due = |member: &Member| names.contains(&member.name) && member.doubt <= Some(known);
+        if !self.config.members.iter().any(is_due) {
+            return Some(Ok(()));
+        }
+        self.swap(|config| {
+            let due = config.members.iter_mut().filter(|member| is_due(member));
+            due.for_each(|member| member.doubt = Some(config.version + 1));
+        });
+        None
+    }
+
+    fn advance_settle(&mut self, doubt: u64) -> Option<Outcome> {
+        if self.doubt() != Some(doubt) {
+            return Some(Ok(()));
+        }
+        let name = self.name;
+        self.swap(|config| {
+            config.members.iter_mut().filter(|it| it.name == name).for_each(|it| it.doubt = None);
+        });
+        None
+    }
+
+    /// The [doubt](Member::doubt) of this node's store, if there is one.
+    pub fn doubt(&self) -> Option<u64> {
+        self.config.member(self.name)?.doubt
     }
 
     fn advance_accept_loss(&mut self, same_epoch: bool) -> Option<Outcome> {

@@ -5,7 +5,10 @@ use abreast_log::Mark;
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Checkpoint, Digest, Error};
+
+/// How many checkpoints' digests are saved. One set of files may end nearly 50 checkpoints.
+const RECENT: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Metadata {
@@ -13,11 +16,23 @@ pub(crate) struct Metadata {
     pub(crate) mark: Mark,
     /// Of the secret that its objects were hashed with. Under another, none would be found.
     hash_fingerprint: u64,
+    /// The last checkpoints, oldest first. Their digests may have yet to be compared.
+    #[serde(default)]
+    pub(crate) recent: Vec<Checkpoint>,
 }
 
 impl Metadata {
     pub(crate) fn new(mark: Mark, secret: &HashSecret) -> Self {
-        Self { mark, hash_fingerprint: secret.fingerprint() }
+        Self { mark, hash_fingerprint: secret.fingerprint(), recent: Vec::new() }
+    }
+
+    /// Moves on to the next checkpoint, which ends at `mark`.
+    pub(crate) fn advance(&mut self, mark: Mark, digest: Digest) -> Checkpoint {
+        let after = std::mem::replace(&mut self.mark, mark).position;
+        let checkpoint = Checkpoint { after, epoch: mark.epoch, end: mark.position, digest };
+        self.recent.drain(..self.recent.len().saturating_sub(RECENT - 1));
+        self.recent.push(checkpoint);
+        checkpoint
     }
 
     /// That of the engine's last checkpoint, or of an empty prefix if there has been none.

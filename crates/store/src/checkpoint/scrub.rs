@@ -1,17 +1,18 @@
 //! The scrub: digests one slice of a checkpoint after another, as the log asks.
 //!
 //! It reads the engine, so it pins no memory, and it meets damage in files that nobody else reads.
+//! Then it [compares](super::cached) what memory has of the slice with the engine.
 //! Its cost is bounded by a duty cycle, which needs no estimate of the disk's speed: after each
 //! spell of work it rests nine times as long, and so takes a tenth of one core or of the disk.
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use abreast_engine::Snapshot;
+use abreast_engine::{Engine, Snapshot};
 use abreast_log::{Mark, Slice};
 use crossbeam_channel::Receiver;
 
-use crate::checkpoint::digest_range;
+use crate::checkpoint::{cached, digest_range};
 use crate::{Error, Event, Shared};
 
 /// How many slices may wait. A node that is further behind skips slices, since each pins files.
@@ -31,10 +32,10 @@ pub(super) struct Job<'a> {
 }
 
 /// Does jobs until there will be no more.
-pub(super) fn run(store: &Shared, jobs: &Receiver<Job<'_>>) {
+pub(super) fn run(store: &Shared, engine: &dyn Engine, jobs: &Receiver<Job<'_>>) {
     for Job { mark, slice, snapshot } in jobs {
         let mut began = Instant::now();
-        let pace = || {
+        let mut pace = || {
             let worked = began.elapsed();
             if worked >= SPELL {
                 let ratio = if jobs.is_empty() { REST_RATIO } else { HURRIED_REST_RATIO };
@@ -43,7 +44,11 @@ pub(super) fn run(store: &Shared, jobs: &Receiver<Job<'_>>) {
             }
             Ok::<_, Error>(())
         };
-        match digest_range(&*snapshot, &store.memory.secret, slice.hashes(), pace) {
+        let digest = digest_range(&*snapshot, &store.memory.secret, slice.hashes(), &mut pace);
+        drop(snapshot);
+        let compare =
+            |digest| cached::compare(store, engine, slice.hashes(), pace).map(|()| digest);
+        match digest.and_then(compare) {
             Ok(digest) => (store.on_event)(Event::Scrubbed { mark, slice, digest }),
             Err(error) => store.report(error),
         }

@@ -210,8 +210,13 @@ impl Chunks {
         if number == self.front_number { &mut self.front } else { &mut self.rest[number] }
     }
 
+    /// Some of them may be free.
+    pub(crate) fn numbers(&self) -> std::ops::Range<usize> {
+        0..self.rest.len()
+    }
+
     fn all(&self) -> impl Iterator<Item = (usize, &Chunk)> {
-        (0..self.rest.len()).map(|number| (number, self.get(number)))
+        self.numbers().map(|number| (number, self.get(number)))
     }
 
     #[inline(always)]

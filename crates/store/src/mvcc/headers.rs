@@ -68,6 +68,11 @@ impl Headers {
         })
     }
 
+    /// A key's last version, which does not count as read.
+    pub(crate) fn newest(&self, key: Key<'_>) -> Option<Version<'_>> {
+        self.find(key).map(|(.., version)| version)
+    }
+
     /// The version that a reader at `position` sees, if it is here.
     #[inline]
     pub(crate) fn get(&self, key: Key<'_>, position: Position) -> Option<Version<'_>> {

@@ -120,6 +120,28 @@ impl Shard {
         Ok(value.filter(|_| written >= self.wiped_at(position)))
     }
 
+    /// The value that memory takes the engine to have for an object, or that it has none. None if
+    /// a reader would ask the engine, or the object has changed since the checkpoint. It is no use of
+    /// the object, so it keeps nothing from being evicted.
+    pub(crate) fn saved(&self, key: Key<'_>, field: &[u8]) -> Option<Option<&[u8]>> {
+        let (absent, wiped) = ((Position::ZERO, None), self.wiped_at(Position::MAX));
+        let (written, value) = if field == HEADER {
+            match self.headers.newest(key) {
+                Some(version) => (version.links.position, version.value),
+                None => (!self.on_disk.may_hold(key.tag())).then_some(absent)?,
+            }
+        } else if let Some((_, collection)) = self.collections.find(key) {
+            let generation = collection.at(Position::MAX);
+            let page = generation.pages.page(field);
+            let row = page.rows.get(field, Position::MAX).map(|row| (row.position, row.value));
+            row.or(page.complete.then_some(absent))
+                .filter(|_| generation.since <= self.checkpointed)?
+        } else {
+            (!self.on_disk.may_hold(key.tag().for_members())).then_some(absent)?
+        };
+        (written.max(wiped) <= self.checkpointed).then_some(value.filter(|_| written >= wiped))
+    }
+
     /// The pages that hold a key's members at `position`, unless it is known to have none.
     #[inline]
     pub(crate) fn members(&self, key: Key<'_>, position: Position) -> Result<Option<&Pages>, Miss> {

@@ -52,6 +52,10 @@ impl Memos {
     pub(crate) fn new() -> Self {
         Self((0..SHARDS).map(|_| Mutex::default()).collect())
     }
+
+    pub(crate) fn forget(&self, shard: usize) {
+        *self.0[shard].lock() = Memo::default();
+    }
 }
 
 /// One shard's keys, while they are being gathered.

@@ -1,0 +1,125 @@
+//! Change digests that differ, and how the log settles them.
+//!
+//! A node whose change digest differs from any other's *audits* that checkpoint: it works the digest
+//! out again from its log, with no store, and tells the others. An audit counts once it equals some
+//! node's digest or another audit, since the auditor's memory may be the faulty one. Whoever differs
+//! from it is wrong, primary or not, and whoever has it is right, however many differ.
+//!
+//! Every node keeps a checkpoint's log until its digest has matched. Should no audit be possible all
+//! the same, the primary is the reference: a backup that differs from it is suspect, and wrong if
+//! another backup agrees with the primary.
+
+use std::ops::RangeInclusive;
+
+use abreast_log::Position;
+use abreast_replication::{LogId, StoreHealth};
+use abreast_store::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::bulletin::{ANNOUNCED, Entry};
+use super::{Digests, Jury};
+
+/// Further ones wait until some of these are settled.
+const MAX_DISPUTES: usize = 4 * ANNOUNCED;
+
+/// One of this node's change digests, which another node does not share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Dispute {
+    pub(super) entry: Entry,
+    /// The node has stopped serving for it, until an audit shows it right.
+    is_accused: bool,
+    /// This process has audited it, or found that it cannot.
+    #[serde(skip)]
+    is_audited: bool,
+}
+
+/// An audit that is due.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Audit(Entry);
+
+impl Audit {
+    pub(crate) fn span(&self) -> RangeInclusive<Position> {
+        self.0.after.next()..=self.0.at.position
+    }
+}
+
+impl Digests {
+    pub(crate) fn next_audit(&self) -> Option<Audit> {
+        self.case.disputes.iter().find(|it| !it.is_audited).map(|it| Audit(it.entry))
+    }
+
+    /// With no `digest`, the log could not be read.
+    pub(crate) fn audited(&mut self, Audit(entry): Audit, digest: Option<Digest>) {
+        if let Some(dispute) = self.case.disputes.iter_mut().find(|it| it.entry == entry) {
+            dispute.is_audited = true;
+            digest
+                .into_iter()
+                .for_each(|it| self.own.audits.remember(Entry { digest: it, ..entry }));
+        }
+    }
+
+    /// The log after this may be needed for an audit.
+    pub(crate) fn audits_after(&self) -> Position {
+        self.next_audit().map_or(self.matched, |Audit(entry)| entry.after.min(self.matched))
+    }
+
+    pub(super) fn judge_changes(&mut self, jury: &Jury) -> StoreHealth {
+        let matches =
+            self.own.changes.latest().filter(|it| self.is_matched(*it, jury, |of| &of.changes));
+        self.matched = matches.last().map_or(self.matched, |entry| entry.at.position);
+        let differences = self.differences(jury);
+        let mut disputes = std::mem::take(&mut self.case.disputes);
+        for &entry in &differences {
+            if disputes.len() < MAX_DISPUTES && disputes.iter().all(|it| it.entry != entry) {
+                disputes.push(Dispute { entry, is_accused: false, is_audited: false });
+            }
+        }
+        let mut is_wrong = false;
+        disputes.retain_mut(|dispute| {
+            let Dispute { entry, is_audited, .. } = *dispute;
+            match self.audit_at(entry.at, jury) {
+                Some(audit) if audit == entry.digest => {
+                    self.own.audits.remember(entry);
+                    return false;
+                }
+                // Its own log has the last word, if it can be read.
+                Some(_) => (dispute.is_accused, is_wrong) = (true, is_wrong || is_audited),
+                None => {
+                    let witnesses = self.witnesses_against(entry, jury);
+                    dispute.is_accused |= witnesses >= if is_audited { 1 } else { 2 };
+                    is_wrong |= is_audited && witnesses >= 2;
+                }
+            }
+            dispute.is_accused || !is_audited || differences.contains(&entry)
+        });
+        self.case.disputes = disputes;
+        match self.case.disputes.iter().any(|it| it.is_accused) {
+            _ if is_wrong => StoreHealth::Wrong,
+            true => StoreHealth::Suspect,
+            false => StoreHealth::Sound,
+        }
+    }
+
+    /// The last of its digests that differ from another node's, and that no audit has upheld.
+    fn differences(&self, jury: &Jury) -> Vec<Entry> {
+        let lists = self.bulletins(jury).flat_map(|other| [&other.changes, &other.audits]);
+        let differing = lists.flat_map(|list| self.own.changes.differences(list).take(ANNOUNCED));
+        differing.filter(|it| self.own.audits.find(it.at) != Some(it.digest)).collect()
+    }
+
+    /// What an audit has found at `at`, if a second calculation gave that too. Its own comes first.
+    fn audit_at(&self, at: LogId, jury: &Jury) -> Option<Digest> {
+        let all = || [&self.own].into_iter().chain(self.bulletins(jury));
+        let found = || all().flat_map(|it| [it.audits.find(at), it.changes.find(at)]).flatten();
+        let mut audits = all().filter_map(|it| it.audits.find(at));
+        audits.find(|audit| found().filter(|digest| digest == audit).count() >= 2)
+    }
+
+    /// How many nodes have the primary's digest, unless this one has it too.
+    fn witnesses_against(&self, entry: Entry, jury: &Jury) -> usize {
+        let primary = self.primary(jury).and_then(|it| it.changes.find(entry.at));
+        let Some(primary) = primary.filter(|digest| *digest != entry.digest) else { return 0 };
+        let originals = self.bulletins(jury).filter(|it| it.is_original_at(entry.at));
+        originals.filter(|it| it.changes.find(entry.at) == Some(primary)).count().max(1)
+    }
+}

@@ -1,0 +1,31 @@
+# B19: a wrong value in the cache passed `verify` and the scrub
+
+## How it showed
+
+`tests/bugs/wrong_cached_value_passes_verify.py` changes a value in a backup's memory after its checkpoint. The backup served it, and `verify` passed.
+
+## Cause
+
+Both read only the engine.
+
+## Fix
+
+After digesting a range, both compare what memory claims of it with the engine (`store/checkpoint/cached.rs`): values, deletions, and the absences that complete pages and the filter stand for.
+It is a second scan, of the engine as it is then, since the cache moves on during a long `verify`. A difference counts only if a lookup confirms it. The memos of `SCAN` are dropped.
+
+A node that finds one is suspect, and fails `verify`, until it is restarted or rebuilt. The difference is not folded into its digest: that would put to a vote what the node
+knows by itself, and a primary wins every vote that has no clear winner. Nor is it rebuilt, since its files are compared as usual.
+
+## Test
+
+`what_is_cached_is_compared_with_the_engine` (store, `tests/scrub.rs`) plants seven kinds of fault. `a_node_whose_cache_is_wrong_fails_verify_and_serves_nothing_until_it_is_restarted` (cluster) plants one in the primary.
+Both fail without the comparison. The store's model test fails on any false alarm.
+
+## Cost
+
+`verify` and the scrub scan each range twice. With 150 MiB, all of it cached, on a busy machine, `verify` took 1.5 to 2.1 s, against 1.3 to 1.5 s. Larger stores were not measured.
+112 verifies under load, with memory for all of the data and for a part, raised no false alarm.
+
+## What remains
+
+Until the scrub or `verify` comes to the key, the value is served. The engine's indexes and filters in memory are not compared.

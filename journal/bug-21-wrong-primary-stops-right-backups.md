@@ -1,0 +1,36 @@
+# B21: a wrong primary stopped the right backups
+
+## How it showed
+
+In `tests/bugs/wrong_primary_stops_right_backups.py` a backup with a wrong value is elected. In the scene `rotten_memory` of `tests/promises/spot_checks.py` the primary goes wrong itself.
+Either way all the right nodes stopped, and the wrong one served alone.
+
+## Cause
+
+The primary was always the reference for change digests, since backups that agree may share a bug in replay.
+
+## Fix
+
+A change digest follows from the log alone, so the log is now the reference (`cluster/digests/disputes.rs`). A node whose digest differs from any other's works it out again from its log on disk,
+with a plain map and no store (`store/checkpoint/audit.rs`), and announces the result. That counts once a second calculation has given the same, so an auditor with bad memory condemns nobody.
+Whoever differs from it is wrong and is rebuilt, once. A vote on what the primary replayed would have mended only the first half, and not with two nodes.
+
+A checkpoint's log is kept until its digest has matched. If it is gone everywhere all the same, the old rule holds. A primary whose changes differ is no reference for the state either.
+
+## Test
+
+`a_primary_that_goes_wrong_is_found_out_by_the_log` and `a_wrong_backup_that_is_elected_is_found_out_by_the_log` (cluster) fail without audits. `digests/tests.rs` has the rules.
+The store's model test checks the audit against every checkpoint's digest, with clears and wipes, in one pass and in many.
+
+`when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it` relied on this bug to stop the backups, and now does that with a tied vote. `rotten_memory` now requires the right nodes to serve, with no operator.
+The scripts of B22 and B23 set their scenes with this bug too: see their entries.
+
+## Cost
+
+Nothing is audited while digests agree. A dispute costs each node one core and a 32nd of its memory, for as many readings of that checkpoint's log as that memory requires.
+An audit of 750,000 objects took 1.9 s on a busy machine. At that rate the largest checkpoints would take about a minute; that was not measured.
+The log is trimmed a little later. Protocol: version 7.
+
+## What remains
+
+The wrong primary serves until the first audit ends. What it has worked out from a wrong value is in the log, and stays. Wrong data at rest is still put to a vote, in which a tie goes to the primary.

@@ -1,0 +1,32 @@
+# B22: a wrong node that was down during `trust` came back and served
+
+## How it showed
+
+In `tests/bugs/condemned_node_returns_and_serves.py` the wrong primary is stopped, a backup is trusted, and the old primary then starts and serves its value.
+
+## Cause
+
+The verdict reached only the nodes that were up.
+
+## Fix
+
+`trust` first records a *doubt* of every member that it cannot judge, in the coordinator's value. The state machine holds such a node suspect, from its start or from the moment that it learns of it.
+Once the node follows a primary it asks for a `verify`. If the sound members all share its digest it goes on, and if none does it is rebuilt; either takes the doubt off the record.
+
+To condemn it outright would have been simpler, but would rebuild a right node that was only down for maintenance.
+
+## Test
+
+`members_that_trust_passed_over_serve_nothing_until_they_have_been_compared` (cluster) has a right and a wrong absentee, and fails without the doubt.
+The simulator's `a_store_that_was_away_when_the_others_were_judged_neither_serves_nor_leads` has the fault `Rot`, and catches the weakening `IgnoreDoubt`.
+
+The script set its scene with B21, and so could no longer set it. It now plants the value at rest, and watches the node from the moment of its start. It shows the bug on the old program.
+
+## Cost
+
+An absentee, even a right one, serves nothing and cannot be elected until a `verify` has ended, which every node takes part in. Not measured. If the trusted nodes all fail before that, an operator must trust one that is left.
+With a member and the coordinator both down, `trust` tells the others and then fails. Format: `doubt` for each member, which may be absent. Protocol: version 7.
+
+## What remains
+
+A coordinator's value that is made anew has no doubts.
