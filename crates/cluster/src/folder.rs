@@ -446,6 +446,9 @@ fn read_unless_damaged<T: DeserializeOwned>(
 fn read_json<T: DeserializeOwned>(vfs: &Arc<dyn Vfs>, path: &Path) -> Result<Option<T>, Error> {
     match vfs.read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if abreast_vfs::is_bad_sector(&error) => {
+            Err(Error::Format(path.display().to_string()))
+        }
         read => {
             serde_json::from_slice(&read?).map_err(|_| Error::Format(path.display().to_string()))
         }

@@ -29,6 +29,7 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace,
+            _ if abreast_vfs::is_bad_sector(&error) => Self::corrupt(error),
             _ => Self::Io(error),
         }
     }

@@ -274,3 +274,30 @@ proptest! {
         }
     }
 }
+
+/// The segment has its header, three groups of two blocks, and then room that was never used.
+#[test]
+fn a_bad_sector_is_damage_and_never_a_torn_end() {
+    for block in 0..10 {
+        let (disk, dir) = (abreast_vfs::sim::SimDisk::new(1), Path::new("/log"));
+        let open = || Writer::open_after(&disk.vfs(), dir, 1 << 20, Position::ZERO);
+        let mut writer = open().unwrap();
+        append(&mut writer, 3);
+        let path = dir.join(&disk.vfs().list(dir).unwrap()[0]);
+        let file = disk.vfs().open(&path, abreast_vfs::Open::Write).unwrap();
+        file.allocate(10 * BLOCK as u64).unwrap();
+        disk.spoil(&path, (block * BLOCK) as u64);
+
+        let is_damage = |error| matches!(error, DiskError::Damaged { .. });
+        assert_eq!(
+            writer.log().read(Position::ZERO).is_err_and(is_damage),
+            (1..7).contains(&block)
+        );
+        drop(writer);
+        // Nothing says that no fourth group began in the eighth block.
+        match block {
+            ..8 => assert!(open().is_err_and(is_damage), "block {block}"),
+            _ => assert_eq!(open().unwrap().end().position, Position(6)),
+        }
+    }
+}

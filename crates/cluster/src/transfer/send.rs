@@ -143,7 +143,12 @@ async fn send_file(
 ) -> io::Result<()> {
     link.sender.send(&Part::File { name: file.name.clone(), size: file.size }).await?;
     for offset in (0..file.size).step_by(CHUNK_SIZE as usize) {
-        let chunk = file.read(offset, CHUNK_SIZE).map_err(|error| report(shared, error.into()))?;
+        let chunk = file.read(offset, CHUNK_SIZE).map_err(abreast_store::Error::from);
+        if chunk.as_ref().is_err_and(abreast_store::Error::is_damage) {
+            // No object may depend on a bad sector, and then the run is only rewritten.
+            round.store.look_for_damage().map_err(|error| report(shared, error))?;
+        }
+        let chunk = chunk.map_err(io::Error::other)?;
         // With no lease there are no writes to spare, and they may be waiting for this.
         if shared.driver.lock().machine.primary() == Some(shared.name) {
             tokio::time::sleep(round.delay(shared, chunk.len() as u64)).await;

@@ -300,3 +300,17 @@ fn a_flipped_byte_in_a_blocks_long_value_is_damage() {
         flip(&*vfs, POOL.as_ref(), offset, 1);
     }
 }
+
+#[test]
+fn a_bad_sector_is_damage() {
+    let disk = SimDisk::new(1);
+    let engine = open_without_dictionary(&disk.vfs());
+    write_uniform_blocks(&*engine, 7);
+    disk.spoil(POOL.as_ref(), 0);
+    assert!(read_member(&*engine, 1).is_err_and(is_damage) && read_member(&*engine, 99).is_ok());
+    assert!(runs_of(&*engine)[0].read(0, 100).is_err_and(is_damage));
+    assert_eq!(damaged_files(&*engine).len(), 1);
+    assert!(compact_all(&*engine, false).is_err_and(is_damage));
+    disk.spoil(&Path::new(DIR).join("manifest"), 0);
+    assert!(Lsm::new(disk.vfs()).open(DIR.as_ref(), hasher()).is_err_and(is_damage));
+}

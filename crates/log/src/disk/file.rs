@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use abreast_vfs::{File, Open, Vfs};
+use abreast_vfs::{File, Open, Vfs, is_bad_sector};
 use bytes::Bytes;
 
 /// Offsets, lengths and addresses of all reads and writes are multiples of this. It is part of the
@@ -25,11 +25,36 @@ impl BlockFile {
         Ok(self.0.size()? / BLOCK as u64 * BLOCK as u64)
     }
 
+    /// A bad sector reads as zeros, and so fails its checksum as any other damage does.
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.read_with_losses(offset, len).map(|(bytes, _)| bytes)
+    }
+
+    /// The same, with the offsets of the bad sectors.
+    pub(super) fn read_with_losses(
+        &self,
+        offset: u64,
+        len: usize,
+    ) -> io::Result<(Bytes, Vec<u64>)> {
         let mut bytes = vec![0; len + BLOCK];
         let skip = bytes.as_ptr().align_offset(BLOCK);
-        self.0.read_exact_at(&mut bytes[skip..skip + len], offset)?;
-        Ok(Bytes::from(bytes).slice(skip..skip + len))
+        let (blocks, mut lost) = (&mut bytes[skip..skip + len], Vec::new());
+        if !self.read_unless_bad(blocks, offset)? {
+            for (block, at) in blocks.chunks_mut(BLOCK).zip((offset..).step_by(BLOCK)) {
+                if !self.read_unless_bad(block, at)? {
+                    block.fill(0);
+                    lost.push(at);
+                }
+            }
+        }
+        Ok((Bytes::from(bytes).slice(skip..skip + len), lost))
+    }
+
+    fn read_unless_bad(&self, blocks: &mut [u8], offset: u64) -> io::Result<bool> {
+        match self.0.read_exact_at(blocks, offset) {
+            Err(error) if is_bad_sector(&error) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Writes `blocks`, which come from [`aligned`].

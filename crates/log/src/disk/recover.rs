@@ -165,7 +165,7 @@ fn scan_last_segment(
     dir: &Path,
     segment: &mut Segment,
 ) -> Result<(Option<Vec<Batch>>, Option<Gap>), DiskError> {
-    let bytes = segment.file.read(0, segment.file.size()? as usize)?;
+    let (bytes, lost) = segment.file.read_with_losses(0, segment.file.size()? as usize)?;
     let (mut last, mut gap) = (None::<(Vec<Batch>, usize)>, None);
     for (offset, batches, size) in whole_groups(&bytes, segment.salt) {
         if let Some((batches, size)) = last {
@@ -178,7 +178,10 @@ fn scan_last_segment(
     // If a group was begun behind the first bad one, then the bad one had been synced.
     let offset = segment.size() + last.as_ref().map_or(0, |(_, size)| *size as u64);
     let begun = |at: usize| decode_group_header(&bytes[at..], segment.salt, at as u64).is_some();
-    if (offset as usize + BLOCK..bytes.len()).step_by(BLOCK).any(begun) {
+    // So may one that has a bad sector have been. That is no sign of a torn write.
+    let is_unreadable =
+        lost.iter().any(|&at| at == offset || at > offset && begun(offset as usize));
+    if is_unreadable || (offset as usize + BLOCK..bytes.len()).step_by(BLOCK).any(begun) {
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
     Ok((last.map(|(batches, _)| batches), gap))

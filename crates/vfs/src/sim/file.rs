@@ -1,6 +1,7 @@
 //! An open file on a simulated disk.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use super::contents::Edit;
 use super::names::Inode;
 use super::state::{Access, State};
 use super::{SimDisk, is_skipped};
+use crate::sector::bad_sector;
 use crate::{BLOCK, File, Open};
 
 #[derive(Debug)]
@@ -33,6 +35,10 @@ impl SimFile {
         assert!(self.how != Open::Direct || is_aligned, "direct I/O must be aligned");
     }
 
+    fn touches(&self, bytes: &Range<usize>, (inode, block): (Inode, usize)) -> bool {
+        inode == self.inode && (bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)).contains(&block)
+    }
+
     fn edit(&self, state: &mut State, edit: Edit) {
         assert_ne!(self.how, Open::Read, "{} is open for reading only", self.path.display());
         state.contents(self.inode).0.edit(edit);
@@ -54,6 +60,9 @@ impl File for SimFile {
         self.assert_aligned(buffer, offset);
         let mut state = self.disk.begin(Access::Read, "read", &self.path)?;
         let range = offset as usize..offset as usize + buffer.len();
+        if state.bad_sectors.iter().any(|sector| self.touches(&range, *sector)) {
+            return Err(bad_sector());
+        }
         let bytes = state.contents(self.inode).0.visible().get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -79,6 +88,8 @@ impl File for SimFile {
         if written > 0 {
             let edit = Edit::Write { offset: offset as usize, bytes: bytes[..written].into() };
             self.edit(&mut state, edit);
+            let range = offset as usize..offset as usize + written;
+            state.bad_sectors.retain(|sector| !self.touches(&range, *sector));
         }
         admitted?;
         if written < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }

@@ -92,6 +92,13 @@ impl SimDisk {
         self.state.lock().planned = Some((fault, after));
     }
 
+    /// Makes the block at `offset` of a file a [bad sector](crate::is_bad_sector), until it is written.
+    pub fn spoil(&self, path: &Path, offset: u64) {
+        let mut state = self.state.lock();
+        let inode = state.names.find(path).expect("the file exists");
+        state.bad_sectors.push((inode, offset as usize / crate::BLOCK));
+    }
+
     /// The operation that the injected fault struck, if it has come to that.
     pub fn struck(&self) -> Option<String> {
         self.state.lock().struck.clone()

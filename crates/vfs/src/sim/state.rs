@@ -32,6 +32,8 @@ pub(super) struct State {
     pub(super) planned: Option<(Fault, u64)>,
     pub(super) struck: Option<String>,
     pub(super) has_crashed: bool,
+    /// The blocks that cannot be read, by their files and numbers.
+    pub(super) bad_sectors: Vec<(Inode, usize)>,
     pub(super) rng: SmallRng,
 }
 
@@ -41,9 +43,21 @@ impl State {
     }
 
     fn with_rng(rng: SmallRng) -> Self {
-        let (names, files, inodes_made, locks, planned, struck, has_crashed) = Default::default();
+        let (names, files, inodes_made, locks, planned, struck, has_crashed, bad_sectors) =
+            Default::default();
         let capacity = PLENTY;
-        Self { names, files, inodes_made, locks, capacity, planned, struck, has_crashed, rng }
+        Self {
+            names,
+            files,
+            inodes_made,
+            locks,
+            capacity,
+            planned,
+            struck,
+            has_crashed,
+            bad_sectors,
+            rng,
+        }
     }
 
     pub(super) fn restart(&mut self, how: Restart) -> Self {
