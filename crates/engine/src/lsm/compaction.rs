@@ -140,8 +140,9 @@ impl<'a> Job<'a> {
         };
         let best =
             due(most_bytes).min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));
+        // A transfer may have begun since `best` was planned, and then less is due.
         let due_bytes: u64 = due(u64::MAX).map(|plan| plan.bytes).sum();
-        tree.due_bytes.store(due_bytes - best.map_or(0, |plan| plan.bytes), Relaxed);
+        tree.due_bytes.store(due_bytes.saturating_sub(best.map_or(0, |plan| plan.bytes)), Relaxed);
 
         let Plan { partition, count, .. } = best?;
         let (inputs, older) = current[partition].runs.split_at(count);

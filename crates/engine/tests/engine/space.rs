@@ -197,3 +197,27 @@ fn members_that_come_and_go_leave_at_most_as_much_again_as_the_live_data() {
         }
     }
 }
+
+/// A compaction is due only while no transfer holds the runs, and each look at them may see either.
+#[test]
+fn the_debt_does_not_wrap_when_a_transfer_begins_between_two_plannings() {
+    let (disk, rng) = (SimDisk::new(1), &mut seeded());
+    let engine = placed::open(&disk, TINY);
+    for round in 0..10 {
+        let numbers = round * 100..(round + 1) * 100;
+        placed::checkpoint(&*engine, 0..1, || placed::members(numbers.clone(), Some(100), rng));
+    }
+    let runs = runs_of(&*engine);
+    std::thread::scope(|scope| {
+        let planner = scope.spawn(|| {
+            for _ in 0..3000 {
+                engine.compact(false, &mut |_| ControlFlow::Break(())).unwrap();
+                let stats = engine.stats();
+                assert!(stats.compaction_debt_bytes <= stats.disk_bytes);
+            }
+        });
+        while !planner.is_finished() {
+            drop(Vec::from_iter(runs.iter().map(|run| run.guard_copy())));
+        }
+    });
+}
