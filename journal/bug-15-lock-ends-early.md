@@ -18,21 +18,26 @@ Slewing on across elections was not built. The lag would have to be in the log t
 
 A jump of the primary's monotonic clock was another way in: any jump counted for 1 s. One of over 0.5 s, which ends the lease anyway, now counts for nothing until a peer confirms it.
 
+So was a node whose clocks ran fast while it was cut off. With the coordinator down it stays in the sync set, and once elected it brought its drift along: 2.7 s after a minute at 4.5%. Between primaries, a node
+now goes back to the cluster clock of a peer that followed the primary for over a second longer.
+
 ## Test
 
-`a_lock_lasts_its_time_though_the_clock_began_by_lagging`, and `a_primary_whose_monotonic_clock_missed_a_pause_catches_up_before_it_sets_a_deadline`. Both fail without the fix. These had been eased:
+`a_lock_lasts_its_time_though_the_clock_began_by_lagging`, `a_primary_whose_monotonic_clock_missed_a_pause_catches_up_before_it_sets_a_deadline` and
+`a_fast_node_that_was_cut_off_does_not_bring_its_drift_to_an_election`. All fail without the fix. These had been eased:
 
 | | now |
 | --- | --- |
 | the table in operations.md (11796bb) | It says "refuses all deadlines" again, for as long as the clock is behind. |
 | the simulation let an election end keys 2 s early | That allowance is gone, and it fails without the fix. 5,000 schedules pass, as do 20,000 of the one with late messages. |
+| the simulation never elected a node that had been cut off | It does. |
 | a jump of the monotonic clock had 20 s to wear off, not 15 (7697173) | 15 s again, and the jump may not show in the log at all. |
 | a step back of all clocks had 99 s, not 70 (7697173) | The old limit needs slewing of 10%, which would break the promise of 5%. The test now requires the exact rate at every step, where it looked twice. |
 
 ## Cost
 
 Availability: while only two nodes are up and the cluster's clock is 0.1 to 2 s behind the later of theirs, commands that set a deadline are refused, for up to 36 s.
-When most clocks step ahead by 0.1 to 2 s, the cluster follows at once, as it does for larger steps.
+When most clocks step ahead by 0.1 to 2 s, the cluster follows at once, as it does for larger steps. A reading of the clocks has one more field (peer protocol 7).
 
 ## What remains
 

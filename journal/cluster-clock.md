@@ -59,7 +59,7 @@ A seeded simulation checks the property at every step, and 5,000 schedules pass.
 - A pause that a slow peer had half confirmed was confirmed in full seconds later, under a lock.
 
 One finding was put down to the simulation, which had elected a fast node that had been cut off while others went on. Such a node has left the sync set. With the
-coordinator down it has not, and if it then won an election, it would bring along its drift since the cut.
+coordinator down it has not, and if it then won an election, it would bring along its drift since the cut. [B15](bug-15-lock-ends-early.md) mended that.
 
 **Tests that changed with the rules.** Two unit tests wait about twice as long, since slewing is half as fast. Two tests set deadlines on two nodes that had started in disagreement.
 One now asserts the refusal, and the other has its clock go wrong after the start.

@@ -116,6 +116,8 @@ pub(crate) struct Reading {
     /// The log's time less the time of day. None until its clock has been checked against another.
     offset: Option<Micros>,
     is_primary: bool,
+    /// How long ago its cluster clock was last a primary's, or a copy of one.
+    age: Option<Micros>,
 }
 
 impl Reading {
@@ -131,7 +133,8 @@ impl Reading {
 
     fn after(self, elapsed: Micros) -> Self {
         let holdover = self.holdover.after(elapsed, elapsed);
-        Self { wall: self.wall + elapsed, holdover, cluster: self.cluster + elapsed, ..self }
+        let age = self.age.map(|age| age + elapsed);
+        Self { wall: self.wall + elapsed, holdover, cluster: self.cluster + elapsed, age, ..self }
     }
 }
 
@@ -156,6 +159,8 @@ pub(crate) struct Agreement {
     max_lag: Option<Micros>,
     offset: Option<Micros>,
     log: LogState,
+    /// When `time` was last a primary's, or a copy of one, by the monotonic clock.
+    copied_at: Option<Micros>,
     /// After a pause: the time less the monotonic clock if the pause was real, and when it ended.
     pause: Option<(Micros, Micros)>,
     /// Each peer's last reading, and when it came. It has been on the network for an unknown time,
@@ -174,6 +179,7 @@ impl Agreement {
             max_lag: None,
             offset: None,
             log,
+            copied_at: None,
             pause: None,
             heard: HashMap::new(),
         }
@@ -202,6 +208,7 @@ impl Agreement {
             cluster: self.time,
             offset: self.offset,
             is_primary,
+            age: self.copied_at.map(|at| self.local.monotonic - at),
         }
     }
 
@@ -231,6 +238,11 @@ impl Agreement {
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
+        if self.log.is_primary || primary.is_some() {
+            self.copied_at = Some(local.monotonic);
+        } else {
+            self.drop_drift();
+        }
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
             self.offset = primary.offset;
             // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
@@ -280,6 +292,17 @@ impl Agreement {
             self.time = self.time.max(witnessed.min(local.monotonic + origin));
         }
         elapsed
+    }
+
+    /// A node that has been cut off may have run fast all that time, while the primary set deadlines.
+    /// So it goes back to the clock of a peer that followed the primary for longer.
+    fn drop_drift(&mut self) {
+        let newest = self.peers().filter_map(|peer| Some((peer.age?, peer.cluster))).min();
+        let Some(((age, time), own)) = newest.zip(self.copied_at) else { return };
+        let copied_at = self.local.monotonic - age;
+        if copied_at > own + MAX_SILENCE {
+            (self.time, self.copied_at) = (self.time.min(time), Some(copied_at));
+        }
     }
 
     /// Brings the holdover clock up to date, and says where the true time of day lies.

@@ -197,6 +197,25 @@ fn a_primary_whose_monotonic_clock_missed_a_pause_catches_up_before_it_sets_a_de
     }
 }
 
+/// It stays in the sync set while the coordinator is down.
+#[test]
+fn a_fast_node_that_was_cut_off_does_not_bring_its_drift_to_an_election() {
+    for size in 3..=4 {
+        let mut world = World::new(&vec![0; size]);
+        let mut fast = world.nodes[1].take().unwrap();
+        for _ in 0..60 * SECOND / STEP {
+            world.errors[1].monotonic += STEP * 45 / 1000;
+            world.errors[1].wall = world.errors[1].monotonic;
+            world.run(STEP);
+            fast.update(world.local(1));
+        }
+        (world.nodes[0], world.nodes[1]) = (None, Some(fast));
+        world.elect(1);
+        let early = world.log.time - world.now;
+        assert!(early <= 2 * JITTER, "keys end {early} early");
+    }
+}
+
 #[test]
 fn a_node_that_has_heard_nobody_doubts_every_deadline() {
     let mut world = World::new(&[0, 0]);
@@ -255,8 +274,14 @@ fn a_jump_of_the_primarys_monotonic_clock_is_not_believed() {
 fn hear_late(world: &mut World, peers: &[&str], delay: Micros) {
     let (local, then) = (world.local(0), world.now - delay);
     let holdover = Holdover::new(then);
-    let reading =
-        Reading { wall: then, holdover, cluster: then, offset: Some(0), is_primary: false };
+    let reading = Reading {
+        wall: then,
+        holdover,
+        cluster: then,
+        offset: Some(0),
+        is_primary: false,
+        age: None,
+    };
     for peer in peers {
         world.nodes[0].as_mut().unwrap().hear(local, peer.parse().unwrap(), reading);
     }

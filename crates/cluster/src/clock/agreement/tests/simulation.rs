@@ -17,8 +17,6 @@ struct Simulation {
     seed: u64,
     world: World,
     absent: Vec<Option<Absent>>,
-    /// A process that ran while it missed the log has left the sync set, and cannot be elected.
-    left_behind: Vec<bool>,
     faulty: usize,
     /// What the faulty node's clocks gain at each step.
     drift: LocalClocks,
@@ -37,16 +35,7 @@ impl Simulation {
         world.delay = [0, MILLISECOND, 40 * MILLISECOND][rng.random_range(0..3)];
         let absent = errors.iter().map(|_| None).collect();
         let drift = LocalClocks { monotonic: 0, wall: 0 };
-        Self {
-            seed,
-            world,
-            absent,
-            left_behind: vec![false; size],
-            faulty,
-            drift,
-            allowed: None,
-            steps_at: [0; 4],
-        }
+        Self { seed, world, absent, faulty, drift, allowed: None, steps_at: [0; 4] }
     }
 
     fn inject_fault(&mut self, rng: &mut SmallRng) {
@@ -76,7 +65,6 @@ impl Simulation {
 
     fn kill(&mut self, node: usize) {
         (self.world.nodes[node], self.absent[node]) = (None, None);
-        self.left_behind[node] = false;
     }
 
     fn bring_back(&mut self, node: usize) {
@@ -100,7 +88,7 @@ impl Simulation {
         self.world.primary = primary.filter(|_| has_quorum);
         if self.world.primary.is_none() && has_quorum {
             (0..2 * SECOND / STEP).for_each(|_| self.step());
-            self.world.primary = self.present().filter(|&node| !self.left_behind[node]).choose(rng);
+            self.world.primary = self.present().choose(rng);
             self.allow_for_election();
         }
         self.step();
@@ -155,9 +143,6 @@ impl Simulation {
             allowed.latest += most + most / DRIFT_DIVISOR;
         }
         if let Some(primary) = self.world.primary {
-            for (left_behind, absent) in self.left_behind.iter_mut().zip(&self.absent) {
-                *left_behind = absent.is_some();
-            }
             self.judge(self.world.node(primary).accuracy());
         }
     }
