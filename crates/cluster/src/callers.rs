@@ -10,10 +10,11 @@ use abreast_replication::Name;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
-use crate::link::Purpose;
+use crate::link::{PeerTls, Purpose, put_off};
 use crate::shared::Shared;
-use crate::worker::Worker;
+use crate::worker::{Worker, block_on};
 use crate::{intake, peers, relay, requests, transfer};
 
 /// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
@@ -51,6 +52,52 @@ impl Callers {
 impl Drop for Callers {
     fn drop(&mut self) {
         self.0.drain(..).for_each(|caller| caller.worker.join());
+    }
+}
+
+/// Tells callers that the node is opening its data, which may take long, until it is dropped.
+/// Otherwise they would take it for gone, and a forced election would go on without its log.
+pub(crate) struct Doorman {
+    dismiss: Option<oneshot::Sender<()>>,
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Doorman {
+    pub(crate) fn post(listener: &std::net::TcpListener, tls: Option<PeerTls>) -> io::Result<Self> {
+        let (listener, (dismiss, dismissed)) = (listener.try_clone()?, oneshot::channel());
+        let answer = async move {
+            let listener = TcpListener::from_std(listener).expect("a runtime takes a listener");
+            let mut calls = JoinSet::new();
+            loop {
+                while calls.try_join_next().is_some() {}
+                match listener.accept().await {
+                    Ok((stream, _)) if calls.len() < MAX_STRANGERS => {
+                        calls.spawn(put_off(stream, tls.clone()));
+                    }
+                    _ => tokio::time::sleep(ACCEPT_PAUSE).await,
+                }
+            }
+        };
+        let until_dismissed = async move {
+            tokio::select! {
+                biased;
+                _ = dismissed => {}
+                () = answer => {}
+            }
+        };
+        let thread = std::thread::Builder::new().name("doorman".into());
+        Ok(Self {
+            dismiss: Some(dismiss),
+            thread: Some(thread.spawn(|| block_on(until_dismissed))?),
+        })
+    }
+}
+
+impl Drop for Doorman {
+    /// Waits, so that the port is free once a start has failed.
+    fn drop(&mut self) {
+        self.dismiss = None;
+        drop(self.thread.take().map(std::thread::JoinHandle::join));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use abreast_replication::{Name, Seen, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
@@ -99,12 +99,18 @@ struct SeenFile {
     seen: Seen,
     /// It covers the cluster's id too.
     checksum: u64,
+    /// The checksum of the folder's [`Label`], which shows whose the data is if that is lost.
+    label: Option<u64>,
 }
 
 impl SeenFile {
-    fn new(cluster: u64, seen: Seen) -> Self {
-        Self { seen, checksum: xxh3_64(&serde_json::to_vec(&(cluster, seen)).expect("plain data")) }
+    fn new(cluster: u64, seen: Seen, label: Option<u64>) -> Self {
+        Self { checksum: checksum_of(&(cluster, &seen)), seen, label }
     }
+}
+
+fn checksum_of(value: &impl Serialize) -> u64 {
+    xxh3_64(&serde_json::to_vec(value).expect("plain data"))
 }
 
 /// A data folder that no other process is using.
@@ -113,6 +119,8 @@ pub(crate) struct Folder {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
     lock: Box<dyn File>,
+    /// The checksum of its label, once it has been claimed.
+    label: OnceLock<u64>,
 }
 
 impl Folder {
@@ -129,7 +137,7 @@ impl Folder {
         if !lock.try_lock()? {
             return Err(Error::FolderInUse(dir.to_owned()));
         }
-        Ok(Self { vfs: Arc::clone(vfs), dir: vfs.canonicalize(dir)?, lock })
+        Ok(Self { vfs: Arc::clone(vfs), dir: vfs.canonicalize(dir)?, lock, label: OnceLock::new() })
     }
 
     pub(crate) fn vfs(&self) -> &Arc<dyn Vfs> {
@@ -154,15 +162,22 @@ impl Folder {
         }
         self.vfs.sync_dir(&self.dir)?;
         let path = self.dir.join(OWNER);
+        let owner = Owner::new(FORMAT, cluster, name);
+        let label = Label { owner, hash_secret, fingerprint: hash_secret.fingerprint() };
+        let checksum = *self.label.get_or_init(|| checksum_of(&label));
         match Label::read(&self.vfs, &path)? {
             None => {
-                let owner = Owner::new(FORMAT, cluster, name);
-                let label = Label { owner, hash_secret, fingerprint: hash_secret.fingerprint() };
-                let remains = if self.has(OWNER)? { self.vfs.read(&path)? } else { Vec::new() };
-                if label.is_shown_by(&remains) {
-                    self.vfs.write_atomically(&self.new_kept_path(OWNER)?, &remains)?;
-                } else {
+                let seen = read_unless_damaged::<SeenFile>(&self.vfs, &self.dir.join(SEEN))?;
+                let remains = match self.vfs.read(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+                    Err(error) if abreast_vfs::is_bad_sector(&error) => Vec::new(),
+                    read => read?,
+                };
+                if !label.is_shown_by(&remains) && seen.is_none_or(|it| it.label != Some(checksum))
+                {
                     self.give_up_everything()?;
+                } else if !remains.is_empty() {
+                    self.vfs.write_atomically(&self.new_kept_path(OWNER)?, &remains)?;
                 }
                 write_json(&self.vfs, &path, &label)?;
             }
@@ -278,13 +293,17 @@ impl Folder {
             tracing::warn!("what this node has seen could not be read: {error}");
             None
         });
-        let file = file.filter(|file| *file == SeenFile::new(cluster, file.seen));
+        let file = file.filter(|file| *file == SeenFile::new(cluster, file.seen, file.label));
         file.map(|file| file.seen).unwrap_or_default()
     }
 
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
     pub(crate) fn set_seen(&self, vfs: &Arc<dyn Vfs>, cluster: u64, seen: Seen) -> io::Result<()> {
-        write_json(vfs, &self.dir.join(SEEN), &SeenFile::new(cluster, seen))
+        write_json(
+            vfs,
+            &self.dir.join(SEEN),
+            &SeenFile::new(cluster, seen, self.label.get().copied()),
+        )
     }
 
     /// Reads a file about the store that the node can do without. None if it is missing or damaged.

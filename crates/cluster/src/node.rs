@@ -55,6 +55,7 @@ impl Node {
         let listener = TcpListener::bind(&options.peer_listen)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
+        let doorman = callers::Doorman::post(&listener, options.peer_tls.clone())?;
         let coordination::Stored { config, hash_secret, .. } =
             block_on(coordination::first_read(&options.coordinator))?;
         config.member(name).ok_or(Halt::NotMember)?;
@@ -121,6 +122,7 @@ impl Node {
         });
         Room::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
+        drop(doorman);
         let workers = vec![
             shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),
             shared.spawn("ticker", async |shared| {

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::clock::Reading;
 use crate::digests::Bulletin;
-use crate::link::{Link, Purpose};
+use crate::link::{Link, Purpose, was_put_off};
 use crate::room::Room;
 use crate::shared::Shared;
 use crate::transfer::Snag;
@@ -130,7 +130,8 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
         if last_error.replace(error.kind()) != Some(error.kind()) && shared.is_running() {
             tracing::info!(peer = %to.name, "no connection: {error}");
         }
-        shared.handle(Input::Unreachable(to.name));
+        let input = if was_put_off(&error) { Input::Opening } else { Input::Unreachable };
+        shared.handle(input(to.name));
         tokio::time::sleep(REDIAL_PAUSE).await;
         while notes.try_recv().is_ok() {}
     }

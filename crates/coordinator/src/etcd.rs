@@ -12,6 +12,8 @@ use crate::{Failure, Swap, Version, Versioned, Watermark};
 
 /// How long a read waits for one endpoint, if there are others to try.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// The code that gRPC has for it.
+const PERMISSION_DENIED: i32 = 7;
 
 /// What TLS to etcd takes, in PEM.
 #[derive(PartialEq, Eq)]
@@ -108,9 +110,17 @@ impl Etcd {
 
     pub(crate) async fn watermark(&self, owner: u64) -> Result<Watermark, Failure> {
         let mut client = self.take_client().await?;
-        let response = client.get(self.watermark_key(owner), None).await?;
+        let pairs = match client.get(self.watermark_key(owner), None).await {
+            // A user that was granted only the value's key keeps no watermark.
+            Err(etcd_client::Error::GRpcStatus(status))
+                if i32::from(status.code()) == PERMISSION_DENIED =>
+            {
+                Vec::new()
+            }
+            response => response?.take_kvs(),
+        };
         *self.working.lock().await = Some(client);
-        let Some(pair) = response.kvs().first() else { return Ok(Watermark::default()) };
+        let Some(pair) = pairs.first() else { return Ok(Watermark::default()) };
         Ok(Watermark::decode(pair.value_str()?).ok_or("the watermark cannot be read")?)
     }
 

@@ -36,6 +36,8 @@ pub enum Weakening {
     IgnoreDoubt,
     /// Force an election among whichever nodes answer at that moment.
     ForceAtOnce,
+    /// A member that is still opening its data counts as gone.
+    IgnoreOpening,
     /// Tell the operator that nothing is lost before the end of the best log.
     NameLogEnd,
     /// Take a floor of zero to mean that nobody has had data.
@@ -60,7 +62,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -75,6 +77,7 @@ impl Weakening {
         Self::IgnorePause,
         Self::IgnoreDoubt,
         Self::ForceAtOnce,
+        Self::IgnoreOpening,
         Self::NameLogEnd,
         Self::BelieveZeroFloor,
         Self::DropLogWithStore,

@@ -23,6 +23,8 @@ pub enum Fault {
     CopyDisk(usize),
     /// Starts a process, unless one runs.
     Start(usize),
+    /// The stopped machine tells those that call it now that a process is opening its data.
+    Open(usize),
     /// Starts a second process of the same name on a new machine, while the first runs on.
     Twin(usize),
     /// The process stops running. Its clock does not.
@@ -104,6 +106,10 @@ impl World {
                 if self.machines[index].process.is_none() && !self.machines[index].retired {
                     self.start(index);
                 }
+            }
+            Fault::Open(index) => {
+                let name = self.machines[index].name;
+                (0..self.machines.len()).for_each(|other| self.give(other, Input::Opening(name)));
             }
             Fault::Twin(machine) => {
                 self.machines[machine].retired = true;

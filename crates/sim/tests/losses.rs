@@ -96,6 +96,25 @@ fn a_forced_election_waits_for_members_that_have_only_just_started() {
 }
 
 #[test]
+fn a_forced_election_waits_for_a_member_that_is_opening_its_data() {
+    story(4, Some(Weakening::IgnoreOpening), |world| {
+        black_out_with_laggards(world, 1..3)?;
+        each(world, 1..3, Start);
+        for tick in 0..130 {
+            if tick == 80 {
+                world.inject(Command(1, Command::AcceptLoss { after: shown(world, 1) }));
+            }
+            world.inject(Open(3));
+            world.run_for(ms(50))?;
+        }
+        world.inject(Start(3));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.inject(Start(0));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
 fn a_lone_node_that_is_told_to_go_on_takes_the_better_log_of_the_next_to_start() {
     story(3, Some(Weakening::ForceAtOnce), |world| {
         black_out_with_laggards(world, 1..2)?;
@@ -151,6 +170,26 @@ fn the_loss_that_is_named_begins_where_a_later_primary_did() {
             world.run_until_whole().map(drop)
         });
     }
+}
+
+#[test]
+fn a_second_loss_is_named_by_the_log_that_is_kept_though_a_longer_one_is_back() {
+    story(5, None, |world| {
+        black_out_with_laggards(world, 1..4)?;
+        each(world, 1..3, Start);
+        world.run_for(ms(6000))?;
+        // The forced leader saves its first record, and never takes office.
+        world.inject(HoldStreams(2, ms(1000)));
+        world.inject(Command(1, Command::AcceptLoss { after: shown(world, 1) }));
+        world.run_for(ms(500))?;
+        each(world, 1..3, Kill);
+        [1, 2, 4].into_iter().for_each(|machine| world.inject(Start(machine)));
+        world.run_for(ms(6000))?;
+        world.outcome = None;
+        accept_loss(world, 4)?;
+        each(world, 0..5, Start);
+        world.run_until_whole().map(drop)
+    });
 }
 
 #[test]

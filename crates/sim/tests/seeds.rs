@@ -26,7 +26,16 @@ fn breaks(weakening: Weakening, promise: Promise, from: u64) {
     let is_broken = |&seed: &u64| {
         run_seed(seed, Some(weakening), false).is_err_and(|f| f.violation.promise == promise)
     };
-    let seed = (from..from + 100_000).find(is_broken).expect("the simulator notices");
+    let search = |first: u64| {
+        std::thread::scope(|scope| {
+            let parts = [0, 1, 2, 3, 4, 5, 6, 7].map(|part| first + part * 25);
+            let parts = parts.map(|part| scope.spawn(move || (part..part + 25).find(is_broken)));
+            parts.into_iter().find_map(|part| part.join().unwrap())
+        })
+    };
+    let seed = Some(from).filter(is_broken);
+    let seed = seed.or_else(|| (from..from + 100_000).step_by(200).find_map(search));
+    let seed = seed.expect("the simulator notices");
     println!("{weakening:?} breaks {promise:?} with seed {seed}");
     run_seed(seed, None, false).unwrap();
 }
@@ -38,7 +47,7 @@ fn trusting_a_restarted_node_loses_a_write() {
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Weakening::ElectLongest, Promise::Saved, 22310);
+    breaks(Weakening::ElectLongest, Promise::Saved, 6858);
 }
 
 #[test]

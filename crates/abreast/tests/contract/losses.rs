@@ -1,6 +1,7 @@
 //! Lost disks, and a coordinator that has lost its value or gone back to an old one.
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -51,6 +52,28 @@ fn after_the_recipe_for_a_lost_value_two_empty_disks_still_stop_the_cluster() {
     }
     (0..2).for_each(|node| cluster.start_node(node));
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
+}
+
+#[test]
+fn no_loss_is_accepted_while_a_member_is_opening_its_data() {
+    let mut cluster = Cluster::start(4);
+    let primary = cluster.primary();
+    let backups = cluster.backups();
+    save(&cluster, "saved");
+    (0..4).for_each(|node| cluster.pause(node));
+    (0..4).for_each(|node| cluster.kill(node));
+    // Reading a pipe hangs as a slow disk would.
+    let pipe = cluster.node_dir(primary).join("seen.json");
+    drop(fs::remove_file(&pipe));
+    run(Command::new("mkfifo").arg(&pipe)).success();
+    cluster.start_node(primary);
+    wait_until("it listens", || {
+        TcpStream::connect(cluster.member(primary).split_once('=').unwrap().1).is_ok()
+    });
+    backups[..2].iter().for_each(|node| cluster.start_node(*node));
+    wait_for_status(&cluster, backups[0], "accept the loss");
+    cli(&["accept-loss", &cluster.address(backups[0]), "--yes"]).failure();
+    wait_for_status(&cluster, backups[0], "accept the loss");
 }
 
 fn copy(from: &Path, to: &Path) {

@@ -126,7 +126,8 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         (format!("https://{}", ports.client(8)), format!("http://{}", ports.peer(8)));
     let etcd = Command::new("etcd")
         .current_dir(&dir)
-        .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
+        .args(["--listen-client-urls", &format!("{client},http://{}", ports.client(7))])
+        .args(["--advertise-client-urls", &client])
         .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
         .args(["--initial-cluster", &format!("default={peer}"), "--client-cert-auth"])
         .args(["--trusted-ca-file", &authority, "--cert-file", &certificate, "--key-file", &key])
@@ -142,6 +143,22 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         assert!(init(lacking).failure().contains("did not answer"));
     }
 
+    // The certificate's user may touch the value's key, and not the watermark's.
+    let endpoint = format!("http://{}", ports.client(7));
+    let grant = async {
+        let user = "rcgen self signed cert";
+        let mut etcd = etcd_client::Client::connect([endpoint], None).await?;
+        for name in ["root", user] {
+            etcd.role_add(name).await?;
+            etcd.user_add(name, "password", None).await?;
+            etcd.user_grant_role(name, name).await?;
+        }
+        let key = etcd_client::Permission::read_write("/abreast/test");
+        etcd.role_grant_permission(user, key).await?;
+        etcd.auth_enable().await
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(grant).unwrap();
+
     let _nodes = [0, 1].map(|node| {
         let mut program = abreast();
         program.current_dir(&dir).arg("node").args(access).arg("--memory=64MiB");
@@ -152,4 +169,6 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
     });
     let set = |node| Connection::open(ports.client(node)).ok()?.try_ask("SET a 1").ok();
     eventually("a write is saved", || (0..2).filter_map(set).find(|reply| *reply == "OK"));
+    let status = || cli(&["status", &ports.client(0).to_string()]).stdout;
+    wait_until("the watermark is missed", || status().contains("watermark"));
 }

@@ -323,6 +323,23 @@ fn no_changed_byte_in_the_label_costs_the_data() {
 }
 
 #[test]
+fn a_label_that_is_gone_costs_no_data_of_a_node_that_has_run() {
+    let (member, disk) = stopped_node();
+    let folder = member.start(&disk.vfs()).unwrap().folder;
+    folder.set_seen(&disk.vfs(), member.config.cluster, Seen::default()).unwrap();
+    drop(folder);
+    put(&disk.vfs(), "node.json", "\0\0\0\0");
+    assert_always_finds(&disk, &member, (3, [0, 6]), true);
+    disk.vfs().remove_file(&Path::new(DIR).join("node.json")).unwrap();
+    disk.vfs().sync_dir(DIR.as_ref()).unwrap();
+    assert_always_finds(&disk, &member, (3, [0, 6]), true);
+
+    let other = Member { name: member.config.members[1].name, ..member };
+    let node = other.start(&disk.restart(Restart::Kill).vfs()).unwrap();
+    assert_eq!(node.writer.end(), Mark::default());
+}
+
+#[test]
 fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage() {
     let seen =
         |version| Seen { edition: Edition { version, ..Edition::default() }, ..Seen::default() };

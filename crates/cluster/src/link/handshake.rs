@@ -21,6 +21,7 @@ use super::transport::{Binding, PeerTls, Socket, Transport};
 /// with the store's format, which a rebuild sends as it is.
 const VERSION: u32 = 7;
 const TIMEOUT: Duration = Duration::from_secs(2);
+const OPENING: &str = "it is still opening its data";
 
 /// What the nodes of a cluster know, and strangers do not.
 #[derive(Clone)]
@@ -155,6 +156,23 @@ impl Identity {
         };
         timeout(TIMEOUT, steps).await?
     }
+}
+
+/// Takes a call for a node that has not started yet, and tells the caller only that.
+pub(crate) async fn put_off(stream: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
+    let steps = async {
+        let socket = Socket::of(&stream)?;
+        let mut link = Link::new(&socket, Transport::answer(stream, tls.as_ref()).await?);
+        link.receiver.receive::<u32>().await?;
+        link.receiver.receive::<Hello>().await?;
+        refuse(link, OPENING.into()).await
+    };
+    timeout(TIMEOUT, steps).await?
+}
+
+/// Whether a call has failed because it was [put off](put_off).
+pub(crate) fn was_put_off(error: &io::Error) -> bool {
+    error.to_string() == OPENING
 }
 
 async fn refuse<T>(mut link: Link, reason: String) -> io::Result<T> {

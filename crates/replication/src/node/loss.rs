@@ -40,7 +40,14 @@ impl Node {
             let committed = committed.min(self.config.limit_of(durable.epoch));
             self.config.whole_through(durable).filter(|_| has_all_floors).unwrap_or(committed)
         };
-        let best = voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default();
+        let most = voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default();
+        // A leader that was forced, and never took office, has the best log without the most.
+        let (_, best) = self.best(voices.iter());
+        let forced = self
+            .config
+            .accepted_loss
+            .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
+        let best = forced.map_or(most, |loss| most.min(loss.kept.position));
         voices.iter().filter_map(|(_, report)| report.dissent).fold(best, Position::min)
     }
 

@@ -195,6 +195,7 @@ impl Node {
             Input::Paused => return self.on_paused(),
             Input::Message(envelope) => self.on_envelope(envelope),
             Input::Unreachable(name) => self.on_unreachable(name),
+            Input::Opening(name) => self.on_opening(name),
             Input::StreamFailed(stream) => self.on_stream_failed(stream),
             Input::StreamProgress(stream) => self.on_progress(stream),
             Input::ConfigRead(config) => self.on_config_read(config),

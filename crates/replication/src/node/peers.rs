@@ -123,6 +123,15 @@ impl Node {
         }
     }
 
+    /// It has no report yet, but is not gone either.
+    pub(super) fn on_opening(&mut self, name: Name) {
+        let counts = !self.is_weakened(Weakening::IgnoreOpening);
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.name == name) {
+            peer.unreachable = true;
+            peer.heard = if counts { self.now } else { peer.heard };
+        }
+    }
+
     pub(super) fn on_envelope(&mut self, envelope: Envelope) {
         let Envelope { cluster, from, incarnation, message } = envelope;
         if self.phase != Phase::Running || cluster != self.config.cluster {
