@@ -23,3 +23,7 @@ are sent once, and different ones raise `RuntimeError`, since either sending or 
 ## Cost
 
 A block that failed without running can no longer be used for different commands.
+
+## Attack
+
+Read for a block that is sent twice, or dropped, after each kind of error; none was found. Nothing was staged beyond the package's tests, which pass.

@@ -28,3 +28,10 @@ One more lookup in memory for each deleted key on the primary; not measured.
 
 It errs only towards failing the block, as `WATCH` here always could. The sweep counts as a change on a backup, since the log does not
 say whether a deletion hides a write. It also does on the primary if another key of the same shard, one of 4,096, was both written and deleted meanwhile, or after a `FLUSHALL`.
+
+## Attack
+
+An expired key was watched on the primary and on a backup, and then written and removed in eight ways, before and after the sweep.
+One was missed on the primary: `SET … PXAT` with a past deadline only deleted the old header, and so passed for the sweep. It now puts a header
+first. `watch_of_an_expired_key_notices_writes_that_are_gone_again` has that case, which failed before.
+Eviction, a rebuild and a failover were only read: every way in which a header is forgotten leaves a position that is no earlier than its write.

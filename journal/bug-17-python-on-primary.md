@@ -22,3 +22,9 @@ The promotion inside a block has no test.
 ## Cost
 
 One `ROLE` for each read with `on_primary=True`, which briefly takes the lock under which the node replicates; not measured.
+
+## Attack
+
+A block with a command that neither reads nor writes, such as `ECHO` or `PING`, was taken for a write. It got no `ROLE`, and a backup answered it.
+Now only a command that the cluster flags as a write spares a block the proof. The test has that case, which failed before.
+A promotion inside a block was only read: `ROLE` goes by the same service as the block's reads.

@@ -28,3 +28,11 @@ replica that is counted shows the write. The one backup that saved a write alway
 
 An answer of 1 says that a backup has saved the write, and not that its readers see it yet. A timeout of 0 ends after a day.
 A backup answers at once, where a replica of Redis refuses.
+
+## Attack
+
+On four nodes: after each of 60 `WAIT 3 0`, every backup showed the write. With two backups stopped, both commands answered 1, 40 times of 40.
+During a rebuild the count fell to 2 for exactly as long as that node refused reads. A handover ended a `WAIT 3 0` with the 2 that had the write.
+
+The fix broke the fuzzer, which sent `WAIT 13864 0` and waited for the reply (seed 1, rounds 20 and 147, without `--short-pipelines`). Redis would not answer either.
+The fuzzer now gives a wait for more backups than there are a timeout of 1 ms. It draws the same random numbers as before.

@@ -23,3 +23,7 @@ Messages are numbered, and each channel or pattern remembers the first number th
 ## Cost
 
 None to speak of; not measured.
+
+## Attack
+
+Read for a message that is published during `SUBSCRIBE`, a second subscription and an overflow. Nothing was found, and nothing more was staged.

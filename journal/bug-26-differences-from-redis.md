@@ -32,3 +32,9 @@ cases of `watch_notices_what_redis_notices`, in `crates/abreast/tests/contract/t
 
 An `HSET` of the same value, and an `LTRIM` that removes nothing, are now logged; not measured. A stored deadline can have its top bit set,
 which an earlier build would not survive changing.
+
+## Attack
+
+40,000 draws from each of four sets, two of them drained by a scan: with 500 members left of 50,000, all came up, the likeliest about twice as often
+as the mean, and with 3 left they were even. `SPOP` gave each once. The largest deadline survived `COPY`, `RENAME`, `PERSIST` and `verify`, with no clock offset.
+By reading, nothing else takes a deadline as signed, and those of old data have the same places in the index. Nothing was changed, but see [B14](bug-14-watch-of-expired-key.md).

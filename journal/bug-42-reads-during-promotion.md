@@ -22,3 +22,8 @@ By reading, a thread that took a service just as it ended would have answered `-
 ## Cost
 
 None to speak of; not measured.
+
+## Attack
+
+A million pipelined reads went to four nodes during 16 switchovers. Only connections that had used a node as its primary were refused or closed.
+A node that was being rebuilt answered `-LOADING`, and no connection hung. Nothing was changed.

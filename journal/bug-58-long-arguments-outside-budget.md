@@ -22,6 +22,7 @@ An argument of 200 MiB was then tried in about fifty places. `CLIENT`, `SENTINEL
 
 A range whose bounds together pass about a ninth of what one request may use is refused.
 
-## What remains
+## Attack
 
-The fuzzer does not yet try a huge value in every argument.
+Each round of the fuzzer, unless it has `--short-pipelines`, now gives one command an argument of 240 MiB in each place in turn. It fails the old build on `EXPIRE`
+(seed 1, round 107), but not on `ZLEXCOUNT`, where it makes only one bound huge at a time. 151 of the 156 commands have had their turn on this build, and none broke a bound.

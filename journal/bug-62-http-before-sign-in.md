@@ -19,3 +19,7 @@ The code for strangers does too, and closes the connection.
 ## Cost
 
 None.
+
+## Attack
+
+Only read, and its script run again. Nothing was found.

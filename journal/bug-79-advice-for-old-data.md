@@ -23,5 +23,12 @@ None.
 
 ## What remains
 
-The script has not been run against a build of 0.1, which needs RocksDB; it reads only with commands that 0.1's reference lists. It is slow, and writes
+The script is slow, and writes
 must be stopped meanwhile. The program still calls itself 0.1.0.
+
+## Attack
+
+0.1 was built from commit 87d78cd, and 1,519 keys were copied from a cluster of it, twice, and compared: every type, small and large, binary and empty names, infinite scores and deadlines.
+The first try failed on a list of 100 MB, since a page of 500 members was more than one write may have. The script now writes about 1 MiB at a time, and asks for
+shorter pages if one is refused. Then all were equal, a list of 400 MB too. Its test has such a list, and failed before. This build refused 0.1's folder with the new message.
+The test in `old_formats.rs` is as strict as before: only the words that it expects changed.

@@ -7,7 +7,6 @@ It needs redis-py, and the target's primary. It is no snapshot: stop all writes 
 It replaces each key whole, so if it fails it can be run again.
 """
 
-import itertools
 import sys
 
 import redis
@@ -15,17 +14,55 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 PAGE = 500
+# One write may have 64 MiB, and a page may have more.
+WRITE_BYTES = 1 << 20
+# For each type of collection, the commands that read a page of it and that add to it.
+COMMANDS = {
+    b"hash": ("HSCAN", "HSET"),
+    b"set": ("SSCAN", "SADD"),
+    b"zset": ("ZSCAN", "ZADD"),
+    b"list": ("LRANGE", "RPUSH"),
+}
 
 
-def pages(scan, key):
-    """The replies of a scan of a collection."""
-    cursor = 0
+def rows(source, read, key):
+    """Each member of a collection, as the arguments that add it."""
+    place, count = 0, PAGE
     while True:
-        cursor, page = scan(key, cursor, count=PAGE)
-        if page:
-            yield page
-        if cursor == 0:
+        try:
+            if read == "LRANGE":
+                page = source.lrange(key, place, place + count - 1)
+                place = place + len(page) if page else 0
+            else:
+                place, page = getattr(source, read.lower())(key, place, count=count)
+        except redis.ResponseError:
+            # The reply may have been too large.
+            if count == 1:
+                raise
+            count //= 2
+            continue
+        if read == "HSCAN":
+            yield from page.items()
+        elif read == "ZSCAN":
+            yield from ((repr(score), member) for member, score in page)
+        else:
+            yield from ((member,) for member in page)
+        if place == 0:
             return
+
+
+def batches(rows):
+    """The rows' arguments, joined into requests of a modest size."""
+    batch, size = [], 0
+    for row in rows:
+        row_size = sum(map(len, row))
+        if len(batch) >= PAGE or batch and size + row_size > WRITE_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch += row
+        size += row_size
+    if batch:
+        yield batch
 
 
 def copy(source, target, key):
@@ -34,20 +71,10 @@ def copy(source, target, key):
     if kind == b"string":
         if (value := source.get(key)) is not None:
             target.set(key, value)
-    elif kind == b"hash":
-        for page in pages(source.hscan, key):
-            target.hset(key, mapping=page)
-    elif kind == b"set":
-        for page in pages(source.sscan, key):
-            target.sadd(key, *page)
-    elif kind == b"zset":
-        for page in pages(source.zscan, key):
-            target.zadd(key, dict(page))
-    elif kind == b"list":
-        for start in itertools.count(0, PAGE):
-            if not (page := source.lrange(key, start, start + PAGE - 1)):
-                break
-            target.rpush(key, *page)
+    elif kind in COMMANDS:
+        read, add = COMMANDS[kind]
+        for batch in batches(rows(source, read, key)):
+            target.execute_command(add, key, *batch)
     elif kind != b"none":
         sys.exit(f"{key!r} is a {kind.decode()}, which Abreast does not have")
     if deadline >= 0:

@@ -80,7 +80,8 @@ class Block(CoreCommands):
         writes = not all(cluster.only_reads(args[0]) for args, _ in commands)
         at = ("AT", session.position, int(cluster.catch_up * 1000))
         # A node that is no longer the primary refuses a write by itself, but would serve a read.
-        proof = [("ROLE",)] if on_primary and not writes else []
+        needs_proof = on_primary and not any(cluster.writes(args[0]) for args, _ in commands)
+        proof = [("ROLE",)] if needs_proof else []
         requests = [("MULTI",), *(args for args, _ in commands), *proof, (*at, "EXEC")]
 
         def attempt(node: Node) -> Result:

@@ -131,18 +131,20 @@ class Resp2(unittest.TestCase):
     def test_a_block_for_the_primary_is_not_answered_by_a_backup(self):
         self.session.set("a", 1)
         primary, backups = self.cluster._roles
-        # As after a switchover that the client has not heard of.
-        self.cluster._roles = (backups[:1], primary + backups[1:])
-        self.cluster._refresh_at = float("inf")
         asked, ask = [], Node.ask
 
         def noting(node, requests, writes=False):
             asked.append(node.address)
             return ask(node, requests, writes)
 
-        with patch.object(Node, "ask", noting):
-            self.assertEqual(self.session.block().get("a").execute(on_primary=True).value, ["1"])
-        self.assertEqual(asked[-1], PRIMARY)
+        # `ECHO` is no read, but no write either.
+        for block in [self.session.block().get("a"), self.session.block().get("a").echo("b")]:
+            # As after a switchover that the client has not heard of.
+            self.cluster._roles = (backups[:1], primary + backups[1:])
+            self.cluster._refresh_at = float("inf")
+            with patch.object(Node, "ask", noting):
+                self.assertEqual(block.execute(on_primary=True).value[0], "1")
+            self.assertEqual(asked[-1], PRIMARY)
 
 
 class Resp3(Resp2):

@@ -4,7 +4,7 @@ use abreast_resp::Reply;
 
 use crate::args::{Args, keyword};
 use crate::command::{Access, Command, Keys, unknown_subcommand, wrong_arity};
-use crate::glob::glob_matches;
+use crate::glob::Glob;
 use crate::table::{GROUPS, Group};
 
 const HELP: [&str; 6] = [
@@ -135,8 +135,13 @@ fn list(filter: Args, reply: &mut Reply) {
         }
         _ => return reply.error("ERR syntax error"),
     };
+    let glob;
     let admits: &dyn Fn(&&Command) -> bool = match &kind[..] {
-        b"pattern" => &|command| glob_matches(&wanted, command.name.as_bytes()) == Ok(true),
+        b"pattern" => {
+            let Ok(read) = Glob::new(&wanted) else { return };
+            glob = read;
+            &|command| glob.matches(command.name.as_bytes()) == Ok(true)
+        }
         b"aclcat" => &|command| categories(command).iter().any(|c| c.as_bytes()[1..] == wanted),
         b"module" => &|_| false,
         _ => return reply.error("ERR syntax error"),

@@ -20,6 +20,6 @@ mod table;
 
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use describe::describe;
-pub use glob::glob_matches;
+pub use glob::Glob;
 pub use layout::{deadline, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;

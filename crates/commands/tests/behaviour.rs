@@ -217,7 +217,7 @@ fn small_requests_cannot_ask_for_unbounded_work() {
             (&format!("keys {}b", "a*".repeat(100)), ""),
         ],
     );
-    let costly = format!("*{}b", "a".repeat(5000));
+    let costly = format!("*{}b*", "a".repeat(5000));
     let outcome = Account::new(&BUDGET).track(1 << 20, || {
         abreast_budget::limit_cpu(Some(Duration::ZERO));
         (local.try_call(&["keys", &costly], usize::MAX), abreast_budget::check())

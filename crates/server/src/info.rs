@@ -1,7 +1,7 @@
 //! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
 
 use abreast_cluster::Status;
-use abreast_commands::glob_matches;
+use abreast_commands::Glob;
 use abreast_resp::Reply;
 
 use crate::{Server, sentinel, subcommands};
@@ -123,9 +123,9 @@ pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
         if abreast_budget::admit(pattern.len()).and(abreast_budget::check()).is_err() {
             return;
         }
-        let pattern = pattern.to_ascii_lowercase();
+        let Ok(glob) = Glob::new(&pattern.to_ascii_lowercase()) else { return };
         for ((name, _), is_wanted) in settings.iter().zip(&mut is_wanted) {
-            *is_wanted |= glob_matches(&pattern, name.as_bytes()) == Ok(true);
+            *is_wanted |= glob.matches(name.as_bytes()) == Ok(true);
         }
     }
     let found = || settings.iter().zip(is_wanted).filter(|(_, is_wanted)| *is_wanted);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use abreast_commands::glob_matches;
+use abreast_commands::Glob;
 use abreast_resp::Reply;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
@@ -94,7 +94,8 @@ impl Subscriptions {
             push(&[b"message", channel, text]);
         }
         for (pattern, first) in &self.patterns {
-            if first <= number && glob_matches(pattern, channel) == Ok(true) {
+            if first <= number && Glob::new(pattern).and_then(|it| it.matches(channel)) == Ok(true)
+            {
                 push(&[b"pmessage", pattern, channel, text]);
             }
         }

@@ -134,11 +134,12 @@ fn watch_notices_expiry() {
 fn watch_of_an_expired_key_notices_writes_that_are_gone_again() {
     let cluster = Cluster::start(2);
     let mut other = cluster.connect_primary();
-    let cases: [(&[&str], bool); 7] = [
+    let cases: [(&[&str], bool); 8] = [
         (&["SET k token", "GETDEL k"], false),
         (&["MULTI", "SET k token", "DEL k", "EXEC"], false),
         (&["SET k token", "FLUSHALL"], false),
         (&["SET k token PX 1"], false),
+        (&["SET k token PXAT 1"], false),
         (&["SADD k a b c d e f g h i j", "DEL k"], false),
         (&[], true),
         (&["DEL k"], true),

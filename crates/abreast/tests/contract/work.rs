@@ -53,7 +53,11 @@ fn matching_a_pattern_counts_as_work_wherever_it_is_done() {
     let cluster = Cluster::start_with(2, &["--max-cpu-ms", "300"]);
     let mut primary = cluster.connect_primary();
     write(&mut primary, &["SADD", "s", &"a".repeat(3 << 20)]);
-    assert_eq!(primary.ask(&format!("SSCAN s 0 MATCH *{}b", "a".repeat(2500))), TOO_MUCH);
+    assert_eq!(primary.ask(&format!("SSCAN s 0 MATCH *{}b*", "a".repeat(2500))), TOO_MUCH);
+
+    // This one costs only as much as it is long.
+    let cluster = Cluster::start_with(2, &["--max-cpu-ms", "2"]);
+    let mut primary = cluster.connect_primary();
     let pattern = format!(" *[{}]", "#".repeat(4000));
     assert_eq!(primary.ask(&format!("CONFIG GET{}", pattern.repeat(8000))), TOO_MUCH);
     assert_eq!(primary.ask("CONFIG GET DATA*"), "[databases 1]");

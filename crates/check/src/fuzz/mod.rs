@@ -67,7 +67,7 @@ pub struct Fuzzing {
     /// Go on after a failure, with a new cluster
     #[arg(long)]
     pub keep_going: bool,
-    /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, for a short run
+    /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, and send no huge arguments, for a short run
     #[arg(long)]
     pub short_pipelines: bool,
 }
@@ -165,6 +165,7 @@ impl Target {
         let mut rng = rng(seed, number);
         let mut round = Round {
             has_hog: number % ROUNDS_A_HOG == ROUNDS_A_HOG - 1,
+            huge_command: (!short_pipelines).then_some(number),
             planner: Planner::new(StdRng::from_rng(&mut rng), &commands, short_pipelines),
             password_file: self.folder.path().join("password"),
             watch: &mut self.watch,
@@ -208,6 +209,8 @@ struct Round<'a> {
     watch: &'a mut Watch,
     password_file: PathBuf,
     has_hog: bool,
+    /// Which command is sent huge arguments. Successive rounds go through them all.
+    huge_command: Option<u64>,
     /// What the requests since the last checkpoint were allowed. A start replays their writes.
     owed: Allowance,
     /// What the requests whose end nobody waited for were allowed. They may still be running.
@@ -256,6 +259,9 @@ impl Round<'_> {
             })?;
         }
         self.hang_up()?;
+        if let Some(nth) = self.huge_command {
+            self.planner.huge_arguments(nth).try_for_each(|burst| self.send(&[burst]).map(drop))?;
+        }
         if self.rng.random_ratio(1, 6) {
             self.restart()?;
         }

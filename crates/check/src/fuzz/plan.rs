@@ -24,6 +24,9 @@ const MAX_PIPELINE: usize = 1 << 12;
 /// The most that a pipeline may rightly go over, as its length times the size of the data.
 const MAX_PIPELINE_WORK: usize = 256 << 20;
 
+/// The size of a request with a huge argument. A node reads none of over 256 MiB.
+const HUGE: usize = 240 << 20;
+
 /// The type of each of a round's keys, as an access category, and the command that fills it.
 const TYPES: [(&str, &str); 5] = [
     ("@string", "set"),
@@ -57,6 +60,8 @@ struct Draft<'a> {
     repeats: usize,
     /// Within a repeated group, which repetition this is.
     nth: Option<usize>,
+    /// Whether it has every optional group.
+    is_full: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -161,6 +166,31 @@ impl<'a> Planner<'a> {
         self.counted(burst)
     }
 
+    /// Each form of the `nth` command, with a huge word in each place in turn, and in one more. The
+    /// word begins as the one that it replaces, so a bound is still a bound.
+    pub(super) fn huge_arguments(&mut self, nth: u64) -> impl Iterator<Item = Burst> + use<> {
+        let command = &self.commands[(nth % self.commands.len() as u64) as usize];
+        let draw = |form: &String| {
+            let words = vec![word(&command.name)];
+            let mut draft = Draft { command, words, repeats: 1, nth: None, is_full: true };
+            self.expand(&form.split_whitespace().collect::<Vec<_>>(), &mut draft);
+            Request { words: draft.words, writes: command.writes }
+        };
+        let forms: Vec<_> = command.forms.iter().map(draw).collect();
+        // Some copies of text take three bytes for each that is not UTF-8.
+        let filler = *b"1\xff".choose(&mut self.rng).expect("it is not empty");
+        forms.into_iter().flat_map(move |form| {
+            (1..=form.words.len()).map(move |place| {
+                let mut request = form.clone();
+                request.words.resize(form.words.len().max(place + 1), word(""));
+                let mut huge = request.words[place].to_vec();
+                huge.resize(huge.len() + HUGE.saturating_sub(form.size() as usize), filler);
+                request.words[place] = huge.into();
+                Burst::plain(vec![request])
+            })
+        })
+    }
+
     fn counted(&mut self, burst: Burst) -> Burst {
         self.data += burst.data();
         burst
@@ -222,7 +252,8 @@ impl<'a> Planner<'a> {
     fn request_of(&mut self, command: &'a Command) -> Request {
         let form = command.forms.choose(&mut self.rng).expect("a command has a form");
         let repeats = if self.rng.random_ratio(1, 3) { extent(&mut self.rng, 1 << 19) } else { 2 };
-        let mut draft = Draft { command, words: vec![word(&command.name)], repeats, nth: None };
+        let words = vec![word(&command.name)];
+        let mut draft = Draft { command, words, repeats, nth: None, is_full: false };
         self.expand(&form.split_whitespace().collect::<Vec<_>>(), &mut draft);
         // Now and then one argument is wrong, missing or one too many.
         if self.rng.random_ratio(1, 10) {
@@ -230,6 +261,14 @@ impl<'a> Planner<'a> {
             let end = (place + self.rng.random_range(0..2)).min(draft.words.len());
             let new = self.rng.random::<bool>().then(|| self.word("x", &draft));
             draft.words.splice(place..end, new);
+        }
+        // A wait for more backups than there are rightly lasts as long as it is told, or for ever.
+        let number = |word: &Word| str::from_utf8(word).ok()?.parse::<i64>().ok();
+        if let ("wait" | "waitaof", [.., backups, timeout]) = (&*command.name, &mut *draft.words)
+            && number(backups) >= Some(super::NODES as i64)
+            && number(timeout) >= Some(0)
+        {
+            *timeout = word(1);
         }
         // What `AT` wraps may write.
         Request { words: draft.words, writes: command.writes || command.name == "at" }
@@ -242,7 +281,7 @@ impl<'a> Planner<'a> {
             match *token {
                 "[" => {
                     let group = take_group(&mut tokens);
-                    if self.rng.random() {
+                    if draft.is_full || self.rng.random() {
                         self.expand(group, draft);
                     }
                 }

@@ -8,7 +8,7 @@ use rand::{Rng, rng};
 
 use crate::args::{Args, before_nul, integer, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error};
-use crate::glob::glob_matches;
+use crate::glob::Glob;
 use crate::layout::{Entry, Kind, Map, Rows, Score, key_name};
 use crate::limits::MAX_SCAN_COUNT;
 
@@ -19,21 +19,22 @@ const KEYS_STEP: usize = 1024;
 const RANDOM_WINDOW: usize = 16;
 
 struct Options<'a> {
-    pattern: &'a [u8],
+    /// None admits all.
+    pattern: Option<Glob>,
     count: usize,
     type_name: Option<&'a [u8]>,
     members_only: bool,
 }
 
 impl<'a> Options<'a> {
-    const DEFAULT: Self = Self { pattern: b"*", count: 10, type_name: None, members_only: false };
+    const DEFAULT: Self = Self { pattern: None, count: 10, type_name: None, members_only: false };
 
     /// Reads the options for a scan of a map of this kind, or of the keyspace.
     fn parse(mut rest: Args<'a>, of: Option<Kind>) -> Outcome<Self> {
         let mut options = Self::DEFAULT;
         while let Some(option) = rest.split_off_first() {
             match (&keyword(option)[..], of) {
-                (b"match", _) => options.pattern = value(&mut rest)?,
+                (b"match", _) => options.pattern = Some(Glob::new(value(&mut rest)?)?),
                 (b"count", _) => match integer(value(&mut rest)?)? {
                     count @ 1.. => options.count = MAX_SCAN_COUNT.min(count as usize),
                     _ => return Err(SYNTAX),
@@ -49,7 +50,8 @@ impl<'a> Options<'a> {
     }
 
     fn matches(&self, text: &[u8]) -> Outcome<bool> {
-        Ok(glob_matches(self.pattern, text)?)
+        abreast_budget::step()?;
+        Ok(self.pattern.as_ref().map_or(Ok(true), |glob| glob.matches(text))?)
     }
 
     fn admits_key(&self, view: &mut dyn View, key: &[u8]) -> Outcome<bool> {
@@ -106,7 +108,8 @@ pub(crate) fn scan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
 }
 
 pub(crate) fn keys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let options = Options { pattern: args[1], count: KEYS_STEP, ..Options::DEFAULT };
+    let options =
+        Options { pattern: Some(Glob::new(args[1])?), count: KEYS_STEP, ..Options::DEFAULT };
     let (array, mut len, mut cursor) = (reply.begin(Aggregate::Array), 0, 0);
     loop {
         let (keys, next) = options.step(view, cursor)?;

@@ -158,6 +158,7 @@ impl<'k> Entry<'k> {
         if deadline_ms <= view.now_ms() {
             if !self.exists() {
                 // The key came and went, which `WATCH` has to notice.
+                view.put(&self.key, HEADER, &[self.kind as u8]);
                 view.delete(&self.key, HEADER);
             }
             return self.delete(view);
