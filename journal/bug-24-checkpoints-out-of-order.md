@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Only on a build with a sleep inside `Store::publish` (`tests/bugs/checkpoints_out_of_order.patch`): every backup's digests then differed from the primary's.
+Only on a build with a sleep inside `Store::publish`, after an epoch's first record: every backup's digests then differed from the primary's.
 
 ## Cause
 
@@ -21,6 +21,7 @@ as soon as it sees the first readable. So a replay thread that lost its core bet
 failed six times, and in each of the six the store was not yet congested when the test took its first count (2 to 7 checkpoints were due, not 16).
 The test took `Overloaded` to mean congested, but admission control says that too when commits are slow. It also held checkpoints up with a reader, which works for 5 s at a time.
 It now holds a shard's lock, which works for as long as it likes, and waits for the congestion itself. Its assertion is the same.
+Sixteen copies on one core now pass, and it still fails if a congested store is given more checkpoints.
 
 ## Cost
 
