@@ -11,7 +11,8 @@ as soon as it sees the first readable. So a replay thread that lost its core bet
 
 ## Fix
 
-`publish` holds a lock from its first step to its last.
+`publish` holds a lock from its first step to its last, and a new primary serves only once its first record is past that lock.
+The lock alone kept the order, but on the build with the sleep the new primary then refused writes, since its driver was waiting for the lock.
 
 ## Test
 
@@ -25,4 +26,4 @@ Sixteen copies on one core now pass, and it still fails if a congested store is 
 
 ## Cost
 
-One lock for each batch, which is contended only at a change of primary. Not measured.
+One lock for each batch, which nobody waits for. Not measured.

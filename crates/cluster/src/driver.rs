@@ -305,7 +305,7 @@ impl Driver {
 
     fn tick(&mut self, shared: &Arc<Shared>) {
         self.update_clock(shared);
-        let readable = Input::Readable(self.store.readable().position);
+        let readable = Input::Readable(self.store.published());
         let failure = shared.has_failed().then_some(Input::DiskFailed);
         for input in failure.into_iter().chain([readable, Input::Tick]) {
             self.machine.handle(clock::now(), input);
