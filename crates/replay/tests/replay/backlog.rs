@@ -60,7 +60,7 @@ fn words(numbers: std::ops::Range<usize>, word: impl Fn(usize) -> String) -> Str
 }
 
 /// Replays `log` in the worst order: the first batch of each window waits for as long as the
-/// others get anywhere. Returns the steps that it took. With two threads, nothing is left to chance.
+/// others get anywhere. Returns the steps that it took. With two threads, little is left to chance.
 fn catch_up(strategy: Strategy, threads: usize, (log, digest): &(Vec<Batch>, Digest)) -> u64 {
     let dir = tempfile::tempdir().unwrap();
     let backup = Backup::open(dir.path(), MEMORY, || {});
@@ -80,7 +80,9 @@ fn catch_up(strategy: Strategy, threads: usize, (log, digest): &(Vec<Batch>, Dig
             return;
         };
         if can_pass {
-            wait_until(|| begun.lock()[index..].iter().take(WINDOW).all(|begun| *begun));
+            // A window that was full is not filled up again until a sixteenth of it is free.
+            let certain = WINDOW - WINDOW / 16;
+            wait_until(|| begun.lock()[index..].iter().take(certain).all(|begun| *begun));
         }
         let mut before = Vec::new();
         while before != *begun.lock() {
