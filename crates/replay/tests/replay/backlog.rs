@@ -230,11 +230,12 @@ fn writes_that_find_their_shard_taken_are_installed_oldest_first() {
         let gates = gates.clone();
         move |position| {
             begins.send(()).unwrap();
-            drop([2, BATCHES - 1].iter().position(|at| *at == position.0).map(|n| gates[n].lock()));
+            drop((position.0 == 2).then(|| gates[0].lock()));
+            drop((position.0 >= BATCHES - 1).then(|| gates[1].lock()));
         }
     });
     let replay = backup.replay(Strategy::Sharded, 3, Some(hook));
-    let [second, last_but_one] = gates.each_ref().map(Mutex::lock);
+    let [second, last_two] = gates.each_ref().map(Mutex::lock);
     let holder = backup.store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
     for index in 0..BATCHES {
         let write = record([put(b"hot", b"field", &index.to_be_bytes())]);
@@ -245,7 +246,10 @@ fn writes_that_find_their_shard_taken_are_installed_oldest_first() {
     // The last batch is begun only when the second has been left in the claim, after all those.
     drop(second);
     begun.recv_timeout(PATIENCE).unwrap();
-    drop((holder, last_but_one));
+    // Only the worker with the claim can run now, so nothing is published late by chance.
+    drop(holder);
+    wait_until(|| backup.store.readable().position == Position(BATCHES - 2));
+    drop(last_two);
     replay.finish();
     let steps = backup.store.install_steps();
     assert!(steps < 10 * BATCHES, "it took {steps} steps");
