@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark};
 use abreast_replication::{
-    CommandError, Envelope, Input, LogId, Name, Output, Report, Status, StoreHealth, StreamId,
-    Time, Timing,
+    CommandError, Envelope, Input, LogId, Name, Output, Report, Status, StoreHealth, StorePace,
+    StreamId, Time, Timing,
 };
 use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot};
@@ -43,6 +43,8 @@ pub(crate) struct Driver {
     pub(crate) commander: Option<oneshot::Sender<Result<(), CommandError>>>,
     /// The last [`Output::Fresh`], unless serving has stopped since.
     fresh: Option<Time>,
+    /// [`Store::checkpoint_progress`], and since when it has been that.
+    checkpointing: Option<(u64, Time)>,
     /// The one stream to each peer.
     streams: HashMap<Name, Stream>,
     /// The streams have something to send, once the lock is free.
@@ -78,6 +80,7 @@ impl Driver {
             failovers: Failovers::default(),
             commander: None,
             fresh: None,
+            checkpointing: None,
             streams: HashMap::new(),
             has_news: false,
             routes: Routes::default(),
@@ -303,11 +306,26 @@ impl Driver {
         streams.chain(self.peers.disconnect()).collect()
     }
 
+    fn store_pace(&mut self, timing: Timing) -> StorePace {
+        let (now, last) = (clock::now(), self.checkpointing);
+        let with_time =
+            |progress| last.filter(|last| last.0 == progress).unwrap_or((progress, now));
+        self.checkpointing = self.store.checkpoint_progress().map(with_time);
+        if self.checkpointing.is_none_or(|(_, since)| now < since + timing.disk / 2) {
+            StorePace::Moving
+        } else if self.store.is_congested() || self.store.pressure() >= 1.0 {
+            StorePace::Blocking
+        } else {
+            StorePace::Still
+        }
+    }
+
     fn tick(&mut self, shared: &Arc<Shared>) {
         self.update_clock(shared);
         let readable = Input::Readable(self.store.published());
+        let pace = Input::StorePace(self.store_pace(shared.options.tuning.timing));
         let failure = shared.has_failed().then_some(Input::DiskFailed);
-        for input in failure.into_iter().chain([readable, Input::Tick]) {
+        for input in failure.into_iter().chain([readable, pace, Input::Tick]) {
             self.machine.handle(clock::now(), input);
             self.dispatch(shared, None);
         }

@@ -13,9 +13,6 @@ use crate::relay::inlet::Inlet;
 use crate::shared::Shared;
 use crate::{clock, writing};
 
-/// A backup syncs once it has this many bytes.
-const GROUP_SIZE: usize = 8 << 20;
-
 /// Takes a stream of batches for as long as the state machine wants it.
 pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
     let (stream, after) = link.receiver.receive().await?;
@@ -60,7 +57,7 @@ fn should_leave_log_to_others(shared: &Shared) -> bool {
 /// is not enough: a backup that synced so little at a time could fall behind for good.
 async fn next_group(inlet: &mut Inlet<'_>) -> io::Result<Vec<Batch>> {
     let (mut batches, mut size) = (Vec::new(), 0);
-    while size < GROUP_SIZE {
+    while size < writing::GROUP_BYTES {
         let batch = tokio::select! {
             biased;
             batch = inlet.next() => batch?,

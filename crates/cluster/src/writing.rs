@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{DiskError, Packer};
+use abreast_log::{Batch, DiskError, Packer};
 use abreast_replication::{Envelope, Input, Name};
 
 use crate::clock;
@@ -12,6 +12,21 @@ use crate::disk::Job;
 use crate::driver::Driver;
 use crate::leadership::IDLE_TICK;
 use crate::shared::Shared;
+
+/// About the most that one sync is given. A disk can slow down at any moment, and the slowest that
+/// will do writes this in under a second. So writes go on being confirmed, and it does not seem stuck.
+pub(crate) const GROUP_BYTES: usize = 2 << 20;
+
+/// Splits batches into the groups that are synced together.
+fn groups(batches: &[Batch]) -> impl Iterator<Item = &[Batch]> {
+    let mut size = 0;
+    batches.split_inclusive(move |batch| {
+        size += batch.bytes().len();
+        let is_full = size >= GROUP_BYTES;
+        size = if is_full { 0 } else { size };
+        is_full
+    })
+}
 
 /// Does every queued job. Messages that this causes for `reply_to` are returned instead of sent.
 pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelope> {
@@ -21,14 +36,16 @@ pub(crate) fn flush(shared: &Arc<Shared>, reply_to: Option<Name>) -> Vec<Envelop
     let outcome: Result<(), DiskError> = jobs.into_iter().try_for_each(|job| {
         match job {
             Job::Append(batches) => {
-                shared.disk.syncs.lock().begin(clock::now());
-                writer.append(&batches)?;
-                let stands_out = shared.disk.syncs.lock().end(clock::now());
-                let end = writer.end().position;
-                replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
-                shared.tail.synced(end);
-                if stands_out {
-                    shared.driver.lock().store.make_way_for_log();
+                for group in groups(&batches) {
+                    shared.disk.syncs.lock().begin(clock::now());
+                    writer.append(group)?;
+                    let stands_out = shared.disk.syncs.lock().end(clock::now());
+                    let end = writer.end().position;
+                    replies.extend(shared.handle_and_divert(Input::Synced(end), reply_to));
+                    shared.tail.synced(end);
+                    if stands_out {
+                        shared.driver.lock().store.make_way_for_log();
+                    }
                 }
             }
             Job::Cut(position) => {

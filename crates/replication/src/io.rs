@@ -106,8 +106,22 @@ pub enum Input {
     Readable(Position),
     /// A comparison of digests, or an operator, has judged this node's store.
     Store(StoreHealth),
+    /// How the store's checkpoints are getting on. Give it before each `Tick`.
+    StorePace(StorePace),
     /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
     DiskFailed,
+}
+
+/// Whether a store gets its checkpoints written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StorePace {
+    /// It does, or has none to write.
+    #[default]
+    Moving,
+    /// One has got no further for half of [`Timing::disk`].
+    Still,
+    /// The same, and the store takes no more writes until it does.
+    Blocking,
 }
 
 /// Something for the driver to do. Each takes effect, or joins the queue of the thread that does
@@ -171,7 +185,8 @@ pub enum Output {
 
     /// Start a sequencer for `epoch` at the end of the log and append one empty record, sealed at
     /// once. Append nothing else before the first [`Output::Lease`]; until then, keep replaying what
-    /// is committed, that record too.
+    /// is committed, that record too. After a handover that failed, `epoch` is the one that
+    /// the log already ends in.
     Lead {
         /// The new records' epoch.
         epoch: Epoch,
@@ -181,7 +196,7 @@ pub enum Output {
         after: LogId,
     },
     /// Take writes and serve linearizable reads while the clock is before this. It only grows. By
-    /// the first of an epoch, the whole log is committed and readable.
+    /// the first after a `Lead`, the whole log is committed and readable.
     Lease(Time),
     /// Close the sequencer, seal what it holds (`Appended`, then write and ship it as usual) and
     /// answer [`Input::Closed`], without waiting for the disk. Writes are refused from now on, but

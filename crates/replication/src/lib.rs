@@ -49,10 +49,10 @@ mod weakening;
 pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId};
-pub use io::{Halt, Input, Install, Output, Seen, Start};
+pub use io::{Halt, Input, Install, Output, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
-pub use status::{Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};
+pub use status::{Ailment, Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};
 pub use timing::{Time, Timing};
 #[cfg(feature = "weakenings")]
 pub use weakening::Weakening;

@@ -60,6 +60,20 @@ pub enum Footing {
     Unproven,
 }
 
+/// Why a node that answers may still get nowhere as a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Ailment {
+    /// Its log's syncs hang again and again.
+    #[error("its disk keeps hanging: replace it")]
+    Log,
+    /// Its checkpoints stand still.
+    #[error("its checkpoints are not being written: see to the disk of its store")]
+    Store,
+    /// It leads or has lately led, and no follower got anything from it.
+    #[error("its log has not been reaching the others: see whether it can open connections")]
+    Streams,
+}
+
 /// What a node tells every other about itself, with each heartbeat. It is also the node's promise
 /// in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +92,16 @@ pub struct Report {
     pub lost: bool,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
+    /// What else keeps it from making progress.
+    pub ailment: Option<Ailment>,
+    /// Its disk has hardly held it up of late.
+    pub steady: bool,
+    /// Its leader has had more for it for seconds, and nothing has come.
+    pub starved: bool,
+    /// The coordinator answered its last request.
+    pub coordinated: bool,
+    /// It has this epoch, and asks that node to take the next.
+    pub successor: Option<Name>,
     /// Whether its store can be believed.
     pub store: StoreHealth,
     /// What its log stands on.
@@ -206,6 +230,21 @@ pub enum Trouble {
     /// An election is due or under way.
     #[error("a primary is being elected")]
     Electing,
+    /// One election after another has ended without a primary.
+    #[error(
+        "elections keep failing, and are tried ever more rarely. The newest log is on {holder}: \
+         if that node cannot lead or pass it on, mend it, or start a member that has those writes"
+    )]
+    ElectionsFail {
+        /// The node with the best log that can be reached.
+        holder: Name,
+    },
+    /// The coordinator answers reads, and swaps fail.
+    #[error(
+        "the coordinator takes no changes: a primary keeps serving, but no node can start and \
+         there can be no failover or switchover. See whether etcd is full"
+    )]
+    CoordinatorRefuses,
     /// The last request to the coordinator failed.
     #[error(
         "the coordinator does not answer: a primary keeps serving, but until it is back no node \
@@ -239,6 +278,9 @@ pub enum Trouble {
     /// A disk is full, hung or very slow.
     #[error("the disk of {0} is full or stuck: free it or replace it")]
     Stalled(Name),
+    /// See [`Ailment`].
+    #[error("{0} would hold up writes as a primary, since {1}")]
+    Ailing(Name, Ailment),
 }
 
 impl Trouble {

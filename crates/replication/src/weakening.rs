@@ -57,12 +57,22 @@ pub enum Weakening {
     CompareOnlyEpochs,
     /// Give up committed records whenever the leader lacks them.
     YieldCommitted,
+    /// Keep an epoch for as long as heartbeats pass.
+    KeepRole,
+    /// Pass over the log of a node that cannot send it, though the rest are no quorum.
+    PassOverAnyLog,
+    /// Resign when a handover fails, and then go on in the same epoch.
+    ResumeResigned,
+    /// Stop writes for a handover as soon as the coordinator answers a read.
+    SkipTrialSwap,
+    /// Hold the next election as soon as one has failed.
+    ElectWithoutPause,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 29] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -87,5 +97,10 @@ impl Weakening {
         Self::IgnoreCommits,
         Self::CompareOnlyEpochs,
         Self::YieldCommitted,
+        Self::KeepRole,
+        Self::PassOverAnyLog,
+        Self::ResumeResigned,
+        Self::SkipTrialSwap,
+        Self::ElectWithoutPause,
     ];
 }

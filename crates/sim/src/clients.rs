@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::World;
 use crate::checker::Expectation;
 use crate::driver::Step;
 use crate::settings::ms;
 use crate::world::Event;
+use crate::{Defect, World};
 
 /// Two seconds, less a margin for the clock's rate.
 const MAX_LAG: Duration = ms(1850);
@@ -27,7 +27,8 @@ impl World {
     }
 
     pub(crate) fn serve_write(&mut self, machine: usize) {
-        if self.has_lease(machine) && !self.idle {
+        let is_refused = self.machines[machine].defect == Some(Defect::HungStore);
+        if self.has_lease(machine) && !self.idle && !is_refused {
             self.append(machine);
         }
     }

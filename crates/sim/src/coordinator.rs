@@ -16,6 +16,7 @@ pub(crate) struct Coordinator {
     pub(crate) config: Config,
     pub(crate) watermark: LogId,
     pub(crate) down: bool,
+    pub(crate) full: bool,
     /// An earlier copy of both.
     snapshot: (Config, LogId),
     pub(crate) has_gone_back: bool,
@@ -23,8 +24,8 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub(crate) fn new(config: Config) -> Self {
-        let (watermark, down, has_gone_back) = Default::default();
-        Self { snapshot: (config.clone(), watermark), config, watermark, down, has_gone_back }
+        let (watermark, down, full, has_gone_back) = Default::default();
+        Self { snapshot: (config.clone(), watermark), config, watermark, down, full, has_gone_back }
     }
 
     pub(crate) fn take_snapshot(&mut self) {
@@ -52,7 +53,7 @@ impl World {
     }
 
     pub(crate) fn raise_watermark(&mut self, machine: usize, to: LogId) {
-        if !self.is_cut_off(machine) {
+        if !self.is_cut_off(machine) && !self.coordinator.full {
             self.coordinator.watermark = self.coordinator.watermark.max(to);
             self.counts.watermarks += 1;
             let answer = self.for_process(machine, Step::Input(Input::Watermark(to)));
@@ -82,6 +83,7 @@ impl World {
         swap: Option<Config>,
     ) {
         let answer = match swap {
+            Some(_) if self.coordinator.full => Input::CoordinatorFailed,
             Some(config) if config.version == self.config().version + 1 => {
                 trace!(self, "coordinator: {config:?}");
                 let before = std::mem::replace(&mut self.coordinator.config, config);

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use abreast_log::{Epoch, EpochId, Position};
 use abreast_replication::{
-    Halt, Input, Install, LogId, Node, Output, Seen, Start, StoreHealth, StreamId, Time, Timing,
+    Halt, Input, Install, LogId, Node, Output, Seen, Start, StoreHealth, StorePace, StreamId, Time,
+    Timing,
 };
 
 use crate::checker::Expectation;
 use crate::disk::{Record, State};
 use crate::settings::ms;
 use crate::world::Event;
-use crate::{Fault, Promise, World};
+use crate::{Defect, Fault, Promise, World};
 
 #[derive(Debug)]
 pub(crate) struct Process {
@@ -131,6 +132,11 @@ impl World {
             Step::Tick => {
                 let readable = process.store.id.position;
                 self.tell(machine, Input::Readable(readable));
+                let pace = match self.machines[machine].defect {
+                    Some(Defect::HungStore) => StorePace::Blocking,
+                    _ => StorePace::Moving,
+                };
+                self.tell(machine, Input::StorePace(pace));
                 self.tell(machine, Input::Tick);
                 self.after(self.settings.tick, self.for_process(machine, Step::Tick));
             }
@@ -306,7 +312,10 @@ impl World {
             DiskJob::Install(..) => self.settings.transfer,
             _ => self.settings.sync,
         };
-        let stuck = self.machines[machine].disk_stuck_until.saturating_sub(self.now);
+        let mut stuck = self.machines[machine].disk_stuck_until.saturating_sub(self.now);
+        if self.machines[machine].defect == Some(Defect::FitfulDisk) {
+            stuck = stuck.max(ms(2700).saturating_sub(ms(self.now.as_millis() as u64 % 4000)));
+        }
         let delay: Duration = stuck + self.up_to(limit);
         self.after(delay, self.for_process(machine, Step::DiskDone));
     }
@@ -380,6 +389,11 @@ impl World {
     /// Replays what is committed, takes the checkpoints that lie in it, and trims the log.
     fn replay(&mut self, index: usize) {
         let machine = &mut self.machines[index];
+        // A primary has already run what it commits.
+        let is_primary = machine.process.as_ref().is_some_and(|it| it.lease != Time::ZERO);
+        if matches!(machine.defect, Some(Defect::HungStore | Defect::FarBehind)) && !is_primary {
+            return;
+        }
         let (disk, process) = (&mut machine.disk, machine.process.as_mut().expect("it runs"));
         if process.disk_jobs.iter().any(|job| matches!(job, DiskJob::Install(..))) {
             return;

@@ -59,6 +59,10 @@ pub enum Fault {
     Heal,
     /// Whether the coordinator is down.
     CoordinatorDown(bool),
+    /// Whether it answers reads and refuses changes, as etcd does at its quota.
+    CoordinatorFull(bool),
+    /// The machine has this defect from now on, or none.
+    Impair(usize, Option<Defect>),
     /// Copies what the coordinator holds.
     CopyValue,
     /// The coordinator goes back to that copy.
@@ -67,6 +71,19 @@ pub enum Fault {
     RemakeValue,
     /// An operator's command to this machine.
     Command(usize, Command),
+}
+
+/// What can be wrong with a machine for good, while it goes on answering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// It can open no stream. Those that are open stay so, as do its control connections.
+    CannotCall,
+    /// Its store takes no more writes, and replays nothing.
+    HungStore,
+    /// Its disk hangs for 2.7 s in every 4.
+    FitfulDisk,
+    /// Its replay gets nowhere, with no sign of why.
+    FarBehind,
 }
 
 /// How a disk comes back.
@@ -154,6 +171,11 @@ impl World {
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::CoordinatorFull(full) => self.coordinator.full = full,
+            Fault::Impair(machine, defect) => {
+                self.machines[machine].defect = defect;
+                self.step(machine, self.machines[machine].run, Step::Replay);
+            }
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
             Fault::RemakeValue => self.coordinator.remake(),

@@ -34,7 +34,7 @@ mod settings;
 mod world;
 
 pub use checker::{Promise, Violation};
-pub use fault::{Fault, Loss};
+pub use fault::{Defect, Fault, Loss};
 pub use run::{Failure, run_seed, run_seeds};
 pub use settings::Settings;
 pub use world::{Counts, World, name_of};

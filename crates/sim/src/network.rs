@@ -9,10 +9,10 @@ use abreast_replication::{Envelope, Input, Name, StreamId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use crate::World;
 use crate::driver::Step;
 use crate::settings::ms;
 use crate::world::Event;
+use crate::{Defect, World};
 
 /// Sets of machines have one bit for each.
 #[derive(Debug, Default)]
@@ -91,7 +91,8 @@ impl World {
             (disk.checkpoint, after.is_some_and(|at| at < disk.start.position));
         let running = (0..self.machines.len()).filter(|&machine| self.is_running_as(machine, to));
         let receiver = running.collect::<Vec<_>>().into_iter().choose(&mut self.rng);
-        let Some(receiver) = receiver.filter(|_| !trimmed) else {
+        let can_call = self.machines[from].defect != Some(Defect::CannotCall);
+        let Some(receiver) = receiver.filter(|_| !trimmed && can_call) else {
             let failed = self.for_process(from, Step::Input(Input::StreamFailed(id)));
             return self.within(self.settings.network, failed);
         };

@@ -1,4 +1,4 @@
-//! One run for each seed: faults, and then calm.
+//! One run for each seed: faults, then calm, and then a fault that stays.
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -34,7 +34,8 @@ pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Resul
         world.begin_faults();
         world.run_for(ms(10_000))?;
         world.end_faults();
-        world.run_until_whole()
+        world.run_until_whole()?;
+        world.outlast_a_defect()
     }));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());

@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 
 use crate::settings::ms;
 use crate::world::Event;
-use crate::{Fault, Loss, World, name_of};
+use crate::{Defect, Fault, Loss, Violation, World, name_of};
 
 /// With spares for new members and twins.
 const MAX_MACHINES: usize = 8;
@@ -94,6 +94,32 @@ impl World {
             self.inject(Fault::Resume(machine));
             self.inject(Fault::Condemn(machine));
         }
+    }
+
+    /// Leaves a fault on the primary of a whole cluster, and demands progress from the rest. It is
+    /// mended later, to show that nothing was lost.
+    pub(crate) fn outlast_a_defect(&mut self) -> Result<(), Violation> {
+        use Fault::*;
+        if self.config().members.len() < 3 || !self.rng.random_bool(0.25) {
+            return Ok(());
+        }
+        // Faults that were drawn earlier have yet to end.
+        self.run_for(ms(10_000))?;
+        self.run_until_whole()?;
+        let Some(machine) = self.primary().filter(|_| self.config().members.len() >= 3) else {
+            return Ok(());
+        };
+        if self.rng.random() {
+            self.inject(HideCoordinator(1 << machine));
+        }
+        let defect = self.pick(&[Defect::CannotCall, Defect::HungStore, Defect::FitfulDisk]);
+        self.inject(Impair(machine, Some(defect)));
+        if defect == Defect::CannotCall {
+            self.break_streams(machine);
+        }
+        self.run_until_steady()?;
+        [Impair(machine, None), Heal].into_iter().for_each(|end| self.inject(end));
+        self.run_until_whole().map(drop)
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {

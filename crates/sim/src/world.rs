@@ -16,7 +16,7 @@ use crate::driver::{Process, Step};
 use crate::network::Network;
 use crate::schedule::Schedule;
 use crate::settings::ms;
-use crate::{Fault, Promise, Settings, Violation};
+use crate::{Defect, Fault, Promise, Settings, Violation};
 
 /// The name of the member that was made for this machine: `a`, `b`, `c` and so on.
 pub fn name_of(machine: usize) -> Name {
@@ -41,6 +41,7 @@ pub(crate) struct Machine {
     pub(crate) frozen_since: Option<Duration>,
     pub(crate) disk_stuck_until: Duration,
     pub(crate) streams_held_until: Duration,
+    pub(crate) defect: Option<Defect>,
     /// The highest position that a client has seen here.
     pub(crate) shown: Position,
 }
@@ -176,6 +177,7 @@ impl World {
             frozen_since: None,
             disk_stuck_until: Duration::ZERO,
             streams_held_until: Duration::ZERO,
+            defect: None,
             shown: Position::ZERO,
         });
         let machine = self.machines.len() - 1;
@@ -264,6 +266,28 @@ impl World {
                 && config.sync_set.len() == config.members.len()
                 && config.members.iter().all(serves)
         })
+    }
+
+    /// Runs until no write has waited for more than two seconds in ten seconds on end, and says how
+    /// long it took for those to begin.
+    pub fn run_until_steady(&mut self) -> Result<Duration, Violation> {
+        let began = self.now;
+        let (mut steady_since, mut written) = (began, (began, self.counts.writes));
+        while self.now - steady_since < ms(10_000) {
+            self.run_for(ms(100))?;
+            if self.now - written.0 > ms(2000) {
+                steady_since = self.now;
+            }
+            if self.counts.writes > written.1 {
+                written = (self.now, self.counts.writes);
+            }
+            if steady_since - began > ms(30_000) {
+                let how =
+                    format!("writes keep stopping, and the coordinator has {:?}", self.config());
+                return Err(Violation { promise: Promise::Recovers, how });
+            }
+        }
+        Ok(steady_since - began)
     }
 
     /// The coordinator's value.

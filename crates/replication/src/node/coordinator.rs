@@ -16,6 +16,12 @@ pub(super) struct Coordinator {
     /// The last request failed. No swap is tried until a read succeeds, because each that fails
     /// leaves a doubt.
     pub(super) failing: bool,
+    /// When a request last failed.
+    pub(super) failed_at: Option<Time>,
+    /// How many swaps have failed since the config last changed, and when the last did.
+    refused: (u32, Time),
+    /// The version that this process's last swap made.
+    pub(super) swapped: u64,
     read_at: Time,
 }
 
@@ -78,7 +84,16 @@ impl Node {
     }
 
     pub(super) fn on_coordinator_failed(&mut self) {
-        self.take_request(true);
+        self.coordinator.failed_at = Some(self.now);
+        if let Request::Swap(_) = self.take_request(true) {
+            self.coordinator.refused = (self.coordinator.refused.0 + 1, self.now);
+        }
+    }
+
+    /// A swap is tried again only after a read has succeeded, so several failures show this.
+    pub(super) fn are_swaps_refused(&self) -> bool {
+        let (count, last) = self.coordinator.refused;
+        count >= 3 && self.is_within(self.timing.patience, last)
     }
 
     pub(super) fn on_config_read(&mut self, config: Config) {
@@ -97,6 +112,7 @@ impl Node {
 
     pub(super) fn on_config_swapped(&mut self) {
         let Request::Swap(config) = self.take_request(false) else { panic!("that was a read") };
+        (self.coordinator.swapped, self.coordinator.refused.0) = (config.version, 0);
         if self.phase != Phase::Starting {
             self.adopt(*config);
         } else if config.outdated_by.contains_key(&self.name) {
@@ -155,8 +171,14 @@ impl Node {
         }
         let raised = config.epoch > self.config.epoch;
         if raised {
+            self.leave_epoch();
             self.step_down();
+            self.watch.failures += u32::from(self.config.leader.is_some());
         }
+        if config.floor.epoch >= self.config.epoch {
+            self.watch.failures = 0;
+        }
+        self.coordinator.refused.0 = 0;
         self.config = config;
         self.update_peers();
         self.outbox.push_back(Output::Configured(self.config.clone()));

@@ -18,7 +18,10 @@ use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
 use crate::weakening::Weakening;
-use crate::{Footing, LogId, Name, Report, Role, StoreHealth, Time, Trouble};
+use crate::{Ailment, Footing, LogId, Name, Report, Role, StoreHealth, Time, Trouble};
+
+/// So many failed elections in a row are worth an operator's attention.
+const MANY_FAILURES: u32 = 5;
 
 /// What a node has seen of its leader.
 #[derive(Debug, Default)]
@@ -30,6 +33,11 @@ pub(super) struct Watch {
     bound: Option<(Epoch, Time)>,
     /// Since when enough nodes have agreed that nobody leads.
     agreed: Option<Time>,
+    /// When the epoch was adopted, and the most that a fit node had replayed by then.
+    pub(super) entered: Time,
+    pub(super) ahead: Position,
+    /// The epochs in a row that have ended without a primary, since a member last started.
+    pub(super) failures: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,10 +50,14 @@ pub(super) struct Candidate {
 /// A node and what it reported.
 pub(super) type Voice = (Name, Report);
 
-fn is_fit(report: &Report) -> bool {
+pub(super) fn is_fit(report: &Report) -> bool {
     (report.store, report.footing) == (StoreHealth::Sound, Footing::Whole)
         && !report.stalled
         && !report.rebuilding
+}
+
+fn can_ship(report: &Report) -> bool {
+    report.ailment != Some(Ailment::Streams)
 }
 
 impl Node {
@@ -70,7 +82,8 @@ impl Node {
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
-        if !matches!(self.state, State::Backup) || self.is_bound() {
+        let is_leaving = self.progress.retracting.is_some();
+        if !matches!(self.state, State::Backup) || self.is_bound() || is_leaving {
             return false;
         }
         let Some(leader) = self.config.leader.and_then(|name| self.peer(name)) else { return true };
@@ -86,6 +99,9 @@ impl Node {
     pub(super) fn enter_epoch(&mut self) {
         self.watch.heard = self.now;
         self.watch.agreed = None;
+        self.watch.entered = self.now;
+        let fit = self.live_reports().into_iter().filter(|(_, report)| is_fit(report));
+        self.watch.ahead = fit.map(|(_, report)| report.readable).max().unwrap_or_default();
         self.acceptance = None;
         if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
             self.state = State::Candidate(Candidate { best: None });
@@ -108,7 +124,7 @@ impl Node {
 
     fn consider_standing(&mut self) {
         let agreed = self.watch.agreed.take();
-        if !self.is_leaderless() {
+        if !self.is_leaderless() || self.is_within(self.pause(), self.watch.entered) {
             return;
         }
         let mut voices = self.live_reports();
@@ -119,16 +135,39 @@ impl Node {
         }
         let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
         let Some(rank) = self.rank_among(voices) else { return };
-        if !self.is_within(self.timing.stagger * rank, agreed) {
+        let turn = self.timing.stagger * rank;
+        // A coordinator that was away is not back for every node at the same moment. But this may
+        // be the only one that reaches it.
+        let is_just_back = |failed: Time| self.is_within(self.timing.poll * 2 + turn, failed);
+        let defers = rank > 0
+            && self.coordinator.failed_at.is_some_and(is_just_back)
+            && self.is_within(self.timing.patience, agreed);
+        if !self.is_within(turn, agreed) && !defers {
             self.raise_epoch(self.name);
         }
+    }
+
+    /// The least time from one election to the next. Each takes room in the coordinator, so it grows
+    /// with every failure, to about a quarter of the time that they have taken so far.
+    fn pause(&self) -> Time {
+        if self.watch.failures == 0 || self.is_weakened(Weakening::ElectWithoutPause) {
+            return Time::ZERO;
+        }
+        let longer = |pause: Time, _| (pause * 5 / 4).min(self.timing.poll * 5);
+        (0..self.watch.failures.min(64)).fold(self.timing.heartbeat, longer)
+    }
+
+    pub(super) fn failing_elections(&self) -> Option<Trouble> {
+        let (holder, _) = self.best(self.usable_reports().iter());
+        (self.watch.failures >= MANY_FAILURES).then_some(Trouble::ElectionsFail { holder })
     }
 
     /// How many nodes should try to lead before this one. None if it should not at all.
     fn rank_among(&self, mut voices: Vec<Voice>) -> Option<u32> {
         voices.retain(|(_, report)| is_fit(report));
         voices.sort_by_key(|&(name, report)| {
-            (Reverse((report.readable, report.durable, self.config.sync_set.contains(&name))), name)
+            let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
+            (report.ailment.is_some(), Reverse(merit), name)
         });
         let place = voices.iter().position(|(name, _)| *name == self.name)?;
         // The fittest may keep failing for a reason that it cannot see, so each gets two tries.
@@ -161,6 +200,21 @@ impl Node {
         let mut voices = self.usable_reports();
         let answering = voices.len();
         voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
+        if let Ok((holder, _)) = self.quorum(&voices)
+            && holder != self.name
+            && voices.iter().any(|(name, report)| *name == holder && !can_ship(report))
+        {
+            // Any quorum will do, and one without that node is worth a short wait.
+            let rest: Vec<_> = voices.iter().copied().filter(|(name, _)| *name != holder).collect();
+            match self.quorum(&rest) {
+                Ok(best) => return Some(best),
+                Err(_) if self.is_weakened(Weakening::PassOverAnyLog) => {
+                    return Some(self.best(rest.iter()));
+                }
+                Err(_) if voices.len() < answering && self.is_early_in_campaign() => return None,
+                Err(_) => {}
+            }
+        }
         self.quorum(&voices).ok().or_else(|| {
             // If an operator has accepted a loss, whoever answers is a quorum.
             let loss = self.config.accepted_loss.filter(|loss| loss.epoch == self.config.epoch)?;
@@ -168,6 +222,11 @@ impl Node {
             (voices.len() == answering && self.has_heard_all_there_are() && best.1 >= loss.kept)
                 .then_some(best)
         })
+    }
+
+    /// Whether a bond from before the campaign may have yet to end.
+    fn is_early_in_campaign(&self) -> bool {
+        self.is_within(self.timing.lease + self.timing.slack * 2, self.watch.entered)
     }
 
     /// The live reports, but for those of nodes whose disks are stuck, which could not hand over
@@ -228,7 +287,7 @@ impl Node {
     }
 
     pub(super) fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {
-        let best = voices.max_by_key(|(_, report)| (self.merit(report.durable), is_fit(report)));
+        let best = voices.max_by_key(|(_, it)| (self.merit(it.durable), can_ship(it), is_fit(it)));
         best.map_or((self.name, self.log.end()), |(name, report)| (*name, report.durable))
     }
 

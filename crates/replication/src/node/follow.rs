@@ -113,6 +113,7 @@ impl Node {
     pub(super) fn on_progress(&mut self, stream: StreamId) {
         if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
             follow.progressed = self.now;
+            self.progress.starved = Time::ZERO;
         }
     }
 

@@ -12,20 +12,21 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
-use crate::{Footing, LogId, Name, Output, StoreHealth, Time};
+use crate::weakening::Weakening;
+use crate::{CommandError, Footing, LogId, Name, Output, StoreHealth, Time};
 
 #[derive(Debug)]
 pub(super) struct Leader {
     /// Its first record. It is in office when this is the config's floor.
     pub(super) first: LogId,
-    /// Never goes back, so a backup that it rests on leaves only once another backs it too.
+    /// Never goes back while it serves, so a backup that it rests on leaves only once another backs it too.
     pub(super) lease: Time,
     /// Backups that a swap of unknown outcome may have dropped from the sync set.
     pub(super) doubted: BTreeSet<Name>,
     /// Since when it has been ready to take office.
-    ready: Option<Time>,
-    /// Since when its disk has been stuck while the backups' work.
-    outdone: Option<Time>,
+    pub(super) ready: Option<Time>,
+    /// The record with which its sequencer last opened: `first`, unless a handover has failed.
+    opened: Position,
     /// It has stopped taking writes, to hand over to this node, at this time.
     handover: Option<(Name, Time)>,
     /// Since when it has been trying to give the next epoch away.
@@ -66,16 +67,21 @@ impl Node {
         self.follow = None;
         // If its data was unproven, an operator has made it the cluster's.
         self.footing = Footing::Whole;
-        self.log.work = Work::Appending;
         self.state = State::Leader(Leader {
             first: LogId { epoch, position: after.position.next() },
             lease: Time::ZERO,
             doubted: BTreeSet::new(),
             ready: None,
-            outdone: None,
+            opened: after.position.next(),
             handover: None,
             yielding: None,
         });
+        self.open();
+    }
+
+    fn open(&mut self) {
+        let (epoch, after) = (self.config.epoch, self.log.end());
+        self.log.work = Work::Appending;
         let id = *self.config.epoch_ids.get(&epoch).expect("an epoch is raised with its id");
         self.outbox.push_back(Output::Lead { epoch, id, after });
     }
@@ -102,7 +108,7 @@ impl Node {
 
     pub(super) fn advance_leader(&mut self) {
         let Some(leader) = self.leader() else { return };
-        let (first, handover) = (leader.first, leader.handover);
+        let (first, opened, handover) = (leader.first, leader.opened, leader.handover);
         if self.log.durable >= first.position {
             self.become_trusted();
         }
@@ -110,14 +116,11 @@ impl Node {
             return self.take_office(first);
         }
         self.decide_who_counts();
-        self.advance_lease(first);
+        self.advance_lease(opened);
         self.advance_commit();
         match handover {
-            Some((to, since)) => self.advance_handover(to, since),
-            None => {
-                self.advance_sync_set();
-                self.give_way_if_stuck();
-            }
+            Some((_, since)) => self.advance_handover(since),
+            None => self.advance_sync_set(),
         }
     }
 
@@ -169,8 +172,8 @@ impl Node {
         }
     }
 
-    fn advance_lease(&mut self, first: LogId) {
-        if self.log.committed.min(self.log.readable) < first.position {
+    fn advance_lease(&mut self, opened: Position) {
+        if self.log.committed.min(self.log.readable) < opened {
             return;
         }
         let counted = self.peers.iter().filter(|peer| peer.counts);
@@ -193,30 +196,13 @@ impl Node {
         sound.map(|(report, name)| (report.readable, name)).collect()
     }
 
-    /// This node keeps its lease until the swap, so that it can go on if the disk comes back before
-    /// the coordinator does.
-    fn give_way_if_stuck(&mut self) {
-        let outdone = self.leader_mut().outdone.take();
-        // The successor needs a backup other than this node.
-        if !self.is_stalled() || self.config.sync_set.len() <= 2 {
-            return;
-        }
-        let Some((_, successor)) = self.successors().into_iter().max() else { return };
-        // Disks that share a fault neither stall nor recover at quite the same moment.
-        let since = outdone.unwrap_or(self.now);
-        self.leader_mut().outdone = Some(since);
-        if !self.is_within(self.timing.disk / 2, since) {
-            self.raise_epoch(successor);
-        }
-    }
-
     pub(super) fn begin_handover(&mut self, to: Name) {
         self.close();
         self.leader_mut().handover = Some((to, self.now));
     }
 
     /// Gives the next epoch away once every write has had its answer. Adopting it ends this one.
-    fn advance_handover(&mut self, to: Name, since: Time) {
+    fn advance_handover(&mut self, since: Time) {
         let drained = self.log.work == Work::Idle && self.log.committed == self.log.end().position;
         // A disk that is merely slow is waited for: new writes would be no quicker.
         if !drained && self.is_within(self.timing.disk, since) {
@@ -224,10 +210,33 @@ impl Node {
         }
         let now = self.now;
         let yielding = *self.leader_mut().yielding.get_or_insert(now);
-        if self.is_within(self.timing.silence * 2, yielding) {
-            self.raise_epoch(to);
-        } else {
-            self.step_down();
+        if !self.is_within(self.timing.silence * 2, yielding) && self.log.work == Work::Idle {
+            self.resume();
+        }
+    }
+
+    /// The node that a handover is ready to give the next epoch to.
+    pub(super) fn handover_successor(&self) -> Option<Name> {
+        let leader = self.leader()?;
+        leader.yielding.and(leader.handover).map(|(to, _)| to)
+    }
+
+    /// Takes writes again, since nobody can raise the epoch and so nobody could be elected.
+    ///
+    /// It has not resigned, so the backups are still bound. If a swap that timed out lands after
+    /// all, it fences this node as any election would.
+    fn resume(&mut self) {
+        if self.is_weakened(Weakening::ResumeResigned) {
+            self.resigned = self.config.epoch;
+        }
+        let opened = self.log.end().position.next();
+        let leader = self.leader_mut();
+        (leader.handover, leader.yielding) = (None, None);
+        (leader.lease, leader.opened) = (Time::ZERO, opened);
+        self.outbox.push_back(Output::StopLeading);
+        self.open();
+        if self.is_switching_over() {
+            self.finish_operation(Err(CommandError::Unfinished));
         }
     }
 }

@@ -13,6 +13,7 @@
 //! | `evidence` | what shows that disks or the coordinator have gone back |
 //! | `loss` | what an operator is told may be lost, and going on without it |
 //! | `lead` | taking office, commit, the lease, stepping down |
+//! | `progress` | giving way to a node that would do better |
 //! | `sync_set` | which backups count, and changing that |
 //! | `feed`, `follow` | the two ends of a stream; trust |
 //! | `fresh` | when reads may be served |
@@ -29,6 +30,7 @@ mod log;
 mod loss;
 mod operate;
 mod peers;
+mod progress;
 mod sync_set;
 
 use std::collections::VecDeque;
@@ -45,6 +47,7 @@ use self::log::Log;
 use self::loss::Acceptance;
 use self::operate::Operation;
 use self::peers::Peer;
+use self::progress::Progress;
 use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
@@ -79,6 +82,7 @@ pub struct Node {
     /// The last epoch that this process led and has stopped leading.
     resigned: Epoch,
     watch: Watch,
+    progress: Progress,
     /// Where records come from. None on a leader.
     follow: Option<Follow>,
     /// No new stream is asked for before this, so that one that keeps failing does not spin.
@@ -152,6 +156,7 @@ impl Node {
             state: State::Backup,
             resigned: Epoch::default(),
             watch: Watch::default(),
+            progress: Progress::default(),
             follow: None,
             follow_at: now,
             rebuild_at: now,
@@ -184,7 +189,7 @@ impl Node {
         // These come thousands of times a second. Whatever else follows from them can wait a tick.
         let routine = match &input {
             Input::Appended(_) | Input::Synced(_) | Input::Readable(_) => true,
-            Input::Watermark(_) => true,
+            Input::Watermark(_) | Input::StorePace(_) => true,
             Input::Message(envelope) => {
                 matches!(envelope.message, Message::Ack { .. } | Message::Commit { .. })
             }
@@ -210,6 +215,7 @@ impl Node {
             Input::Installed => self.on_installed(),
             Input::Readable(position) => self.log.readable = position,
             Input::Store(health) => self.on_store_judged(health),
+            Input::StorePace(pace) => self.progress.store = pace,
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
         if !routine || self.is_changing_hands() {
@@ -231,6 +237,7 @@ impl Node {
             self.advance_election();
             self.advance_acceptance();
             self.advance_leader();
+            self.advance_progress();
             self.advance_follow();
             self.advance_freshness();
             self.advance_operation();

@@ -4,9 +4,10 @@ use abreast_log::{Epoch, Position};
 
 use super::log::Work;
 use super::{Node, Phase, State};
+use crate::weakening::Weakening;
 use crate::{
-    Command, CommandError, Footing, Member, MemberStatus, Name, Output, Report, Role, Status,
-    StoreHealth, Time, Trouble,
+    Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Report, Role,
+    Status, StoreHealth, Time, Trouble,
 };
 
 /// A command under way.
@@ -16,6 +17,8 @@ pub(super) struct Operation {
     began: Time,
     /// The epoch then.
     epoch: Epoch,
+    /// The version of the config then.
+    version: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -44,8 +47,8 @@ impl Node {
         }
         self.set_time(now);
         let goal = self.goal_of(command)?;
-        self.operation = Some(Operation { goal, began: self.now, epoch: self.config.epoch });
-        // A switchover must not stop writes only to find that the coordinator is down.
+        let Config { epoch, version, .. } = self.config;
+        self.operation = Some(Operation { goal, began: self.now, epoch, version });
         self.read_config();
         self.advance();
         Ok(())
@@ -88,12 +91,16 @@ impl Node {
         matches!(self.operation, Some(Operation { goal: Goal::Remove(leaving), .. }) if leaving == name)
     }
 
+    pub(super) fn is_switching_over(&self) -> bool {
+        matches!(self.operation, Some(Operation { goal: Goal::Switchover(..), .. }))
+    }
+
     pub(super) fn is_accepting_loss(&self) -> bool {
         matches!(self.operation, Some(Operation { goal: Goal::AcceptLoss, .. }))
     }
 
     pub(super) fn advance_operation(&mut self) {
-        let Some(Operation { goal, began, epoch }) = &self.operation else { return };
+        let Some(Operation { goal, began, epoch, .. }) = &self.operation else { return };
         let (goal, began, same_epoch) = (goal.clone(), *began, *epoch == self.config.epoch);
         let outcome = match goal {
             Goal::Switchover(to, replayed) => self.advance_switchover(to, replayed, same_epoch),
@@ -137,7 +144,15 @@ impl Node {
             && self.coordinator.can_swap()
             && self.successors().iter().any(is_ready)
         {
-            self.begin_handover(to);
+            // Writes must not stop only to find that the coordinator is down, or full.
+            let has_swapped = |it: &Operation| self.coordinator.swapped > it.version;
+            if self.operation.as_ref().is_some_and(has_swapped)
+                || self.is_weakened(Weakening::SkipTrialSwap)
+            {
+                self.begin_handover(to);
+            } else {
+                self.swap(|_| {});
+            }
         }
         None
     }
@@ -255,10 +270,14 @@ impl Node {
                 troubles.push(Trouble::NoBackup);
             }
             if troubles.is_empty() && live.iter().all(|(_, report)| report.role != Role::Primary) {
-                troubles.push(Trouble::Electing);
+                troubles.push(self.failing_elections().unwrap_or(Trouble::Electing));
             }
         }
-        troubles.extend(self.coordinator.failing.then_some(Trouble::NoCoordinator));
+        if self.are_swaps_refused() {
+            troubles.push(Trouble::CoordinatorRefuses);
+        } else if self.coordinator.failing {
+            troubles.push(Trouble::NoCoordinator);
+        }
         troubles.extend(self.is_watermark_refused().then_some(Trouble::NoWatermark));
         for &(name, report) in live {
             troubles.extend(match (report.footing, report.store) {
@@ -267,7 +286,8 @@ impl Node {
                 (Footing::Whole, StoreHealth::Sound) => None,
                 (Footing::Whole, _) => Some(Trouble::Diverged(name)),
             });
-            troubles.extend(report.stalled.then_some(Trouble::Stalled(name)));
+            let ailing = report.ailment.map(|ailment| Trouble::Ailing(name, ailment));
+            troubles.extend(report.stalled.then_some(Trouble::Stalled(name)).or(ailing));
         }
         troubles
     }

@@ -103,6 +103,8 @@ impl Node {
             if member.name != self.name && self.peer(member.name).is_none() {
                 self.peers.push(Peer::new(member.name, member.incarnation));
                 self.stirred = self.now;
+                // It may be the one that the elections have lacked.
+                self.watch.failures = 0;
             }
         }
     }
@@ -201,6 +203,11 @@ impl Node {
             trusted: self.trusted,
             lost: self.lost,
             stalled: self.is_stalled(),
+            ailment: self.ailment(),
+            steady: self.is_steady(),
+            starved: self.is_starved(),
+            coordinated: !self.coordinator.failing,
+            successor: self.progress.successor,
             store: self.store,
             footing: self.footing,
             rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),

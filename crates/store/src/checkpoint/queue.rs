@@ -77,6 +77,10 @@ impl Queue {
         self.due.load(Relaxed)
     }
 
+    pub(crate) fn progress(&self) -> Option<u64> {
+        (self.due() > 0).then(|| self.copied.load(Relaxed) + self.saved())
+    }
+
     pub(crate) fn published(&self) -> u64 {
         self.published.load(Relaxed)
     }

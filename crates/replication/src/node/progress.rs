@@ -1,0 +1,228 @@
+//! A leader is judged by its progress, and not by its heartbeats.
+//!
+//! Each node watches itself for an [`Ailment`], and reports it. A leader that has one, while two
+//! others could go on without it, names a successor in its reports. Whichever of the two reaches the
+//! coordinator raises the epoch. The leader keeps its lease until that fences it, so that it can go
+//! on if it recovers before the coordinator does. A new leader that turns out to be far behind
+//! passes the role on in the same way.
+//!
+//! All of this only decides when there is an election, and for whom. A wrong guess loses no write.
+
+use std::time::Duration;
+
+use abreast_log::Position;
+
+use super::elect::is_fit;
+use super::log::Work;
+use super::peers::Peer;
+use super::{Node, State};
+use crate::weakening::Weakening;
+use crate::{Ailment, LogId, Name, Output, Report, Role, StorePace, Time};
+
+/// Lost time is forgiven at this fraction of the rate at which it is lost.
+const FORGIVENESS: u32 = 4;
+/// How often the limit on lost time doubles, at most.
+const MAX_DOUBLINGS: u32 = 3;
+/// How long a node remembers that it gave way for lost time, and that its log reached nobody.
+const YIELD_MEMORY: Duration = Duration::from_secs(600);
+const STREAM_MEMORY: Duration = Duration::from_secs(60);
+/// After so many failed elections, any leader is better than one more.
+const MAX_FAILURES_TO_PASS_ON: u32 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Progress {
+    /// The time up to which the spans below have been counted.
+    counted: Time,
+    pub(super) store: StorePace,
+    /// The store has stood still too lately to be relied on before this.
+    store_doubted_until: Time,
+    /// How long the disk has held this node up of late: a leaky bucket.
+    lost: Duration,
+    /// How often it has given way for that. It may be the role that slows a disk.
+    yields: u32,
+    yielded_at: Time,
+    /// How long the leader has had more for this node, and nothing has come.
+    pub(super) starved: Duration,
+    /// When its log last reached nobody, and what was committed then.
+    muted: Option<(Time, Position)>,
+    /// Since when it has led with an ailment, and had a successor.
+    outdone: Option<Time>,
+    /// See [`Report::successor`].
+    pub(super) successor: Option<Name>,
+    /// The first record of an epoch that it has given up, which it is about to cut.
+    pub(super) retracting: Option<LogId>,
+}
+
+impl Node {
+    fn is_held_up(&self) -> bool {
+        self.log.stuck_for(self.now) > self.timing.disk / 4
+            || self.progress.store == StorePace::Blocking
+    }
+
+    fn lost_time_limit(&self) -> Duration {
+        self.timing.disk * (2 << self.progress.yields.min(MAX_DOUBLINGS))
+    }
+
+    pub(super) fn ailment(&self) -> Option<Ailment> {
+        if self.progress.muted.is_some_and(|(at, _)| self.is_within(STREAM_MEMORY, at)) {
+            Some(Ailment::Streams)
+        } else if self.progress.lost < self.lost_time_limit() || !self.is_held_up() {
+            None
+        } else if self.progress.store == StorePace::Blocking {
+            Some(Ailment::Store)
+        } else {
+            Some(Ailment::Log)
+        }
+    }
+
+    pub(super) fn is_steady(&self) -> bool {
+        self.progress.lost < self.timing.disk / 2 && self.now >= self.progress.store_doubted_until
+    }
+
+    pub(super) fn is_starved(&self) -> bool {
+        self.progress.starved > self.timing.disk * 3 / 2
+    }
+
+    /// The report of the leader of this epoch, if that is another node and is heard.
+    fn leaders_report(&self) -> Option<&Report> {
+        let report = self.live_report(self.peer(self.config.leader?)?)?;
+        (report.epoch == self.config.epoch).then_some(report)
+    }
+
+    /// Follows the adoption of a higher epoch, before the node has left the earlier.
+    pub(super) fn leave_epoch(&mut self) {
+        if self.progress.successor.take().is_some() && self.progress.lost >= self.lost_time_limit()
+        {
+            (self.progress.yields, self.progress.yielded_at) = (self.progress.yields + 1, self.now);
+        }
+        (self.progress.starved, self.progress.retracting) = (Duration::ZERO, None);
+    }
+
+    pub(super) fn advance_progress(&mut self) {
+        self.count_lost_time();
+        if self.leader().is_some() {
+            self.judge_streams();
+        }
+        self.retract();
+        let chosen = self.handover_successor().or_else(|| self.better_leader());
+        self.progress.successor = chosen;
+        let is_asked = self.leaders_report().is_some_and(|it| it.successor == Some(self.name));
+        if let Some(next) = chosen.or(is_asked.then_some(self.name)) {
+            self.raise_epoch(next);
+        }
+    }
+
+    fn count_lost_time(&mut self) {
+        // A process that was not running has not been waiting.
+        let step = (self.now - self.progress.counted).min(self.timing.heartbeat * 4);
+        let lost = match self.is_held_up() {
+            true => (self.progress.lost + step).min(self.lost_time_limit() + self.timing.disk),
+            false => self.progress.lost.saturating_sub(step / FORGIVENESS),
+        };
+        let has_more = |leader: &Report| {
+            matches!(leader.role, Role::Elect | Role::Primary)
+                && (leader.durable.position > self.log.end().position || self.awaits_checkpoint())
+        };
+        let is_owed = self.leaders_report().is_some_and(has_more)
+            && self.log.work == Work::Idle
+            && self.log.durable == self.log.end().position;
+        let progress = &mut self.progress;
+        (progress.counted, progress.lost) = (self.now, lost);
+        progress.starved = if is_owed { progress.starved + step } else { Duration::ZERO };
+        if progress.store != StorePace::Moving {
+            progress.store_doubted_until = self.now + self.timing.disk * 2;
+        }
+        if self.now > progress.yielded_at + YIELD_MEMORY {
+            progress.yields = 0;
+        }
+    }
+
+    /// The leader is to blame if none of those that follow it gets anything, not even a checkpoint.
+    fn judge_streams(&mut self) {
+        let follows = |peer: &&Peer| self.is_within(self.timing.silence, peer.pinged);
+        let followers = || {
+            let reports = self.peers.iter().filter(follows).filter_map(|it| self.live_report(it));
+            reports.filter(|report| report.epoch == self.config.epoch && !report.stalled)
+        };
+        if followers().all(|it| it.starved) && followers().any(|it| !it.rebuilding) {
+            self.progress.muted = Some((self.now, self.log.committed));
+            self.give_up_before_office();
+        } else {
+            self.progress.muted.take_if(|(_, committed)| self.log.committed > *committed);
+        }
+    }
+
+    /// A leader that has not asked to take office has committed nothing, and can simply step down.
+    /// But its first record makes its log the best, which the next leader could not fetch. So it
+    /// takes that back, and is left with the log that it was elected on.
+    fn give_up_before_office(&mut self) {
+        let Some(first) = self.leader().filter(|it| it.ready.is_none()).map(|it| it.first) else {
+            return;
+        };
+        // That record is all that tells a forced leader's log from the ones that were given up.
+        if self.config.loss_since(self.config.floor.epoch).is_none()
+            && !self.is_weakened(Weakening::KeepRole)
+        {
+            self.step_down();
+            self.progress.retracting = Some(first);
+        }
+    }
+
+    fn retract(&mut self) {
+        let is_idle = self.log.work == Work::Idle;
+        if let Some(first) = self.progress.retracting.take_if(|_| is_idle)
+            && self.log.end() == first
+        {
+            let after = Position(first.position.0 - 1);
+            self.log.begin_cut(self.now, after);
+            self.outbox.push_back(Output::Cut(after));
+        }
+    }
+
+    /// The node that should have the next epoch, because this one gets nowhere with its own.
+    fn better_leader(&mut self) -> Option<Name> {
+        let outdone = self.progress.outdone.take();
+        if matches!(self.state, State::Backup) || self.is_weakened(Weakening::KeepRole) {
+            return None;
+        }
+        if let Some(ahead) = self.node_far_ahead() {
+            return Some(ahead);
+        }
+        let is_stopped = self.is_stalled() || self.ailment() == Some(Ailment::Streams);
+        if !self.is_in_office() || !is_stopped && self.ailment().is_none() {
+            return None;
+        }
+        let does_better = |report: &Report| is_stopped || report.steady;
+        let healthy = self.peers.iter().filter(|peer| self.is_healthy(peer));
+        // The successor needs a backup other than this node.
+        if healthy.filter(|peer| peer.report.as_ref().is_some_and(does_better)).count() < 2 {
+            return None;
+        }
+        let able = self.successors().into_iter().filter_map(|(readable, name)| {
+            let report = self.peer(name)?.report.filter(|it| it.coordinated && does_better(it))?;
+            Some((report.ailment.is_none(), readable, name))
+        });
+        let (.., successor) = able.max()?;
+        // Disks that share a fault neither stall nor recover at quite the same moment.
+        let since = *self.progress.outdone.insert(outdone.unwrap_or(self.now));
+        (!is_stopped || !self.is_within(self.timing.disk / 2, since)).then_some(successor)
+    }
+
+    /// A node that was further when this epoch began than its leader has got by now, seconds later.
+    fn node_far_ahead(&self) -> Option<Name> {
+        let ahead = self.watch.ahead;
+        if self.log.readable >= ahead
+            || self.leader().is_some_and(|leader| leader.lease != Time::ZERO)
+            || self.is_within(self.timing.disk, self.watch.entered)
+            || self.watch.failures >= MAX_FAILURES_TO_PASS_ON
+            || self.config.loss_since(self.config.floor.epoch).is_some()
+        {
+            return None;
+        }
+        let mut voices = self.usable_reports();
+        self.quorum(&voices).ok()?;
+        voices.retain(|(_, it)| is_fit(it) && it.coordinated && it.ailment.is_none());
+        let (name, report) = voices.into_iter().max_by_key(|(_, report)| report.readable)?;
+        (report.readable >= ahead).then_some(name)
+    }
+}

@@ -1,0 +1,229 @@
+//! Faults that stay. The rest of the cluster must get on without the node that has them, and the
+//! role must stay where it is if moving cannot help. The promises are checked all along.
+
+use std::time::Duration;
+
+use abreast_log::Epoch;
+use abreast_replication::{Ailment, Command, CommandError, Trouble, Weakening};
+use abreast_sim::Defect::*;
+use abreast_sim::Fault::*;
+use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
+
+type Outcome = Result<(), Violation>;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A cluster that is whole and under load, with machine 0 as its primary.
+fn cluster(seed: u64, members: usize, weakening: Option<Weakening>) -> World {
+    let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
+    world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
+    assert_eq!(world.primary(), Some(0));
+    world
+}
+
+fn story(members: usize, tell: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..10 {
+        tell(&mut cluster(seed, members, None)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
+/// The story ends well, and with the weakening it breaks the promise.
+fn needs(
+    (weakening, promise): (Weakening, Promise),
+    members: usize,
+    tell: impl Fn(&mut World) -> Outcome,
+) {
+    story(members, &tell);
+    let outcome = |seed| tell(&mut cluster(seed, members, Some(weakening)));
+    assert!((0..10).any(|seed| outcome(seed).is_err_and(|why| why.promise == promise)));
+}
+
+const GIVING_WAY: (Weakening, Promise) = (Weakening::KeepRole, Promise::Recovers);
+
+fn inject(world: &mut World, faults: impl IntoIterator<Item = Fault>) {
+    faults.into_iter().for_each(|fault| world.inject(fault));
+}
+
+fn expect(holds: bool, how: &str) -> Outcome {
+    if holds { Ok(()) } else { Err(Violation { promise: Promise::Recovers, how: how.into() }) }
+}
+
+fn recovers_within(world: &mut World, limit_ms: u64) -> Outcome {
+    let took = world.run_until_steady()?;
+    expect(took <= ms(limit_ms), &format!("it took {took:?}"))
+}
+
+fn says(world: &World, machine: usize, trouble: &Trouble) -> bool {
+    world.status(machine).is_some_and(|status| status.troubles.contains(trouble))
+}
+
+#[test]
+fn a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator() {
+    let faults = [
+        (Impair(0, Some(CannotCall)), 5500),
+        (Impair(0, Some(HungStore)), 5000),
+        (Impair(0, Some(FitfulDisk)), 11_000),
+        (StickDisk(0, ms(600_000)), 4000),
+    ];
+    for (fault, limit_ms) in faults {
+        for (members, hidden) in [(3, 0), (4, 0), (3, 1), (4, 1)] {
+            needs(GIVING_WAY, members, |world| {
+                inject(world, [fault.clone(), HideCoordinator(hidden)]);
+                if matches!(fault, Impair(_, Some(CannotCall))) {
+                    world.inject(BreakConnections(0));
+                }
+                recovers_within(world, limit_ms)?;
+                expect(world.config().epoch == Epoch(2), "one election is enough")
+            });
+        }
+    }
+}
+
+/// Its first record must not make its log the one that the next leader has to fetch.
+#[test]
+fn a_new_leader_that_cannot_call_gives_way() {
+    needs(GIVING_WAY, 4, |world| {
+        world.idle = true;
+        world.run_for(ms(500))?;
+        inject(world, [Impair(1, Some(CannotCall)), Kill(0)]);
+        world.run_until(|world| world.config().leader == Some(name_of(1)))?;
+        world.idle = false;
+        recovers_within(world, 4500)?;
+        assert!(says(world, 2, &Trouble::Ailing(name_of(1), Ailment::Streams)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_cannot_call_is_waited_for_if_it_has_the_only_copy() {
+    needs((Weakening::PassOverAnyLog, Promise::Saved), 4, |world| {
+        inject(world, [HoldStreams(2, ms(1000)), HoldStreams(3, ms(1000))]);
+        world.run_for(ms(500))?;
+        inject(world, [Impair(1, Some(CannotCall)), PowerCut(0)]);
+        inject(world, [BreakConnections(2), BreakConnections(3)]);
+        world.run_for(ms(30_000))?;
+        assert_eq!(world.primary(), None);
+        world.inject(Impair(1, None));
+        recovers_within(world, 10_000)
+    });
+}
+
+#[test]
+fn the_role_stays_if_no_other_node_would_do_better() {
+    for defect in [HungStore, FitfulDisk] {
+        // With one sound backup, every write would still wait for a bad disk.
+        for sound in [0, 1] {
+            story(4, |world| {
+                inject(world, (0..4 - sound).map(|machine| Impair(machine, Some(defect))));
+                world.run_for(ms(30_000))?;
+                inject(world, (0..4).rev().map(|machine| Impair(machine, None)));
+                world.run_until_whole()?;
+                expect(world.config().epoch == Epoch(1), "the role has moved")
+            });
+        }
+    }
+}
+
+#[test]
+fn a_primary_that_cannot_be_replaced_serves_reads_and_goes_on_when_it_recovers() {
+    story(4, |world| {
+        inject(world, [CoordinatorDown(true), Impair(0, Some(HungStore))]);
+        world.run_for(ms(15_000))?;
+        assert!(says(world, 1, &Trouble::Ailing(name_of(0), Ailment::Store)));
+        world.inject(Impair(0, None));
+        recovers_within(world, 0)?;
+        assert_eq!((world.primary(), world.counts.stale_refusals), (Some(0), 0));
+        Ok(())
+    });
+}
+
+/// Machine 3 is far behind, and reaches the coordinator for `alone` before the others do.
+fn lose_the_primary_and_the_coordinator(world: &mut World, alone: Duration) -> Outcome {
+    inject(world, [Impair(3, Some(FarBehind)), CoordinatorDown(true)]);
+    world.run_for(ms(3000))?;
+    inject(world, [Kill(0), HideCoordinator(0b110)]);
+    world.run_for(ms(2500))?;
+    world.inject(CoordinatorDown(false));
+    world.run_for(alone)?;
+    world.inject(Heal);
+    Ok(())
+}
+
+#[test]
+fn a_laggard_leaves_the_election_to_others_when_the_coordinator_has_just_come_back() {
+    story(4, |world| {
+        lose_the_primary_and_the_coordinator(world, ms(300))?;
+        world.run_until(|world| world.config().epoch > Epoch(1))?;
+        expect(world.config().leader != Some(name_of(3)), "the laggard was elected")
+    });
+}
+
+#[test]
+fn a_laggard_that_was_elected_passes_the_role_on() {
+    needs(GIVING_WAY, 4, |world| {
+        lose_the_primary_and_the_coordinator(world, ms(6000))?;
+        assert_eq!(world.config().leader, Some(name_of(3)));
+        recovers_within(world, 3000)
+    });
+}
+
+#[test]
+fn a_laggard_leads_if_no_other_node_reaches_the_coordinator() {
+    story(4, |world| {
+        lose_the_primary_and_the_coordinator(world, ms(0))?;
+        world.inject(HideCoordinator(0b110));
+        world.run_for(ms(8000))?;
+        world.inject(Impair(3, None));
+        recovers_within(world, 0)?;
+        assert_eq!((world.primary(), world.config().epoch), (Some(3), Epoch(2)));
+        Ok(())
+    });
+}
+
+#[test]
+fn elections_that_cannot_succeed_become_rare_and_status_says_so() {
+    needs((Weakening::ElectWithoutPause, Promise::Recovers), 3, |world| {
+        // What the third node lacks is then only in a store that cannot be believed.
+        world.inject(LoseDisk(2, Loss::Empty));
+        world.run_for(ms(15_000))?;
+        inject(world, [Corrupt(1), Kill(0), Start(2)]);
+        world.run_for(ms(60_000))?;
+        expect(world.config().epoch < Epoch(40), "too many elections")?;
+        assert!(says(world, 2, &Trouble::ElectionsFail { holder: name_of(1) }));
+        world.inject(Start(0));
+        recovers_within(world, 3000)
+    });
+}
+
+#[test]
+fn a_switchover_stops_no_writes_while_the_coordinator_is_full() {
+    needs((Weakening::SkipTrialSwap, Promise::Recovers), 4, |world| {
+        inject(world, [CoordinatorFull(true), Command(0, Command::Switchover { to: None })]);
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome, Some(Err(CommandError::Unfinished)));
+        assert!(says(world, 0, &Trouble::CoordinatorRefuses));
+        expect(world.counts.primaries == 1 && world.primary() == Some(0), "writes were stopped")
+    });
+}
+
+#[test]
+fn a_primary_goes_on_if_the_coordinator_fills_up_during_a_handover() {
+    needs((Weakening::ResumeResigned, Promise::OneWriter), 3, |world| {
+        let version = world.config().version;
+        world.inject(Command(0, Command::Switchover { to: None }));
+        while world.config().version == version {
+            world.run_for(Duration::from_micros(1))?;
+        }
+        world.inject(CoordinatorFull(true));
+        recovers_within(world, 2500)?;
+        assert_eq!(world.outcome, Some(Err(CommandError::Unfinished)));
+        assert_eq!((world.primary(), world.counts.uncertain_writes), (Some(0), 0));
+
+        // Its lease must still hold off an election.
+        world.run_for(ms(world.counts.events % 50))?;
+        inject(world, [CoordinatorFull(false), BreakConnections(0), Isolate(1)]);
+        recovers_within(world, 2500)
+    });
+}
