@@ -278,6 +278,12 @@ pub enum Trouble {
     /// A disk is full, hung or very slow.
     #[error("the disk of {0} is full or stuck: free it or replace it")]
     Stalled(Name),
+    /// See [`Report::starved`].
+    #[error(
+        "{0} has had none of the primary's log for seconds: see whether it has room, and whether \
+         the primary can open connections to it"
+    )]
+    Starved(Name),
     /// See [`Ailment`].
     #[error("{0} would hold up writes as a primary, since {1}")]
     Ailing(Name, Ailment),

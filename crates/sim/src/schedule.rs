@@ -96,11 +96,11 @@ impl World {
         }
     }
 
-    /// Leaves a fault on the primary of a whole cluster, and demands progress from the rest. It is
-    /// mended later, to show that nothing was lost.
+    /// Leaves a fault on the primary of a whole cluster, and demands progress from the rest. Then
+    /// other faults join it, and at last all are mended, to show that nothing was lost.
     pub(crate) fn outlast_a_defect(&mut self) -> Result<(), Violation> {
         use Fault::*;
-        if self.config().members.len() < 3 || !self.rng.random_bool(0.25) {
+        if self.config().members.len() < 3 || !self.rng.random_bool(0.15) {
             return Ok(());
         }
         // Faults that were drawn earlier have yet to end.
@@ -118,7 +118,21 @@ impl World {
             self.break_streams(machine);
         }
         self.run_until_steady()?;
-        [Impair(machine, None), Heal].into_iter().for_each(|end| self.inject(end));
+
+        if let Some(next) = self.primary() {
+            let defect = self.pick(&[Defect::CannotCall, Defect::HungStore, Defect::FarBehind]);
+            self.inject(Impair(next, Some(defect)));
+            self.break_streams(next);
+        }
+        self.begin_faults();
+        for _ in 0..4 {
+            let is_full = self.rng.random_bool(0.25);
+            self.inject(CoordinatorFull(is_full));
+            self.run_for(ms(3000))?;
+        }
+        self.inject(CoordinatorFull(false));
+        (0..self.machines.len()).for_each(|machine| self.inject(Impair(machine, None)));
+        self.end_faults();
         self.run_until_whole().map(drop)
     }
 

@@ -203,7 +203,11 @@ impl Cluster {
     }
 
     pub(crate) fn launch(&mut self, index: usize) {
-        self.nodes[index] = Some(Node::start(self.options(index)).unwrap());
+        self.launch_with(index, self.options(index));
+    }
+
+    pub(crate) fn launch_with(&mut self, index: usize, options: Options) {
+        self.nodes[index] = Some(Node::start(options).unwrap());
     }
 
     /// Stops a node with no hand-over.

@@ -1,5 +1,6 @@
 //! Short stories of a whole cluster. Each ends by checking that nothing acknowledged is missing.
 
+mod bad_disks;
 mod foreign;
 mod harness;
 mod room;

@@ -288,6 +288,8 @@ impl Node {
             });
             let ailing = report.ailment.map(|ailment| Trouble::Ailing(name, ailment));
             troubles.extend(report.stalled.then_some(Trouble::Stalled(name)).or(ailing));
+            troubles
+                .extend((report.starved && !report.rebuilding).then_some(Trouble::Starved(name)));
         }
         troubles
     }

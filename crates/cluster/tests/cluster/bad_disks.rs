@@ -1,0 +1,206 @@
+//! Disks that are slow, and a store that stands still: when the role moves, and when it does not.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use abreast_cluster::{Timing, Tuning, Unavailable};
+use abreast_log::{Draft, Totals};
+use abreast_store::Pace;
+use abreast_vfs::{File, Open, Vfs};
+use parking_lot::RwLock;
+
+use crate::harness::{Cluster, eventually, name, noise, put, small, unsuspecting};
+
+const SLOW_SYNC: Duration = Duration::from_millis(300);
+
+/// What a test sets and sees of one kind of file. Its syncs do not reach the real disk, whose speed
+/// is up to the machine.
+#[derive(Debug, Default)]
+struct Syncs {
+    are_slow: AtomicBool,
+    /// They wait while this is locked for writing.
+    gate: RwLock<()>,
+    count: AtomicUsize,
+    /// The most bytes, other than padding, that one has had to save.
+    largest: AtomicUsize,
+}
+
+#[derive(Debug, Default)]
+struct Disk {
+    log: Arc<Syncs>,
+    probe: Arc<Syncs>,
+}
+
+#[derive(Debug)]
+struct Watched {
+    file: Box<dyn File>,
+    syncs: Arc<Syncs>,
+    unsynced: AtomicUsize,
+}
+
+macro_rules! pass_on {
+    ($to:expr; $($name:ident($($argument:ident: $kind:ty),*) -> $result:ty;)*) => {$(
+        fn $name(&self, $($argument: $kind),*) -> $result {
+            $to(self).$name($($argument),*)
+        }
+    )*};
+}
+
+impl Vfs for Disk {
+    fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
+        let file = abreast_vfs::real().open(path, how)?;
+        let syncs = match path.parent().is_some_and(|dir| dir.ends_with("log")) {
+            true => Arc::clone(&self.log),
+            false if path.ends_with("probe") => Arc::clone(&self.probe),
+            false => return Ok(file),
+        };
+        Ok(Box::new(Watched { file, syncs, unsynced: 0.into() }))
+    }
+
+    pass_on! { |_| abreast_vfs::real();
+        size(path: &Path) -> io::Result<u64>;
+        list(dir: &Path) -> io::Result<Vec<String>>;
+        canonicalize(path: &Path) -> io::Result<PathBuf>;
+        create_dir(dir: &Path) -> io::Result<()>;
+        rename(from: &Path, to: &Path) -> io::Result<()>;
+        hard_link(original: &Path, link: &Path) -> io::Result<()>;
+        remove_file(path: &Path) -> io::Result<()>;
+        remove_dir_all(dir: &Path) -> io::Result<()>;
+        sync_dir(dir: &Path) -> io::Result<()>;
+        free_bytes(dir: &Path) -> io::Result<u64>;
+        nonce() -> u64;
+    }
+}
+
+impl Watched {
+    fn file(&self) -> &dyn File {
+        &*self.file
+    }
+}
+
+impl File for Watched {
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.unsynced.fetch_add(bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0), SeqCst);
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        drop(self.syncs.gate.read());
+        if self.syncs.are_slow.load(SeqCst) {
+            thread::sleep(SLOW_SYNC);
+        }
+        self.syncs.largest.fetch_max(self.unsynced.swap(0, SeqCst), SeqCst);
+        self.syncs.count.fetch_add(1, SeqCst);
+        Ok(())
+    }
+
+    pass_on! { Self::file;
+        read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<()>;
+        try_read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<bool>;
+        size() -> io::Result<u64>;
+        set_len(size: u64) -> io::Result<()>;
+        allocate(size: u64) -> io::Result<()>;
+        punch_hole(offset: u64, len: u64) -> io::Result<()>;
+        try_lock() -> io::Result<bool>;
+        unlock() -> io::Result<()>;
+    }
+}
+
+fn start(timing: Timing) -> (Cluster, [Arc<Disk>; 4]) {
+    let mut cluster = Cluster::start_with(Tuning { timing, ..Tuning::default() }, None);
+    let disks: [Arc<Disk>; 4] = Default::default();
+    (0..4).for_each(|index| cluster.kill(index));
+    for (index, disk) in disks.iter().enumerate() {
+        let mut options = cluster.options(index);
+        options.storage.vfs = disk.clone();
+        cluster.launch_with(index, options);
+    }
+    cluster.settle();
+    (cluster, disks)
+}
+
+#[test]
+fn a_slow_primary_hands_over_only_to_a_disk_that_passes_the_probe() {
+    let (mut cluster, disks) = start(unsuspecting().timing);
+    let (primary, service) = cluster.primary();
+    let backups: Vec<_> = cluster.running().filter(|index| *index != primary).collect();
+    disks.iter().for_each(|disk| disk.probe.are_slow.store(true, SeqCst));
+    disks[primary].log.are_slow.store(true, SeqCst);
+    eventually(|| {
+        assert!(!service.has_ended(), "it handed over to a disk that is no better");
+        cluster.write(1);
+        backups.iter().all(|index| disks[*index].probe.count.load(SeqCst) >= 2).then_some(())
+    });
+
+    disks[backups[1]].probe.are_slow.store(false, SeqCst);
+    eventually(|| {
+        cluster.write(1);
+        service.has_ended().then_some(())
+    });
+    assert_eq!(cluster.primary().0, backups[1]);
+    cluster.check();
+}
+
+#[test]
+fn a_long_queue_is_not_left_to_one_sync() {
+    let (cluster, disks) = start(unsuspecting().timing);
+    let service = cluster.primary().1;
+    let closed: Vec<_> = disks.iter().map(|disk| disk.log.gate.write()).collect();
+    put(&service, b"first", b"").unwrap();
+    let write = |key: u64| {
+        // The sealer is held by the disk, and the ticker makes a batch now and then.
+        thread::sleep(Duration::from_millis(10));
+        put(&service, &key.to_be_bytes(), &noise(key, 64 << 10)).unwrap()
+    };
+    let last = (0..200).map(write).max().unwrap();
+    drop(closed);
+    assert!(cluster.is_saved(&service, last));
+    cluster.check();
+    let largest = disks.iter().map(|disk| disk.log.largest.load(SeqCst)).max().unwrap();
+    assert!((1 << 20..6 << 20).contains(&largest), "{largest} bytes");
+}
+
+#[test]
+fn a_primary_whose_checkpoints_stand_still_gives_way() {
+    let mut cluster = Cluster::start_with(small(), None);
+    let (primary, service) = cluster.primary();
+    // No checkpoint gets past the shard that this holds, and time records make more of them.
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    scope.add(b"held");
+    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    _ = sequencer.append(Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) });
+    let other = cluster.node((primary + 1) % 4);
+    eventually(|| other.status().primary.filter(|successor| *successor != name(primary)));
+    drop(holder);
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
+fn a_primary_takes_writes_again_if_the_coordinator_fails_during_a_handover() {
+    let [silence, poll] = [4, 1].map(Duration::from_secs);
+    let (mut cluster, disks) = start(Timing { silence, poll, ..unsuspecting().timing });
+    cluster.write(100);
+    let (primary, service) = cluster.primary();
+    let (coordinator, away) = (cluster.coordinator_dir(), cluster.dir(0).with_file_name("away"));
+    thread::scope(|scope| {
+        // The handover waits for this write.
+        let closed = disks[primary].log.gate.write();
+        let position = put(&service, b"held", b"").unwrap();
+        let order =
+            scope.spawn(|| cluster.runtime.block_on(cluster.node(primary).switchover(None)));
+        eventually(|| (service.may_write() == Err(Unavailable::ReadOnly)).then_some(()));
+        fs::rename(&coordinator, &away).unwrap();
+        drop(closed);
+        assert!(order.join().unwrap().is_err());
+        assert!(cluster.is_saved(&service, position));
+    });
+    cluster.write(100);
+    assert_eq!(cluster.primary().0, primary);
+    fs::rename(&away, &coordinator).unwrap();
+    cluster.check();
+}
