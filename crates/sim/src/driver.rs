@@ -41,6 +41,10 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    pub(crate) fn has_to_replay(&self) -> bool {
+        self.store.id.position < self.committed
+    }
+
     pub(crate) fn may_have_paused(&self) -> bool {
         self.has_stepped || self.is_lease_void
     }

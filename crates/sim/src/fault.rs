@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::World;
 use crate::disk::Disk;
-use crate::driver::{DiskJob, Step};
+use crate::driver::{DiskJob, Process, Step};
 
 /// A fault, its end, or a command. Numbers are machines; sets of them have one bit for each.
 #[derive(Clone, Debug)]
@@ -174,7 +174,9 @@ impl World {
             Fault::CoordinatorFull(full) => self.coordinator.full = full,
             Fault::Impair(machine, defect) => {
                 self.machines[machine].defect = defect;
-                self.step(machine, self.machines[machine].run, Step::Replay);
+                if self.machines[machine].process.as_ref().is_some_and(Process::has_to_replay) {
+                    self.step(machine, self.machines[machine].run, Step::Replay);
+                }
             }
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
