@@ -10,7 +10,7 @@ Only an outstanding write of the log counted as stuck, and a primary that refuse
 
 ## Fix
 
-The rule of [B32](bug-32-leader-that-cannot-call.md). The driver says whether a checkpoint has stood still for a second, and whether the store takes no more writes meanwhile.
+The rule of [B32](bug-32-leader-that-cannot-call.md). The driver says whether a checkpoint has stood still for a second, and whether the store holds back at least half of the writes meanwhile.
 Such time counts as [lost](bug-34-fitful-disk.md). A successor's checkpoints must not have stood still for 4 s.
 
 ## Test
@@ -23,4 +23,4 @@ Not measured. The driver reads two more counters in each tick.
 
 ## What remains
 
-The role moves only once writes are refused. A store whose reads hang, while its checkpoints go on, is not noticed.
+The role moves only once writes are held back. A store that is merely slow, or whose reads hang while its checkpoints go on, keeps the role.

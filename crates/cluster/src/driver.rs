@@ -30,6 +30,8 @@ use crate::{Service, clock, shipping, transfer};
 const TICKS_PER_REVIEW: u64 = 5;
 /// If the sealer is held by the disk for this long, the ticker seals, so that overload is noticed.
 const MAX_UNSEALED: Duration = Duration::from_millis(50);
+/// A store that stands still may never reach full pressure, since ever fewer writes are admitted.
+const BLOCKING_PRESSURE: f64 = 0.5;
 
 pub(crate) struct Driver {
     pub(crate) machine: abreast_replication::Node,
@@ -313,7 +315,7 @@ impl Driver {
         self.checkpointing = self.store.checkpoint_progress().map(with_time);
         if self.checkpointing.is_none_or(|(_, since)| now < since + timing.disk / 2) {
             StorePace::Moving
-        } else if self.store.is_congested() || self.store.pressure() >= 1.0 {
+        } else if self.store.is_congested() || self.store.pressure() >= BLOCKING_PRESSURE {
             StorePace::Blocking
         } else {
             StorePace::Still

@@ -120,7 +120,7 @@ pub enum StorePace {
     Moving,
     /// One has got no further for half of [`Timing::disk`].
     Still,
-    /// The same, and the store takes no more writes until it does.
+    /// The same, and the store holds back most writes until it does.
     Blocking,
 }
 
