@@ -42,37 +42,37 @@ fn breaks(weakening: Weakening, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Weakening::TrustRestarted, Promise::Saved, 17);
+    breaks(Weakening::TrustRestarted, Promise::Saved, 112);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Weakening::ElectLongest, Promise::Saved, 6858);
+    breaks(Weakening::ElectLongest, Promise::Saved, 22310);
 }
 
 #[test]
 fn electing_with_two_missing_loses_a_write() {
-    breaks(Weakening::ElectWithTwoMissing, Promise::Saved, 50);
+    breaks(Weakening::ElectWithTwoMissing, Promise::Saved, 148);
 }
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Weakening::PromiseFromDisk, Promise::Saved, 3217);
+    breaks(Weakening::PromiseFromDisk, Promise::Saved, 25440);
 }
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Weakening::TrustAtCommitted, Promise::Saved, 468);
+    breaks(Weakening::TrustAtCommitted, Promise::Saved, 10050);
 }
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Weakening::CountOutsiders, Promise::Saved, 231);
+    breaks(Weakening::CountOutsiders, Promise::Saved, 4836);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Weakening::ShrinkEarly, Promise::Saved, 220);
+    breaks(Weakening::ShrinkEarly, Promise::Saved, 2914);
 }
 
 #[test]
@@ -97,5 +97,5 @@ fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
 
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
-    breaks(Weakening::VouchWithoutLease, Promise::Fresh, 0);
+    breaks(Weakening::VouchWithoutLease, Promise::Fresh, 23);
 }
