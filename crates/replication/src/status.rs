@@ -6,7 +6,7 @@ use std::time::Duration;
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, LogId, Name};
+use crate::{Config, Incarnation, LogId, Name};
 
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +100,8 @@ pub struct Report {
     pub starved: bool,
     /// The coordinator answered its last request.
     pub coordinated: bool,
-    /// It has this epoch, and asks that node to take the next.
-    pub successor: Option<Name>,
+    /// It has this epoch, and asks that process to take the next.
+    pub successor: Option<Incarnation>,
     /// Whether its store can be believed.
     pub store: StoreHealth,
     /// What its log stands on.

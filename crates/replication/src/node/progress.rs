@@ -17,7 +17,7 @@ use super::log::Work;
 use super::peers::Peer;
 use super::{Node, State};
 use crate::weakening::Weakening;
-use crate::{Ailment, LogId, Name, Output, Report, Role, StorePace, Time};
+use crate::{Ailment, Incarnation, LogId, Name, Output, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.
 const FORGIVENESS: u32 = 4;
@@ -48,7 +48,7 @@ pub(super) struct Progress {
     /// Since when it has led with an ailment, and had a successor.
     outdone: Option<Time>,
     /// See [`Report::successor`].
-    pub(super) successor: Option<Name>,
+    pub(super) successor: Option<Incarnation>,
     /// The first record of an epoch that it has given up, which it is about to cut.
     pub(super) retracting: Option<LogId>,
 }
@@ -105,8 +105,9 @@ impl Node {
         }
         self.retract();
         let chosen = self.handover_successor().or_else(|| self.better_leader());
-        self.progress.successor = chosen;
-        let is_asked = self.leaders_report().is_some_and(|it| it.successor == Some(self.name));
+        self.progress.successor = chosen.and_then(|name| self.config.member(name)?.incarnation);
+        let is_asked =
+            self.leaders_report().is_some_and(|it| it.successor == Some(self.incarnation));
         if let Some(next) = chosen.or(is_asked.then_some(self.name)) {
             self.raise_epoch(next);
         }
