@@ -23,6 +23,9 @@ const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 const MANY_THREADS: usize = 16;
 /// How long a client may be silent before its machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(300);
+/// How long after a signal to stop its clients may still be taking their last replies. If the
+/// handover was slow, they have half of this after it.
+const STOP_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -161,7 +164,8 @@ fn serve(args: Args) -> anyhow::Result<()> {
         users: users.clone(),
         tls,
     };
-    let budget = abreast_server::start(node.clone(), serving)?;
+    let server = abreast_server::start(node.clone(), serving)?;
+    let budget = server.budget();
     resident::start(node.clone(), memory.as_u64(), budget)?;
     if let Some(listener) = http_listener {
         abreast_monitor::start(
@@ -180,7 +184,9 @@ fn serve(args: Args) -> anyhow::Result<()> {
         }
     })?;
     tracing::info!("stopping");
+    let deadline = Instant::now() + STOP_WAIT;
     node.stop();
+    server.drain(deadline.max(Instant::now() + STOP_WAIT / 2));
     Ok(())
 }
 

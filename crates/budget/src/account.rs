@@ -1,22 +1,24 @@
 //! All the memory that a node holds for one client.
 
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::queue::{Ticket, Waiter};
+use crate::queue::{Queue, Ticket, Waiter, has_returned};
 use crate::{Budget, Holding, OverBudget, to_draw, tracker};
 
-/// A client that has waited this long for memory is refused. The queue ahead of it may be long, or
-/// the reserve be held by clients that are themselves in the queue, and nobody may wait for ever.
-const MAX_WAIT: Duration = Duration::from_secs(30);
+/// A client is refused once it has waited this long with nobody getting a turn. While the queue
+/// moves it is only slowed down, but nobody may wait for ever.
+const MAX_STANDSTILL: Duration = Duration::from_secs(30);
+const MAX_WAIT: Duration = Duration::from_secs(300);
 
 /// One client's part of a [`Budget`]. Dropping it gives that back.
 ///
 /// Its owner adds up all that the client holds between requests, such as buffers, a queued block or
 /// subscriptions, and passes the sum to [`try_set`](Self::try_set) or [`set`](Self::set). After a
 /// refusal with [`OverBudget::Node`] it waits for [`poll_room`](Self::poll_room) and tries again,
-/// for as long as [`may_wait`](Self::may_wait) allows. It then calls [`end_wait`](Self::end_wait) or,
-/// once its request is over, [`leave_queue`](Self::leave_queue). While it waits for anything, it consults a [`Tenure`](crate::Tenure).
+/// for as long as [`may_wait`](Self::may_wait) allows. It then calls [`end_wait`](Self::end_wait), and
+/// [`pass_turn`](Self::pass_turn) whenever it is between requests. While it waits for anything, it
+/// consults a [`Tenure`](crate::Tenure).
 #[derive(Debug)]
 pub struct Account {
     budget: &'static Budget,
@@ -87,16 +89,29 @@ impl Account {
         self.holding.ticket.is_some()
     }
 
-    /// Whether it is waiting for memory, and holds none of the reserve that those ahead of it need.
-    pub fn waits_outside_reserve(&self) -> bool {
-        let is_short = |ticket| self.budget.queue.lock().waiter(ticket).is_short;
-        self.holding.reserved == 0 && self.holding.ticket.is_some_and(is_short)
+    /// Whether it is waiting for memory, and is in nobody's way meanwhile.
+    pub fn waits_in_order(&self) -> bool {
+        self.holding.ticket.is_some_and(|ticket| self.is_short(ticket) && !self.is_out_of_turn())
+    }
+
+    /// Whether it is waiting for memory with some of the reserve in hand, and its turn is past.
+    /// Whoever has the turn may be waiting for it.
+    pub fn waits_out_of_turn(&self) -> bool {
+        self.holding.ticket.is_some_and(|ticket| self.is_short(ticket) && self.is_out_of_turn())
+    }
+
+    fn is_out_of_turn(&self) -> bool {
+        self.holds_reserve() && self.holding.ticket.is_some_and(has_returned)
+    }
+
+    fn is_short(&self, ticket: Ticket) -> bool {
+        self.budget.queue.lock().waiter(ticket).is_short
     }
 
     /// Whether what was refused may be tried again later, rather than fail.
     pub fn may_wait(&self) -> bool {
         let mut queue = self.budget.queue.lock();
-        self.holding.ticket.is_some_and(|ticket| !has_timed_out(queue.waiter(ticket)))
+        self.holding.ticket.is_some_and(|ticket| !has_timed_out(&mut queue, ticket))
     }
 
     /// Whether another attempt at what was refused would only be refused again. If not, the caller
@@ -104,8 +119,9 @@ impl Account {
     #[inline]
     pub fn must_wait(&self) -> bool {
         self.holding.ticket.is_some_and(|ticket| {
+            let may_wait = self.may_wait();
             self.with_waiter(ticket, |waiter, has_room| {
-                waiter.is_short &= !has_room && !has_timed_out(waiter);
+                waiter.is_short &= !has_room && may_wait;
                 waiter.is_short
             })
         })
@@ -121,14 +137,28 @@ impl Account {
         })
     }
 
-    /// Notes that it has what it waited for. If it holds some of the reserve it keeps its turn, for
-    /// the rest of its request or block.
+    /// Notes that it has what it waited for, or no longer needs that.
     #[inline]
     pub fn end_wait(&mut self) {
         match self.holding.ticket {
             None => {}
             Some(_) if !self.holds_reserve() => self.leave_queue(),
             Some(ticket) => self.with_waiter(ticket, |waiter, _| *waiter = Waiter::default()),
+        }
+    }
+
+    /// Whether it would still hold some of the reserve, if it held only `bytes`.
+    #[inline]
+    pub fn needs_reserve_for(&self, bytes: usize) -> bool {
+        self.holds_reserve() && to_draw(bytes) > self.holding.shared
+    }
+
+    /// Lets the next client have its turn, unless this one has yet to [end a wait](Self::end_wait),
+    /// or needs the reserve for its `pinned` bytes: those that it may have to draw more to free.
+    pub fn pass_turn(&mut self, pinned: usize) {
+        let is_waiting = |ticket| self.budget.queue.lock().waiter(ticket).since.is_some();
+        if !self.needs_reserve_for(pinned) && !self.holding.ticket.is_some_and(is_waiting) {
+            self.leave_queue();
         }
     }
 
@@ -146,19 +176,32 @@ impl Account {
         self.holds_reserve() || self.holding.ticket.is_some_and(is_first)
     }
 
+    /// For how long it has used its turn while others waited, and none of them was served.
+    pub(crate) fn has_held_up_for(&self, now: Instant) -> Duration {
+        match self.holding.ticket {
+            Some(ticket) if self.holds_reserve() && !self.is_short(ticket) => {
+                let queue = self.budget.queue.lock();
+                queue.short_since().map_or(Duration::ZERO, |since| queue.standstill(since, now))
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Shows `take` its entry in the queue, and whether there is room for what that wants.
     #[cold]
     fn with_waiter<T>(&self, ticket: Ticket, take: impl FnOnce(&mut Waiter, bool) -> T) -> T {
         let mut queue = self.budget.queue.lock();
-        let is_first = queue.is_first(ticket);
+        let has_turn = queue.has_turn(ticket, self.holds_reserve());
         let waiter = queue.waiter(ticket);
-        let has_room = self.budget.has_room(&self.holding, waiter.wanted, is_first);
+        let has_room = self.budget.has_room(&self.holding, waiter.wanted, has_turn);
         take(waiter, has_room)
     }
 }
 
-fn has_timed_out(waiter: &Waiter) -> bool {
-    waiter.since.is_some_and(|since| since.elapsed() >= MAX_WAIT)
+fn has_timed_out(queue: &mut Queue, ticket: Ticket) -> bool {
+    let Some(since) = queue.waiter(ticket).since else { return false };
+    let now = Instant::now();
+    queue.standstill(since, now) >= MAX_STANDSTILL || now - since >= MAX_WAIT
 }
 
 impl Drop for Account {

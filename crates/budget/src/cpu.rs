@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::crowding::LEAST_ALLOWANCE;
 use crate::{OverBudget, tracker};
 
 /// A small request takes fewer steps than this, and so reads no clock.
@@ -18,12 +19,16 @@ const READING_INTERVAL: Duration = Duration::from_millis(1);
 /// Such a limit is for a request that is known to be slow, whose first steps may be long. So it is
 /// counted from the start. A shorter one is counted from the second look, to spare small requests.
 const LONG_LIMIT: Duration = Duration::from_millis(10);
+/// The CPU time between a slow read's looks at who is waiting.
+const CROWDING_INTERVAL: Duration = Duration::from_millis(10);
 
 struct Meter {
     limit: Cell<Option<Duration>>,
     steps: Cell<u32>,
     next_reading: Cell<Option<Instant>>,
     first_reading: Cell<Option<Duration>>,
+    /// The CPU time at which it next looks whether to give way, if it ever does.
+    next_crowding: Cell<Option<Duration>>,
 }
 
 thread_local! {
@@ -33,6 +38,7 @@ thread_local! {
             steps: Cell::new(0),
             next_reading: Cell::new(None),
             first_reading: Cell::new(None),
+            next_crowding: Cell::new(None),
         }
     };
 }
@@ -52,6 +58,16 @@ pub fn limit_cpu(limit: Option<Duration>) {
         let first_reading = limit.filter(|limit| *limit >= LONG_LIMIT).map(|_| thread_cpu_time());
         meter.next_reading.set(first_reading.map(|_| Instant::now()));
         meter.first_reading.set(first_reading);
+        meter.next_crowding.set(None);
+    });
+}
+
+/// Lets the running request, which must change nothing, be refused with [`OverBudget::Crowded`].
+/// Call it after [`limit_cpu`].
+pub fn give_way_if_slow() {
+    METER.with(|meter| {
+        meter.limit.set(meter.limit.get().or(Some(Duration::MAX)));
+        meter.next_crowding.set(Some(LEAST_ALLOWANCE));
     });
 }
 
@@ -61,8 +77,10 @@ pub fn limit_cpu(limit: Option<Duration>) {
 pub fn step() -> Result<(), OverBudget> {
     METER.with(|meter| {
         meter.steps.set(meter.steps.get() + 1);
-        if meter.steps.get() == STEPS_A_LOOK && meter.is_time_up() {
-            tracker::refuse(OverBudget::Cpu);
+        if meter.steps.get() == STEPS_A_LOOK
+            && let Err(why) = meter.look()
+        {
+            tracker::refuse(why);
         }
     });
     tracker::check()
@@ -70,20 +88,30 @@ pub fn step() -> Result<(), OverBudget> {
 
 impl Meter {
     #[cold]
-    fn is_time_up(&self) -> bool {
+    fn look(&self) -> Result<(), OverBudget> {
         self.steps.set(0);
-        let Some(limit) = self.limit.get() else { return false };
+        let Some(limit) = self.limit.get() else { return Ok(()) };
         let (now, due) = (Instant::now(), self.next_reading.get());
         if due.is_some_and(|due| now < due) {
-            return false;
+            return Ok(());
         }
         self.next_reading.set(Some(now + READING_INTERVAL));
         if due.is_none() {
-            return false;
+            return Ok(());
         }
         let reading = thread_cpu_time();
         let first = self.first_reading.get().unwrap_or(reading);
         self.first_reading.set(Some(first));
-        reading - first > limit
+        let used = reading - first;
+        if used > limit {
+            return Err(OverBudget::Cpu);
+        }
+        if self.next_crowding.get().is_some_and(|next| used > next) {
+            self.next_crowding.set(Some(used + CROWDING_INTERVAL));
+            if tracker::must_give_way(used, now) {
+                return Err(OverBudget::Crowded);
+            }
+        }
+        Ok(())
     }
 }

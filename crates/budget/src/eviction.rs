@@ -4,19 +4,29 @@
 //! acts, such as half a request, a queued block or unread replies. A request that is running, or
 //! is waiting for the node, will free its memory in any case.
 //!
-//! A client is *overdue* if it has kept more than its share for a second while stalled, or for ten
-//! whatever it is doing. While any client has waited for a second, the overdue are evicted one at a
-//! time, the largest first. Each client judges itself, so no thread touches another's connection.
+//! A client is *overdue* if it has kept more than its share for ten seconds, or has stalled for three
+//! while it occupies the reserve. One in the shared pool stops nobody, since the queue moves without
+//! it. While any client has waited for a second, the overdue are evicted one at a time, the largest
+//! first. Each client judges itself, so no thread touches another's connection.
+//!
+//! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
+//! So a turn also ends in eviction if it has held up others for twenty seconds.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use crate::{Account, Budget, FREE_BYTES};
 
-/// How long a client waits for memory before another is evicted, and how long a holder may stall.
+/// How long a client waits for memory before another is evicted.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a client may stall in the reserve. An application with hundreds of busy connections
+/// leaves each alone for over a second. Soon after an eviction it gets only [`PATIENCE`], since the
+/// queue may be full of its like.
+const LONGEST_STALL: Duration = Duration::from_secs(3);
 /// How long a holder may keep more than its share if it is not stalled.
 const LONGEST_TURN: Duration = Duration::from_secs(10);
+/// How long any turn may hold up others. They would be refused soon after.
+const LONGEST_HOLDUP: Duration = Duration::from_secs(20);
 /// A holder is stalled until it has sent or read one part in this many of what it keeps.
 const PROGRESS_SHARE: usize = 32;
 /// A client that is being held to its fair share hovers around it, so it is allowed this multiple.
@@ -48,7 +58,7 @@ pub enum Verdict {
     Small,
     /// It may stay, and must be reviewed again by this time.
     StayUntil(Instant),
-    /// It must free all that it keeps.
+    /// It must free what it keeps. For what it cannot free at once, its time begins again.
     Evicted,
 }
 
@@ -92,16 +102,28 @@ impl Tenure {
         kept: usize,
         now: impl FnOnce() -> Instant,
     ) -> Verdict {
-        if kept <= FREE_BYTES {
+        if kept <= FREE_BYTES && !account.is_queued() {
             self.clear();
             return Verdict::Small;
         }
-        self.review_large(account, kept, now())
+        let now = now();
+        let verdict = if account.has_held_up_for(now) >= LONGEST_HOLDUP {
+            Verdict::Evicted
+        } else if kept <= FREE_BYTES {
+            Verdict::Small
+        } else {
+            self.review_large(account, kept, now)
+        };
+        if !matches!(verdict, Verdict::StayUntil(_)) {
+            self.clear();
+        }
+        verdict
     }
 
     fn review_large(&mut self, account: &Account, kept: usize, now: Instant) -> Verdict {
         let stay = Verdict::StayUntil(now + REVIEW_INTERVAL);
-        if kept <= SHARE_MARGIN * self.budget.fair_share() && !account.occupies_reserve() {
+        let occupies_reserve = account.occupies_reserve();
+        if kept <= SHARE_MARGIN * self.budget.fair_share() && !occupies_reserve {
             self.clear();
             return stay;
         }
@@ -109,8 +131,13 @@ impl Tenure {
         if excess.moved >= kept / PROGRESS_SHARE {
             (excess.last_progress, excess.moved) = (now, 0);
         }
-        let is_overdue =
-            now >= excess.last_progress + PATIENCE || now >= excess.since + LONGEST_TURN;
+        let stalled_for = now - excess.last_progress;
+        let follows_eviction = || {
+            self.budget.overdue.lock().last_eviction.is_some_and(|last| now < last + LONGEST_TURN)
+        };
+        let has_stalled =
+            stalled_for >= LONGEST_STALL || stalled_for >= PATIENCE && follows_eviction();
+        let is_overdue = occupies_reserve && has_stalled || now >= excess.since + LONGEST_TURN;
         if !is_overdue {
             self.unlist();
             return stay;

@@ -5,9 +5,15 @@
 //! 1. A client's *fair share* is as much of the budget's *shared pool* as it leaves free for others.
 //!    This is a dynamic threshold, as in a switch's packet buffer, so small holders nearly always fit.
 //! 2. A client that needs more waits in a *queue*, and the first in the queue draws on the *reserve*.
-//!    That holds any one request, so clients that each hold a part of what they need cannot deadlock.
+//!    That holds any one request.
 //! 3. Once a client has waited for a second, the largest holder that is over its share and
 //!    keeps the node waiting is [evicted](Tenure).
+//!
+//! **The invariant: nobody waits for its turn while it holds any of the reserve.** So whoever is
+//! first waits only for clients that do not wait for it, and the queue cannot deadlock. A client
+//! [keeps its turn](Account::pass_turn) until all that it has in the reserve will come back without
+//! its drawing more, as a reply or an uncommitted write does. If it needs more after all, it does
+//! not go to the back: it *returns* to the front, and is the one to give way if there is no room.
 //!
 //! So 200 clients that each send 4 MB at once fill the shared pool, and then take turns at the
 //! reserve. None is refused. One that stops halfway through its turn is evicted.
@@ -21,10 +27,12 @@
 //! leave it to its caller to abandon the attempt. Outside `track` nothing is counted or refused.
 //!
 //! A request's CPU time can be [limited](limit_cpu) too. Long loops call [`step`], and running out
-//! of time is a refusal like any other.
+//! of time is a refusal like any other. A slow read also [gives way](give_way_if_slow) to clients
+//! that have waited for long.
 
 mod account;
 mod cpu;
+mod crowding;
 mod eviction;
 mod queue;
 mod tracker;
@@ -35,10 +43,12 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use parking_lot::Mutex;
 
 pub use account::Account;
-pub use cpu::{limit_cpu, step, thread_cpu_time};
+pub use cpu::{give_way_if_slow, limit_cpu, step, thread_cpu_time};
+pub use crowding::ThreadWait;
 pub use eviction::{Tenure, Verdict};
 pub use tracker::{Charge, admit, check, reserve};
 
+use crate::crowding::Crowding;
 use crate::eviction::Overdue;
 use crate::queue::{Queue, Ticket};
 
@@ -54,6 +64,8 @@ pub enum OverBudget {
     Node,
     /// It has used more CPU time than one request may.
     Cpu,
+    /// It is a slow read, and other clients have waited long for its memory or its thread.
+    Crowded,
 }
 
 /// The memory that all of a node's clients may use together.
@@ -64,6 +76,7 @@ pub struct Budget {
     shortages: AtomicU64,
     queue: Mutex<Queue>,
     overdue: Mutex<Overdue>,
+    crowding: Mutex<Crowding>,
 }
 
 /// What one account has drawn from each pool, and its place in the queue.
@@ -92,6 +105,7 @@ impl Budget {
             shortages: AtomicU64::new(0),
             queue: Mutex::new(Queue::new()),
             overdue: Mutex::new(Overdue::new()),
+            crowding: Mutex::new(Crowding::new()),
         }
     }
 
@@ -131,9 +145,10 @@ impl Budget {
             return Err(OverBudget::Request);
         }
         let mut queue = self.queue.lock();
-        let ticket = *holding.ticket.get_or_insert_with(|| queue.join());
-        if queue.is_first(ticket) && self.reserve.try_take(more, 0) {
+        let ticket = *holding.ticket.get_or_insert_with(|| queue.join(holding.reserved > 0));
+        if queue.has_turn(ticket, holding.reserved > 0) && self.reserve.try_take(more, 0) {
             holding.reserved += more;
+            queue.note_grant(ticket);
             return Ok(());
         }
         queue.note_refusal(ticket, wanted);
@@ -142,14 +157,18 @@ impl Budget {
     }
 
     /// Whether [`draw`](Self::draw) would now raise a holding to `wanted`.
-    fn has_room(&self, holding: &Holding, wanted: usize, is_first: bool) -> bool {
+    fn has_room(&self, holding: &Holding, wanted: usize, has_turn: bool) -> bool {
         let more = wanted.saturating_sub(holding.total());
-        more + wanted <= self.shared.free() || is_first && more <= self.reserve.free()
+        more + wanted <= self.shared.free() || has_turn && more <= self.reserve.free()
     }
 
-    /// Makes a holding `total`, whether or not there is room. The reserve is repaid first.
+    /// Makes a holding `total`, whether or not there is room. The reserve is repaid first. So it
+    /// grows first too, or a holder that grew and shrank by turns would creep into the shared pool.
     fn resize(&self, holding: &mut Holding, total: usize) {
-        let reserved = holding.reserved.saturating_sub(holding.total().saturating_sub(total));
+        let reserved = match holding.reserved {
+            0 => 0,
+            held => total.saturating_sub(holding.shared).min(held + self.reserve.free()),
+        };
         self.reserve.replace(&mut holding.reserved, reserved);
         self.shared.replace(&mut holding.shared, total - reserved);
     }

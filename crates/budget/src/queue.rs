@@ -3,15 +3,25 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A place in the [`Queue`]. Lower ones come first.
 pub(crate) type Ticket = NonZeroU64;
+
+/// Tickets below this are for those that return to the queue with some of the reserve in hand.
+const FIRST_ORDINARY: Ticket = Ticket::new(1 << 63).unwrap();
+
+pub(crate) fn has_returned(ticket: Ticket) -> bool {
+    ticket < FIRST_ORDINARY
+}
 
 #[derive(Debug)]
 pub(crate) struct Queue {
     waiters: BTreeMap<Ticket, Waiter>,
     next_ticket: Ticket,
+    next_return: Ticket,
+    /// When one that had been refused last got its turn.
+    last_served: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -22,18 +32,22 @@ pub(crate) struct Waiter {
     pub(crate) wanted: usize,
     /// Its last attempt was refused, and it has not begun another.
     pub(crate) is_short: bool,
+    /// It has drawn on the reserve since it was first refused.
+    is_served: bool,
     /// Is woken when it becomes the first.
     pub(crate) waker: Option<Waker>,
 }
 
 impl Queue {
     pub(crate) const fn new() -> Self {
-        Self { waiters: BTreeMap::new(), next_ticket: Ticket::MIN }
+        let (next_ticket, next_return) = (FIRST_ORDINARY, Ticket::MIN);
+        Self { waiters: BTreeMap::new(), next_ticket, next_return, last_served: None }
     }
 
-    pub(crate) fn join(&mut self) -> Ticket {
-        let ticket = self.next_ticket;
-        self.next_ticket = ticket.saturating_add(1);
+    pub(crate) fn join(&mut self, holds_reserve: bool) -> Ticket {
+        let returns = holds_reserve && !self.waiters.is_empty();
+        let next = if returns { &mut self.next_return } else { &mut self.next_ticket };
+        let ticket = std::mem::replace(next, next.saturating_add(1));
         self.waiters.insert(ticket, Waiter::default());
         ticket
     }
@@ -52,6 +66,29 @@ impl Queue {
 
     pub(crate) fn is_first(&self, ticket: Ticket) -> bool {
         self.waiters.keys().next() == Some(&ticket)
+    }
+
+    /// Whether the holder of `ticket` may draw on the reserve.
+    pub(crate) fn has_turn(&self, ticket: Ticket, holds_reserve: bool) -> bool {
+        let is_behind = || self.waiters.range(FIRST_ORDINARY..ticket).next().is_some();
+        assert!(
+            !holds_reserve || has_returned(ticket) || !is_behind(),
+            "nobody waits for its turn while it holds any of the reserve"
+        );
+        holds_reserve || self.is_first(ticket)
+    }
+
+    pub(crate) fn note_grant(&mut self, ticket: Ticket) {
+        let waiter = self.waiter(ticket);
+        if !has_returned(ticket) && waiter.since.is_some() && !waiter.is_served {
+            waiter.is_served = true;
+            self.last_served = Some(Instant::now());
+        }
+    }
+
+    /// For how much of a wait that began at `since` the queue has now stood still.
+    pub(crate) fn standstill(&self, since: Instant, now: Instant) -> Duration {
+        now - self.last_served.map_or(since, |served| served.max(since))
     }
 
     pub(crate) fn waiter(&mut self, ticket: Ticket) -> &mut Waiter {

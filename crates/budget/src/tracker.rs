@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::marker::PhantomData;
+use std::time::{Duration, Instant};
 
 use crate::{Budget, FREE_BYTES, Holding, OverBudget, to_draw};
 
@@ -87,6 +88,14 @@ pub(crate) fn refuse(why: OverBudget) {
         tracker.verdict.set(tracker.verdict.get().and(Err(why)));
         tracker.covered.set(0);
     });
+}
+
+/// Whether the running request, a read that has `used` this much CPU time, is to be ended.
+pub(crate) fn must_give_way(used: Duration, now: Instant) -> bool {
+    TRACKER.with(|tracker| {
+        let holds_memory = tracker.holding.get().total() > 0;
+        tracker.budget.get().is_some_and(|budget| budget.must_give_way(used, holds_memory, now))
+    })
 }
 
 /// Fails if the running request has been refused any memory, or more time.

@@ -44,6 +44,21 @@ fn large_holders_leave_room_for_modest_ones_and_small_ones_need_none() {
     let mut small = holder(&BUDGET, FREE_BYTES);
     assert_eq!(small.track(MIB, || admit(FREE_BYTES)), Ok(()));
     assert_eq!(small.track(MIB, || admit(FREE_BYTES + 1)), Err(OverBudget::Node));
+    drop((large, modest, small));
+    assert_eq!(BUDGET.used(), 0);
+
+    // Holders whose requests are over keep no turn, so all of the budget can be put to use.
+    let hold = |bytes| {
+        let (mut account, answer) = ask(&BUDGET, bytes);
+        account.pass_turn(0);
+        answer.map(|()| account)
+    };
+    let large: Vec<_> = (0..28).map(|_| hold(2 * MIB).unwrap()).collect();
+    let modest: Vec<_> = std::iter::from_fn(|| hold(2 * FREE_BYTES).ok()).collect();
+    assert!(modest.len() >= 8 * MIB / FREE_BYTES);
+    assert_eq!(BUDGET.used(), BUDGET.limit() - BUDGET.fair_share());
+    assert_eq!(BUDGET.fair_share(), FREE_BYTES);
+    assert_eq!(holder(&BUDGET, FREE_BYTES).track(MIB, || admit(FREE_BYTES)), Ok(()));
     drop((large, modest));
     assert_eq!(BUDGET.used(), 0);
 }
@@ -89,6 +104,14 @@ fn the_reserve_is_repaid_before_the_shared_pool() {
     account.set(4 * MIB);
     account.leave_queue();
     assert_eq!(ask(&BUDGET, BUDGET.request_limit()).1, Ok(()));
+}
+
+#[test]
+fn a_holder_of_the_reserve_does_not_creep_into_the_shared_pool() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut account = holder(&BUDGET, 20 * MIB);
+    [21 * MIB, 20 * MIB].repeat(10).into_iter().for_each(|bytes| account.set(bytes));
+    assert_eq!(BUDGET.fair_share(), 16 * MIB);
 }
 
 /// A holder under review, by a clock that the test moves.
@@ -137,6 +160,28 @@ fn a_busy_holder_has_ten_seconds() {
         busy.is_evicted(start, millis)
     });
     assert_eq!(evicted_at, Some(10_000));
+}
+
+#[test]
+fn a_client_that_pauses_briefly_or_outside_the_reserve_is_not_taken_for_idle() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut outside = Reviewed::new(&BUDGET, 7 * MIB);
+    let _rest: Vec<_> = (0..8).map(|_| holder(&BUDGET, MIB)).collect();
+    let mut inside = Reviewed::new(&BUDGET, 32 * MIB);
+    let (_waiter, start) = (ask(&BUDGET, 40 * MIB), Instant::now());
+    let evicted_at = |holder: &mut Reviewed| {
+        (0..100).map(|half_seconds| 500 * half_seconds).find(|&ms| holder.is_evicted(start, ms))
+    };
+    assert_eq!([evicted_at(&mut inside), evicted_at(&mut outside)], [Some(3000), Some(10_000)]);
+}
+
+#[test]
+fn no_turn_holds_up_others_until_they_are_refused() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), Tenure::new(&BUDGET));
+    let (_waiter, start) = (ask(&BUDGET, 40 * MIB), Instant::now());
+    let mut review = |seconds| tenure.review(&busy, 0, || start + Duration::from_secs(seconds));
+    assert_eq!([review(10), review(20)], [Verdict::Small, Verdict::Evicted]);
 }
 
 #[test]

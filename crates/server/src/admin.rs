@@ -40,7 +40,7 @@ impl Report {
 
 /// A request that may take a while, and its answer or its error.
 pub(crate) type Errand = Pin<Box<dyn Future<Output = Answer> + Send>>;
-type Answer = Result<Vec<u8>, String>;
+pub(crate) type Answer = Result<Vec<u8>, String>;
 
 /// The backup that a connection has asked for. The node keeps its files until the connection ends.
 pub(crate) type HeldBackup = Arc<OnceLock<Backup>>;

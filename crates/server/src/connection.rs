@@ -6,18 +6,27 @@
 //!
 //! Requests that wait are normally left in the socket, so that TCP slows the client down. But a
 //! client that sends a whole pipeline before it reads would then deadlock with the node. So while
-//! the client takes no replies, the connection *reads ahead*.
+//! the client takes no replies, the connection *reads ahead*. And once no more requests will be
+//! answered, it reads and drops them.
+//!
+//! Every wait here has an end. docs/operations.md lists them.
 
 use std::future::{pending, poll_fn};
 use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{FREE_BYTES, OverBudget, Tenure, Verdict};
+use abreast_budget::{FREE_BYTES, OverBudget, Tenure, ThreadWait, Verdict};
+use abreast_cluster::Unavailable;
 use abreast_log::Position;
 use abreast_store::Pace;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::sync::broadcast;
 
+use crate::admin::Errand;
 use crate::client::Client;
+use crate::hangups::Lookout;
 use crate::input::Input;
 use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS};
 use crate::misses;
@@ -25,7 +34,7 @@ use crate::naps::Visitor;
 use crate::relay::Listener;
 use crate::runner::{Pause, wait_or_refuse};
 use crate::session::Session;
-use crate::subscriptions::next_message;
+use crate::subscriptions::{Message, next_message};
 use crate::worker::Worker;
 use crate::{REQUEST_LIMITS, admin, errors};
 
@@ -36,6 +45,12 @@ const ABANDONED_WAIT: Duration = Duration::from_secs(5);
 /// How long a client whose primary has stepped down may take none of its last replies. Meanwhile it
 /// keeps that service's store in memory, which the node may have replaced.
 const DEPOSED_WAIT: Duration = Duration::from_secs(10);
+/// How long a reply is held while nothing commits, if the primary has lost its lease, and at most.
+const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
+const COMMIT_WAIT: Duration = Duration::from_secs(30);
+/// How long a write waits for a thread before slow reads give way, and how long a read does.
+const WRITE_THREAD_WAIT: Duration = Duration::from_secs(5);
+const READ_THREAD_WAIT: Duration = Duration::from_secs(10);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
 const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
@@ -53,6 +68,36 @@ struct State {
     session: Session,
 }
 
+/// What a connection remembers from one wait to the next.
+#[derive(Default)]
+struct Course {
+    /// The client has closed its sending side.
+    input_ended: bool,
+    /// The primary that it was using has stepped down. What it has sent so far is answered.
+    is_deposed: bool,
+    /// No more requests will be answered.
+    closing: bool,
+    /// When the client last took a reply, if replies have been piled up since; and if its primary
+    /// had stepped down.
+    unread_since: Option<Instant>,
+    deposed_since: Option<Instant>,
+    /// The readable position, and since when a reply has been held with it there.
+    held_since: Option<(Position, Instant)>,
+    /// The errand that the next reply is waiting for.
+    errand: Option<Errand>,
+    lookout: Lookout,
+    visitor: Visitor,
+}
+
+/// What a connection waits for, besides its client's taking replies.
+struct Waits {
+    pause: Pause,
+    /// The input has room for more.
+    has_room: bool,
+    wanted: Option<Position>,
+    deadline: Option<Instant>,
+}
+
 /// Serves one client until either side closes.
 pub(crate) async fn serve(
     worker: &Worker,
@@ -62,23 +107,19 @@ pub(crate) async fn serve(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut tenure = Tenure::new(client.server.budget);
-    // When the client last took a reply, if replies have been piled up since; and if its primary
-    // had stepped down.
-    let (mut unread_since, mut deposed_since) = (None, None);
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client) });
-    let mut listener = None;
-    // No more requests will be read, or none answered.
-    let (mut input_ended, mut closing) = (false, false);
-    let (mut unsent_turns, mut visitor) = (0, Visitor::default());
+    let (mut listener, mut course, mut unsent_turns) = (None, Course::default(), 0);
     loop {
-        let is_deposed = follow(worker, &mut listener, &mut state.session);
-        input_ended |= is_deposed;
-        if input_ended {
+        course.is_deposed = follow(worker, &mut listener, &mut state.session);
+        course.give_up_if_stuck(listener.as_ref(), &mut state.session);
+        if course.takes_no_input() || course.lookout.has_seen_end() {
             state.session.wait_at_most(ABANDONED_WAIT);
         }
         let mut pause = Pause::Close;
-        if !closing {
+        if let Some(errand) = course.errand.take() {
+            pause = Pause::Errand(errand);
+        } else if !course.closing {
             state.session.output.waits.end();
             pause = state.session.work(&mut state.input, Pace::Quick);
             if matches!(pause, Pause::Thread) {
@@ -93,8 +134,9 @@ pub(crate) async fn serve(
         session.publish_activity(input.backlog(), blocked);
         session.output.waits.begin(&pause);
         session.output.set_aside();
-        let unread_for = time_unread(&mut unread_since, &pause, session);
+        let unread_for = course.time_unread(&pause, session);
         let has_room = account_for_input(input, session, &mut pause, unread_for);
+        session.pass_turn(input);
         let (mut wanted, mut deadline) = (None, None);
         let verdict = review(&mut tenure, &mut state, &mut pause)?;
         let State { input, session } = &mut *state;
@@ -108,80 +150,149 @@ pub(crate) async fn serve(
                 tokio::task::yield_now().await;
                 continue;
             }
-            Pause::Disk(_) | Pause::Errand(_) | Pause::Election => {
+            Pause::Disk(lookups) => {
                 send_at_once(&mut writer, session).await?;
-                wait_without_socket(session, pause).await;
+                let service = session.service.as_ref().expect("the request has just run on it");
+                if !misses::read(&service.store, lookups, session.account.budget()).await {
+                    session.park_no_more();
+                }
                 continue;
             }
-            Pause::Input => closing = input_ended || session.has_lost_primary(),
-            Pause::Close => closing = true,
+            Pause::Input => course.closing = course.takes_no_input() || session.has_lost_primary(),
+            Pause::Close => course.closing = true,
             Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
-            Pause::NextService => {}
+            Pause::NextService | Pause::Errand(_) | Pause::Election => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
         }
-        if closing && session.output.backlog() == 0 {
+        if course.closing && session.output.backlog() == 0 {
             // The client counts towards `--max-clients` for as long as it has a descriptor.
             let _client = free_buffers(state, tenure);
             return close(reader, writer).await;
         }
-        let leave_by = is_deposed.then(|| time_to_leave(&mut deposed_since)).transpose()?;
-        let deadline = [deadline, next_review(verdict), leave_by].into_iter().flatten().min();
-
         trim_if_crowded(worker, input, session);
         unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
+        let deadline = deadline.into_iter().chain(next_review(verdict)).min();
+        let waits = Waits { pause, has_room, wanted, deadline };
+        let (socket, sources) = ((&mut reader, &mut writer), (&mut listener, &mut announcements));
+        tenure.note_traffic(course.wait(waits, &mut state, socket, sources).await?);
+    }
+}
+
+impl Course {
+    /// Whether no more requests will be read.
+    fn takes_no_input(&self) -> bool {
+        self.input_ended || self.is_deposed || self.closing
+    }
+
+    /// Serves the socket until anything happens. Returns how many bytes were sent or received.
+    async fn wait(
+        &mut self,
+        Waits { mut pause, has_room, wanted, deadline }: Waits,
+        State { input, session }: &mut State,
+        (reader, writer): (&mut (impl AsyncRead + Unpin), &mut (impl AsyncWrite + Unpin)),
+        (listener, announcements): (&mut Option<Listener>, &mut broadcast::Receiver<Message>),
+    ) -> io::Result<usize> {
         // A request that waits still listens a little, so as to notice when the client goes.
-        let listening = has_room || input.backlog() < FREE_BYTES;
-        let ready = session.output.ready();
+        let listening = !self.takes_no_input() && (has_room || input.backlog() < FREE_BYTES);
+        let skipping = self.takes_no_input() && !self.input_ended;
+        let look_at = self.lookout.keep_watch(&session.client.entry, listening || skipping)?;
+        let leave_by = self.is_deposed.then(|| time_to_leave(&mut self.deposed_since));
+        let deadline = [deadline, look_at, leave_by.transpose()?].into_iter().flatten().min();
         // Even an idle connection has to let go of a service that has ended, and of its store.
-        let on_end = !is_deposed || matches!(pause, Pause::NextService);
+        let on_end = !self.is_deposed || matches!(pause, Pause::NextService);
+        let sparing = session.account.holds_reserve() && matches!(pause, Pause::Input);
+        let (is_short, is_electing) =
+            (matches!(pause, Pause::Memory), matches!(pause, Pause::Election));
+        let receive = async {
+            if skipping { skip(reader).await } else { input.read_from(reader, sparing).await }
+        };
+        let mut traffic = 0;
         tokio::select! {
             biased;
-            sent = send(&mut writer, ready) => {
-                let sent = sent?;
-                session.output.advance(sent);
-                tenure.note_traffic(sent);
-                (unread_since, deposed_since) = (None, None);
+            sent = send(writer, session.output.ready()) => {
+                traffic = sent?;
+                session.output.advance(traffic);
+                session.wait_to_read(false);
+                (self.unread_since, self.deposed_since) = (None, None);
             }
             () = wake(listener.as_mut(), wanted, on_end) => {}
-            read = input.read_from(&mut reader), if listening && !input_ended => {
-                let read = read?;
-                input_ended = read == 0;
-                tenure.note_traffic(read);
-                visitor.note_read();
-                if input.grow_if_full() {
+            answer = finish_errand(&mut pause) => {
+                admin::reply(answer, &mut session.reply());
+                return Ok(0);
+            }
+            read = receive, if listening || skipping => {
+                traffic = read?;
+                self.input_ended = traffic == 0;
+                session.overruns = skipping && !self.input_ended;
+                self.visitor.note_read();
+                if !skipping && input.grow_if_full() {
                     // There is more where that came from, and other clients are waiting.
                     tokio::task::yield_now().await;
                 }
             }
-            () = poll_fn(|context| session.account.poll_room(context)),
-                if matches!(pause, Pause::Memory) => {}
+            () = poll_fn(|context| session.account.poll_room(context)), if is_short => {}
+            () = session.client.server.primary_watch.settled(), if is_electing => {}
             () = sleep_until(deadline) => {}
-            message = next_message(&mut announcements), if session.client.is_subscribed() => {
+            message = next_message(announcements), if session.client.is_subscribed() => {
                 let reply = &mut session.output.reply(session.client.protocol);
                 session.client.subscriptions.deliver(&message, reply);
             }
         }
+        if let Pause::Errand(errand) = pause {
+            self.errand = Some(errand);
+        }
+        Ok(traffic)
+    }
+
+    /// Gives up on the held replies if nothing has committed for too long. Their records stay in the
+    /// log and may yet commit, so the connection closes, as it does when its primary steps down.
+    #[inline]
+    fn give_up_if_stuck(&mut self, listener: Option<&Listener>, session: &mut Session) {
+        let Some(listener) = listener.filter(|_| session.output.waiting_for().is_some()) else {
+            self.held_since = None;
+            return;
+        };
+        let (readable, now) = (listener.relay.progress().readable, Instant::now());
+        self.held_since.take_if(|(position, _)| *position != readable);
+        let waited = now - self.held_since.get_or_insert((readable, now)).1;
+        let is_cut_off = || listener.relay.service.may_read() == Err(Unavailable::Stale);
+        if waited >= COMMIT_WAIT || waited >= CUT_OFF_WAIT && is_cut_off() {
+            session.output.give_up();
+            self.closing = true;
+        }
+    }
+
+    /// For how long the session has been paused by replies that its client does not take, if it
+    /// could read ahead.
+    #[inline]
+    fn time_unread(&mut self, pause: &Pause, session: &Session) -> Duration {
+        if !matches!(pause, Pause::Output)
+            || session.output.ready().is_empty()
+            || self.takes_no_input()
+        {
+            self.unread_since = None;
+            return Duration::ZERO;
+        }
+        self.unread_since.get_or_insert_with(Instant::now).elapsed()
     }
 }
 
-/// Sees out a pause during which the connection neither reads nor writes.
-async fn wait_without_socket(session: &mut Session, pause: Pause) {
-    let server = &session.client.server;
-    match pause {
-        Pause::Disk(lookups) => {
-            let service = session.service.as_ref().expect("the request has just run on it");
-            if !misses::read(&service.store, lookups, server.budget).await {
-                session.park_no_more();
-            }
-        }
-        Pause::Errand(errand) => admin::reply(errand.await, &mut session.reply()),
-        Pause::Election => server.primary_watch.settled().await,
-        _ => unreachable!("other pauses go on serving the socket"),
-    }
+async fn finish_errand(pause: &mut Pause) -> admin::Answer {
+    if let Pause::Errand(errand) = pause { errand.await } else { pending().await }
+}
+
+/// Reads some input and drops it, so that the client can get as far as its replies.
+async fn skip(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+    poll_fn(|context| {
+        let mut bytes = [MaybeUninit::uninit(); KEEP_BYTES];
+        let mut bytes = ReadBuf::uninit(&mut bytes);
+        Pin::new(&mut *reader).poll_read(context, &mut bytes).map_ok(|()| bytes.filled().len())
+    })
+    .await
 }
 
 fn next_review(verdict: Verdict) -> Option<Instant> {
@@ -193,16 +304,6 @@ fn next_review(verdict: Verdict) -> Option<Instant> {
 fn time_to_leave(since: &mut Option<Instant>) -> io::Result<Instant> {
     let until = *since.get_or_insert_with(Instant::now) + DEPOSED_WAIT;
     if Instant::now() < until { Ok(until) } else { Err(io::ErrorKind::TimedOut.into()) }
-}
-
-/// For how long the session has been paused by replies that its client does not take.
-#[inline]
-fn time_unread(since: &mut Option<Instant>, pause: &Pause, session: &Session) -> Duration {
-    if !matches!(pause, Pause::Output) || session.output.ready().is_empty() {
-        *since = None;
-        return Duration::ZERO;
-    }
-    since.get_or_insert_with(Instant::now).elapsed()
 }
 
 /// Brings the account up to date, and makes room for more input if that is wanted. Says whether it
@@ -217,21 +318,23 @@ fn account_for_input(
 ) -> bool {
     let reads_ahead = unread_for >= READ_AHEAD_AFTER;
     if !reads_ahead && !matches!(pause, Pause::Input) {
+        session.wait_to_read(false);
         if matches!(pause, Pause::Close) {
-            // The rest is read and dropped, so that the client can get as far as its replies.
             *input = Input::new(REQUEST_LIMITS);
             session.account.leave_queue();
+        } else if pause.may_be_long() {
+            session.account.end_wait();
         }
         input.shrink();
         session.set_input(input.footprint());
         return false;
     }
-    session.note_reading(reads_ahead);
     // Reading ahead leaves half of the reserve for the requests to run in.
     let most = if reads_ahead { session.account.budget().request_limit() / 2 } else { usize::MAX };
     let made = input.make_room(|footprint| {
         if footprint > most { Err(OverBudget::Request) } else { session.try_set_input(footprint) }
     });
+    session.wait_to_read(reads_ahead && made == Err(OverBudget::Node));
     let Err(why) = made else { return true };
     match wait_or_refuse(&session.account, why) {
         _ if reads_ahead && unread_for < DEADLOCKED_AFTER => session.settle(),
@@ -243,18 +346,18 @@ fn account_for_input(
 }
 
 /// Evicts the client if it must give way. It is told so, unless that would have to wait behind
-/// replies that it does not read: then the connection fails.
+/// replies that it could read and does not: then the connection fails.
 #[inline]
 fn review(tenure: &mut Tenure, state: &mut State, pause: &mut Pause) -> io::Result<Verdict> {
     let State { input, session } = state;
-    let kept = session.kept(pause);
+    let kept = session.kept(pause, input);
     let verdict = tenure.review(&session.account, kept, Instant::now);
     if verdict == Verdict::Evicted {
         let address = session.client.entry.address;
         tracing::warn!(%address, kept, "evicting a client, whose memory others are waiting for");
         // An errand's reply is still owed, and the error would be taken for it.
-        if session.output.backlog() > FREE_BYTES || matches!(pause, Pause::Close | Pause::Errand(_))
-        {
+        let is_deaf = session.output.backlog() > FREE_BYTES && input.backlog() < FREE_BYTES;
+        if is_deaf || matches!(pause, Pause::Close | Pause::Errand(_)) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         abandon(input, session, pause, errors::EVICTED);
@@ -306,7 +409,11 @@ fn follow(worker: &Worker, listener: &mut Option<Listener>, session: &mut Sessio
 }
 
 async fn work_patiently(mut state: Box<State>) -> (Box<State>, Pause) {
+    let writes = state.session.may_write(&state.input);
+    let patience = if writes { WRITE_THREAD_WAIT } else { READ_THREAD_WAIT };
+    let wait = ThreadWait::begin(state.session.account.budget(), patience);
     let work = tokio::task::spawn_blocking(move || {
+        drop(wait);
         let pause = state.session.work(&mut state.input, Pace::Patient);
         (state, pause)
     });

@@ -13,7 +13,7 @@ pub(crate) const ROLE_CHANGED: &str = "TRYAGAIN this node's role has changed";
 pub(crate) const OVERLOADED: &str = "TRYAGAIN the primary is overloaded";
 pub(crate) const LATE: &str = "TRYAGAIN this node has fallen behind with this connection";
 pub(crate) const UNCERTAIN: &str =
-    "UNCERTAIN this node stopped being the primary before the write was confirmed";
+    "UNCERTAIN this node lost its role or its backups before the write was confirmed";
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
 pub(crate) const NO_ROOM_TO_DELETE: &str =
     "TRYAGAIN a disk is nearly full: delete less at a time, or whole keys";
@@ -29,6 +29,7 @@ pub(crate) fn over_budget(why: OverBudget) -> &'static str {
     match why {
         OverBudget::Request => "ERR too much data for one request: work on a part at a time",
         OverBudget::Cpu => "ERR too much work for one request: do a part at a time",
+        OverBudget::Crowded => "TRYAGAIN this read is slow, and other clients are waiting for it",
         OverBudget::Node => "TRYAGAIN this node has no memory for so large a request now",
     }
 }

@@ -25,6 +25,12 @@ const READ_BYTES: usize = 4 << 10;
 /// whose next read is small, since that can be the rest of the same lot.
 const BLOCKED_BYTES: usize = 32 << 10;
 
+/// How far a sparing read may go beyond what the unfinished request has declared.
+const SPARING_BYTES: usize = 16 << 10;
+
+/// A client that has fewer bytes of requests waiting has most likely sent all that it means to.
+const FEW_BYTES: usize = 1 << 10;
+
 /// How many inputs a thread keeps for the connections that have none.
 const MAX_SPARES: usize = 8;
 
@@ -177,10 +183,18 @@ impl Input {
     /// Reads more, for a client that has signed in. While there is nothing to read or to answer,
     /// the buffers go to the thread's other connections. So they are in the cache when next used,
     /// and an idle connection has none.
+    ///
+    /// A `sparing` read stops soon after the unfinished request, so that a large buffer can be
+    /// freed once that is answered.
     pub(crate) async fn read_from(
         &mut self,
         reader: &mut (impl AsyncRead + Unpin),
+        sparing: bool,
     ) -> io::Result<usize> {
+        let lacking =
+            (self.parsed_to + self.parser.declared_len()).saturating_sub(self.bytes.len());
+        let mut reader =
+            reader.take(if sparing { (lacking + SPARING_BYTES) as u64 } else { u64::MAX });
         poll_fn(|context| {
             if self.bytes.capacity() == 0
                 && let Some(spare) = SPARES.with_borrow_mut(Vec::pop)
@@ -280,6 +294,11 @@ impl Input {
     /// For how long there has been no end to the client's requests. Ask before working on them.
     pub(crate) fn behind_for(&mut self, now: Instant) -> Duration {
         now - *self.behind_since.get_or_insert(now)
+    }
+
+    /// Whether the client seems to be in the middle of sending, and so may not read yet.
+    pub(crate) fn is_mid_pipeline(&self) -> bool {
+        self.backlog() >= FEW_BYTES || self.backlog() > 0 && self.read_much
     }
 
     /// The bytes that have been read and not yet answered.

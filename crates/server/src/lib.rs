@@ -15,6 +15,7 @@ mod copies;
 mod errors;
 mod execute;
 mod gate;
+mod hangups;
 mod info;
 mod input;
 mod jobs;
@@ -51,7 +52,7 @@ pub use admin::Report;
 pub use waits::{Histogram, Wait};
 
 use crate::client::Client;
-use crate::registry::Registry;
+use crate::registry::{Entry, Registry};
 use crate::sentinel::{Port, PrimaryWatch};
 use crate::worker::{Arrival, Worker};
 
@@ -59,6 +60,8 @@ use crate::worker::{Arrival, Worker};
 /// so that a request that is only somewhat too large gets a plain error and keeps its connection.
 const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
+
+const DRAIN_POLL: Duration = Duration::from_millis(10);
 
 /// How to serve.
 pub struct Options {
@@ -106,9 +109,31 @@ impl Server {
     }
 }
 
-/// Serves clients of `node` on background threads, for as long as the process runs. Returns the
-/// memory budget that they share.
-pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
+/// A server that has been started.
+pub struct Serving(Arc<Server>);
+
+impl Serving {
+    /// The memory budget that its clients share.
+    pub fn budget(&self) -> &'static Budget {
+        self.0.budget
+    }
+
+    /// Waits until clients have been sent their last replies, or until `deadline`. Call it once the
+    /// node has stopped, and before the process ends.
+    pub fn drain(&self, deadline: Instant) {
+        let is_owed = |entry: &Arc<Entry>| entry.details.lock().activity.is_owed_replies();
+        // A connection takes a moment to see the end, and shows its replies only when it pauses.
+        let mut quiet_looks = 0;
+        while quiet_looks < 3 {
+            std::thread::sleep(DRAIN_POLL);
+            let waits = Instant::now() < deadline && self.0.clients.entries().iter().any(is_owed);
+            quiet_looks = if waits { 0 } else { quiet_looks + 1 };
+        }
+    }
+}
+
+/// Serves clients of `node` on background threads, for as long as the process runs.
+pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     let server = Arc::new(Server {
         node,
         budget: memory::budget_for(options.memory),
@@ -136,7 +161,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<&'static Budget> {
     }
     spawn("announce", &server, |server| server.primary_watch.run(&server.node))?;
     spawn("expire", &server, |server| sweeper::run(&server.node))?;
-    Ok(server.budget)
+    Ok(Serving(server))
 }
 
 fn spawn(

@@ -18,6 +18,9 @@ const MAX_BUDGET: usize = 4 << 30;
 /// What a request may use on a thread that has other clients. Filling more would hold them up.
 pub(crate) const QUICK_LIMIT: usize = 4 << 20;
 
+/// The replies that may pile up for a connection whose turn it is at the reserve, whatever its share.
+const TURN_BACKLOG: usize = 4 << 20;
+
 /// A connection keeps a buffer of this size for its next requests. Its unused part is not counted.
 pub(crate) const KEEP_BYTES: usize = 64 << 10;
 
@@ -47,10 +50,13 @@ pub(crate) fn trim<T>(buffer: &mut Vec<T>, keep_bytes: usize) {
 }
 
 /// Whether a connection with `backlog` bytes of unsent replies and uncommitted writes may take
-/// another request. Beyond its fair share, it waits for those to drain.
+/// another request. Beyond its fair share, it waits for those to drain. But a pipeline in the reserve
+/// holds up others, and must not crawl from commit to commit because they have left it no share.
 #[inline]
 pub(crate) fn may_queue_replies(account: &Account, backlog: usize) -> bool {
-    backlog <= FREE_BYTES || backlog <= account.budget().fair_share()
+    backlog <= FREE_BYTES
+        || backlog <= account.budget().fair_share()
+        || backlog <= TURN_BACKLOG && account.holds_reserve()
 }
 
 /// Whether a large request has to wait until earlier replies have been sent. It may need all of the

@@ -23,7 +23,7 @@ pub(crate) struct Entry {
     pub(crate) id: u64,
     pub(crate) address: SocketAddr,
     pub(crate) local_address: SocketAddr,
-    fd: RawFd,
+    pub(crate) fd: RawFd,
     pub(crate) opened: Instant,
     pub(crate) details: Mutex<Details>,
 }
@@ -52,9 +52,17 @@ pub(crate) struct Activity {
     pub(crate) input_bytes: usize,
     pub(crate) queued_bytes: usize,
     pub(crate) output_bytes: usize,
+    /// Its input is being dropped and there has been some, so the client may still be sending.
+    pub(crate) overruns: bool,
 }
 
 impl Activity {
+    /// Whether its client would miss replies if the process ended now. Input that arrives after
+    /// that resets the connection, which destroys the replies that are on their way.
+    pub(crate) fn is_owed_replies(&self) -> bool {
+        self.output_bytes > 0 || self.overruns
+    }
+
     pub(crate) fn is_subscribed(&self) -> bool {
         self.channels + self.patterns > 0
     }

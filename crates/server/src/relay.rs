@@ -3,6 +3,9 @@
 //! If each connection listened for itself, the thread that commits a batch would have to wake
 //! thousands of tasks on other threads. This way it wakes one task a thread, and only on threads
 //! where somebody is waiting; and that task wakes only those whose position has come.
+//!
+//! It also wakes them all for each second in which nothing moves. So a connection can give up on a
+//! position without setting a timer for every write.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -10,13 +13,17 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use abreast_cluster::{Progress, Service};
 use abreast_log::Position;
 use tokio::sync::Notify;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 /// Whoever waits for this position is woken only when the service ends.
 const END: Position = Position(u64::MAX);
+/// How often to look whether the readable position has moved.
+const TICK: Duration = Duration::from_secs(1);
 
 pub(crate) struct Relay {
     pub(crate) service: Arc<Service>,
@@ -26,6 +33,8 @@ pub(crate) struct Relay {
     waiting: RefCell<BTreeMap<(Position, u64), Waker>>,
     listeners_ever: Cell<u64>,
     wanted: Notify,
+    /// How many ticks have found the readable position where it was.
+    standstills: Cell<u64>,
 }
 
 impl Relay {
@@ -36,10 +45,14 @@ impl Relay {
     ) -> Rc<Self> {
         let mut source = service.progress();
         let progress = Cell::new(*source.borrow_and_update());
-        let (waiting, listeners_ever, wanted) = Default::default();
-        let relay = Rc::new(Self { service, progress, waiting, listeners_ever, wanted });
+        let (waiting, listeners_ever, wanted, standstills) = Default::default();
+        let relay =
+            Rc::new(Self { service, progress, waiting, listeners_ever, wanted, standstills });
         let this = relay.clone();
         tokio::task::spawn_local(async move {
+            let mut ticks = interval_at(Instant::now() + TICK, TICK);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            let mut at_last_tick = this.progress().readable;
             while !this.progress().ended {
                 if this.service.has_ended() {
                     let _ = source.wait_for(|progress| progress.ended).await;
@@ -47,6 +60,12 @@ impl Relay {
                     tokio::select! {
                         _ = async { this.until_wanted().await; source.changed().await } => {}
                         Ok(()) = changes.changed() => {}
+                        _ = ticks.tick() => {
+                            let readable = source.borrow().readable;
+                            if std::mem::replace(&mut at_last_tick, readable) == readable {
+                                this.note_standstill();
+                            }
+                        }
                     }
                 }
                 let progress = *source.borrow_and_update();
@@ -68,6 +87,11 @@ impl Relay {
         while !self.is_wanted() {
             self.wanted.notified().await;
         }
+    }
+
+    fn note_standstill(&self) {
+        self.standstills.update(|count| count + 1);
+        self.waiting.borrow().range(..(END, 0)).for_each(|(_, waker)| waker.wake_by_ref());
     }
 
     fn advance(&self, progress: Progress) {
@@ -95,11 +119,14 @@ impl Listener {
         Self { relay, number, position: None, hears_of_end: false }
     }
 
-    /// Waits until `position` is readable, or never will be through this service.
+    /// Waits until `position` is readable, or never will be through this service, or nothing has
+    /// moved for a while.
     pub(crate) async fn reach(&mut self, position: Position) {
+        let standstills = self.relay.standstills.get();
         poll_fn(|context| {
             let progress = self.relay.progress();
-            if progress.readable >= position || progress.ended {
+            let stands_still = self.relay.standstills.get() != standstills;
+            if progress.readable >= position || progress.ended || stands_still {
                 return Poll::Ready(());
             }
             if self.position != Some(position) {

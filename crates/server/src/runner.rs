@@ -55,6 +55,14 @@ pub(crate) enum Pause {
 }
 
 impl Pause {
+    /// Whether it may last for as long as the client has asked, or as something outside the node takes.
+    pub(crate) fn may_be_long(&self) -> bool {
+        matches!(
+            self,
+            Self::Position(_, Some(_)) | Self::Backups(_) | Self::Election | Self::Errand(_)
+        )
+    }
+
     /// Whether the request that paused has yet to be answered.
     pub(crate) fn repeats_request(&self) -> bool {
         matches!(
@@ -133,6 +141,15 @@ fn limits(
     }
 }
 
+/// Limits the CPU time of the request that has just begun.
+#[inline]
+pub(crate) fn limit_work(max_cpu: Option<Duration>, pace: Pace, writes: bool) {
+    abreast_budget::limit_cpu(max_cpu);
+    if pace == Pace::Patient && !writes {
+        abreast_budget::give_way_if_slow();
+    }
+}
+
 /// The parts of a session that running a job needs.
 pub(crate) struct Runner<'a> {
     pub(crate) service: Option<&'a Service>,
@@ -167,7 +184,7 @@ impl Runner<'_> {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
             let (limit, max_cpu) = limits(pace, self.account, load, self.max_cpu);
             let run = || {
-                abreast_budget::limit_cpu(max_cpu);
+                limit_work(max_cpu, pace, writes);
                 execute(job, service, own_writes.is_some(), pace, &mut reply)
             };
             match self.account.track(limit, run) {

@@ -21,7 +21,7 @@ use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
 use crate::misses::{DryRuns, MAX_PARKS};
 use crate::output::Output;
 use crate::registry::Activity;
-use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner, wait_or_refuse};
+use crate::runner::{HeldBack, Load, Manner, Pause, QUICK_CPU, Runner, limit_work, wait_or_refuse};
 use crate::{auth, client_command, errors, memory, sentinel, subcommands, warming};
 
 /// A request with more arguments or more bytes is too much work for a thread that
@@ -69,6 +69,8 @@ pub(crate) struct Session {
     pub(crate) met_primary: bool,
     /// A data command has run on it as the primary, or been refused since.
     pub(crate) used_primary: bool,
+    /// The client has sent what will never be answered, since the connection is closing.
+    pub(crate) overruns: bool,
     multi: Multi,
     queue: Queue,
     watched: Watched,
@@ -85,8 +87,8 @@ pub(crate) struct Session {
     pub(crate) account: Account,
     /// What the connection's input counts as.
     input_bytes: usize,
-    /// The connection has read ahead, and the requests that it read have not all been answered.
-    has_read_ahead: bool,
+    /// It is in the budget's queue for room to read ahead, and runs no requests meanwhile.
+    waits_to_read: bool,
     last_active: Option<Instant>,
     last_command: Option<&'static str>,
 }
@@ -99,12 +101,13 @@ impl Session {
         Self {
             account: Account::new(client.server.budget),
             input_bytes: 0,
-            has_read_ahead: false,
+            waits_to_read: false,
             client,
             output,
             service: None,
             met_primary: false,
             used_primary: false,
+            overruns: false,
             multi,
             queue,
             watched,
@@ -145,8 +148,12 @@ impl Session {
         let enough_output = self.output.end() + TURN_BYTES;
         loop {
             // Otherwise it can wait for the end of the turn, which adds only `TURN_BYTES`.
-            if self.account.drawn() > 0 {
+            if self.account.drawn() > 0 || self.account.is_queued() {
                 self.settle();
+                self.pass_turn(input);
+                if self.waits_to_read || self.must_repay_reserve() {
+                    return Pause::Output;
+                }
             }
             let backlog = self.output.backlog() + self.output.write_bytes();
             if !memory::may_queue_replies(&self.account, backlog) {
@@ -168,9 +175,7 @@ impl Session {
                 input.pop();
                 (self.deadline, self.parks, manner.may_park) = (None, 0, true);
                 self.waiting_since = None;
-                if self.account.is_queued() {
-                    self.end_turn_at_reserve();
-                }
+                self.account.end_wait();
             }
             match handled {
                 Ok(()) => {}
@@ -188,24 +193,40 @@ impl Session {
         }
     }
 
-    /// A large block keeps its turn until it ends. Blocks that grew by turns could fill the reserve,
-    /// and then none could run. So does a pipeline that was read ahead, which would otherwise queue
-    /// behind a client that is waiting for the pipeline's memory.
-    #[cold]
-    fn end_turn_at_reserve(&mut self) {
-        if self.has_read_ahead || self.block_size() > FREE_BYTES {
-            self.account.end_wait();
-        } else {
-            self.account.leave_queue();
+    /// Gives up the turn at the reserve, if all that the connection has there will come back
+    /// without its drawing more. Input and a block will not, since their requests have yet to run.
+    /// Nor will replies, if the client may have to send more before it reads.
+    #[inline]
+    pub(crate) fn pass_turn(&mut self, input: &mut Input) {
+        if self.account.is_queued() {
+            input.shrink();
+            self.set_input(input.footprint());
+            let replies = usize::from(input.is_mid_pipeline()) * self.reply_bytes();
+            self.account.pass_turn(self.input_bytes + self.block_size() + replies);
         }
     }
 
-    /// Notes why the connection wants more input: to read ahead, or since all requests are answered.
+    /// Whether the next request waits for replies and writes to leave the reserve, so that the
+    /// connection can queue like any other if it needs more.
+    fn must_repay_reserve(&self) -> bool {
+        self.account.holds_reserve()
+            && self.output.backlog() > 0
+            && !self.account.needs_reserve_for(self.input_bytes + self.block_size())
+    }
+
+    /// Notes whether the connection is in the queue for room to read ahead.
     #[inline]
-    pub(crate) fn note_reading(&mut self, is_ahead: bool) {
-        if std::mem::replace(&mut self.has_read_ahead, is_ahead) && !is_ahead {
-            self.end_turn_at_reserve();
+    pub(crate) fn wait_to_read(&mut self, waits: bool) {
+        if std::mem::replace(&mut self.waits_to_read, waits) && !waits {
+            self.account.end_wait();
         }
+    }
+
+    /// Whether the request that has paused may write.
+    pub(crate) fn may_write(&self, input: &Input) -> bool {
+        let request = input.peek().map(|request| request.inside_at().unwrap_or(request));
+        let command = request.and_then(|request| request.command);
+        self.queue.writes() || command.is_some_and(|command| command.access == Access::Write)
     }
 
     /// All the dry runs together may use as much as one quick request.
@@ -292,27 +313,30 @@ impl Session {
         self.input_bytes + self.output.footprint() + self.block_size()
     }
 
-    /// The part of that which only the client can free, while the session has paused for `pause`.
+    fn reply_bytes(&self) -> usize {
+        self.output.footprint() - self.output.write_bytes()
+    }
+
+    /// The part of what it holds that only the client can free, while it has paused for `pause`.
     #[inline]
-    pub(crate) fn kept(&self, pause: &Pause) -> usize {
-        if self.account.drawn() == 0 {
+    pub(crate) fn kept(&self, pause: &Pause, input: &Input) -> usize {
+        if self.account.drawn() == 0 || self.waits_to_read && self.account.waits_in_order() {
             return 0;
         }
-        // A client that sends a whole pipeline first cannot read until the node has room to read ahead.
-        if self.has_read_ahead && self.account.waits_outside_reserve() {
-            return 0;
+        if self.account.waits_out_of_turn() {
+            return self.held();
         }
         let has_unread = !self.output.ready().is_empty();
         let waits_for_client = match pause {
-            Pause::Input | Pause::Position(_, Some(_)) | Pause::Backups(_) => true,
-            Pause::Output | Pause::Turn => has_unread,
-            _ => false,
+            Pause::Output => has_unread,
+            pause => matches!(pause, Pause::Input) || pause.may_be_long(),
         };
+        // A client that sends a whole pipeline first cannot read while it is the node that does not.
+        let can_read = waits_for_client || input.backlog() < FREE_BYTES;
         let is_block_waiting = matches!(pause, Pause::Memory)
-            || pause.repeats_request() && self.last_command == Some("exec");
-        let replies = self.output.footprint() - self.output.write_bytes();
+            || pause.repeats_request() && !pause.may_be_long() && self.last_command == Some("exec");
         usize::from(waits_for_client) * (self.input_bytes + FREE_BYTES)
-            + usize::from(has_unread) * replies
+            + usize::from(has_unread && can_read) * self.reply_bytes()
             + usize::from(!is_block_waiting) * self.block_size()
     }
 
@@ -342,6 +366,7 @@ impl Session {
         self.reply().error(error);
         self.set_input(0);
         self.account.leave_queue();
+        self.waits_to_read = false;
     }
 
     /// Frees the room that its buffers are not using.
@@ -378,6 +403,7 @@ impl Session {
             input_bytes,
             queued_bytes: self.queue.size(),
             output_bytes: self.output.backlog(),
+            overruns: self.overruns,
         };
     }
 
@@ -513,7 +539,7 @@ impl Session {
         let is_quick = manner.patience == Pace::Quick;
         let max_cpu = if is_quick { Some(QUICK_CPU) } else { self.client.server.max_cpu };
         let answered = self.account.track(limit, || {
-            abreast_budget::limit_cpu(max_cpu);
+            limit_work(max_cpu, manner.patience, false);
             self.client.answer(command, args, &mut reply);
             abreast_budget::check()
         });

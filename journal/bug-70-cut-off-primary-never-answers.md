@@ -1,0 +1,22 @@
+# B70: a write on a primary with no backups was never answered
+
+## How it showed
+
+`tests/bugs/cut_off_primary_never_answers.py`: no answer in 45 s to a write that was logged as the only backup died.
+
+## Cause
+
+A held reply waited for its commit or for the end of the service, and a primary that is cut off has neither.
+
+## Fix
+
+If nothing has committed for 5 s and the lease is lost, or for 30 s whatever the lease, the held replies become `-UNCERTAIN` and the connection closes
+without running more. Nothing is rolled back. The relay wakes waiting connections for each second of standstill, so a write sets no timer.
+
+## Test
+
+`a_write_that_is_logged_as_the_last_backup_goes_is_uncertain` in `crates/abreast/tests/contract/answers.rs`. It fails without the fix. The limit of 30 s has no test.
+
+## Cost
+
+A write that would have been confirmed after a longer outage is now uncertain. The words after `-UNCERTAIN` have changed. One more reading of the clock for each wait; not measured.
