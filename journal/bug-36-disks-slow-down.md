@@ -6,17 +6,18 @@
 
 ## Cause
 
-The primary gave its whole queue to one sync, and a backup 8 MiB.
+The log syncs every 4 MiB, but the state machine heard of that only when the whole queue was written: on a backup, 8 MiB. Until then nothing was confirmed, and the disk seemed stuck.
 
 ## Fix
 
-One sync takes about 2 MiB at most, on every node (`cluster/src/writing.rs`). The bound is in bytes and not in time, since the time of past syncs says nothing of a disk that has just slowed down.
+Every node syncs and confirms about 2 MiB at a time (`cluster/src/writing.rs`). The bound is in bytes and not in time, since the time of past syncs says nothing of a disk that has just slowed down.
 The script's longest gap was then 1.8 s, with no failover and no refused read.
 
 ## Test
 
-`a_long_queue_is_not_left_to_one_sync` in `crates/cluster/tests/cluster/bad_disks.rs` counts the bytes of each sync. That file also has the test of the probe of a successor's disk, which had none.
+`the_head_of_a_long_queue_is_acknowledged_before_the_rest_is_written` in `crates/cluster/tests/cluster/bad_disks.rs` stops the primary's disk halfway through a queue.
+A first test, of the size of each sync, passed without the fix and was replaced. That file also has the test of the probe of a successor's disk, which had none.
 
 ## Cost
 
-Not measured. A disk now saves at most about 2 MiB of log in the time of one sync: 200 MiB a second if that is 10 ms.
+Not measured. A disk now saves at most about 2 MiB of log in the time of one sync: 200 MiB a second if that is 10 ms, and half of what it could.

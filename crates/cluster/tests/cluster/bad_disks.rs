@@ -11,7 +11,7 @@ use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
 use abreast_store::Pace;
 use abreast_vfs::{File, Open, Vfs};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::harness::{Cluster, eventually, name, noise, put, small, unsuspecting};
 
@@ -25,8 +25,9 @@ struct Syncs {
     /// They wait while this is locked for writing.
     gate: RwLock<()>,
     count: AtomicUsize,
-    /// The most bytes, other than padding, that one has had to save.
-    largest: AtomicUsize,
+    /// They wait while this is set, if more than so many bytes have been written.
+    limit: Mutex<Option<usize>>,
+    written: AtomicUsize,
 }
 
 #[derive(Debug, Default)]
@@ -39,7 +40,6 @@ struct Disk {
 struct Watched {
     file: Box<dyn File>,
     syncs: Arc<Syncs>,
-    unsynced: AtomicUsize,
 }
 
 macro_rules! pass_on {
@@ -58,7 +58,7 @@ impl Vfs for Disk {
             false if path.ends_with("probe") => Arc::clone(&self.probe),
             false => return Ok(file),
         };
-        Ok(Box::new(Watched { file, syncs, unsynced: 0.into() }))
+        Ok(Box::new(Watched { file, syncs }))
     }
 
     pass_on! { |_| abreast_vfs::real();
@@ -84,7 +84,7 @@ impl Watched {
 
 impl File for Watched {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.unsynced.fetch_add(bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0), SeqCst);
+        self.syncs.written.fetch_add(bytes.len(), SeqCst);
         self.file.write_all_at(bytes, offset)
     }
 
@@ -93,7 +93,8 @@ impl File for Watched {
         if self.syncs.are_slow.load(SeqCst) {
             thread::sleep(SLOW_SYNC);
         }
-        self.syncs.largest.fetch_max(self.unsynced.swap(0, SeqCst), SeqCst);
+        let written = self.syncs.written.load(SeqCst);
+        eventually(|| self.syncs.limit.lock().is_none_or(|limit| written <= limit).then_some(()));
         self.syncs.count.fetch_add(1, SeqCst);
         Ok(())
     }
@@ -146,22 +147,23 @@ fn a_slow_primary_hands_over_only_to_a_disk_that_passes_the_probe() {
 }
 
 #[test]
-fn a_long_queue_is_not_left_to_one_sync() {
+fn the_head_of_a_long_queue_is_acknowledged_before_the_rest_is_written() {
     let (cluster, disks) = start(unsuspecting().timing);
-    let service = cluster.primary().1;
-    let closed: Vec<_> = disks.iter().map(|disk| disk.log.gate.write()).collect();
-    put(&service, b"first", b"").unwrap();
+    let (primary, service) = cluster.primary();
+    let log = &disks[primary].log;
+    let closed = log.gate.write();
     let write = |key: u64| {
         // The sealer is held by the disk, and the ticker makes a batch now and then.
         thread::sleep(Duration::from_millis(10));
         put(&service, &key.to_be_bytes(), &noise(key, 64 << 10)).unwrap()
     };
-    let last = (0..200).map(write).max().unwrap();
+    let positions: Vec<_> = (0..200).map(write).collect();
+    *log.limit.lock() = Some(log.written.load(SeqCst) + (8 << 20));
     drop(closed);
-    assert!(cluster.is_saved(&service, last));
+    assert!(cluster.is_saved(&service, positions[20]));
+    *log.limit.lock() = None;
+    assert!(cluster.is_saved(&service, positions[199]));
     cluster.check();
-    let largest = disks.iter().map(|disk| disk.log.largest.load(SeqCst)).max().unwrap();
-    assert!((1 << 20..6 << 20).contains(&largest), "{largest} bytes");
 }
 
 #[test]
