@@ -45,7 +45,7 @@ impl Room {
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
         let mut room = Self {
             available: pretended.map_or_else(|| shared.reserve.available(), Ok)?,
-            owed: unsaved.min(options.memory) + compaction,
+            owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
             kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment),
             segment,
@@ -57,7 +57,7 @@ impl Room {
                 (room.compacting(written.min(compaction)), is_at_work || written > 0);
         }
         if pretended.is_none() {
-            shared.reserve.follow(room.plan(is_at_work))?;
+            shared.reserve.follow(room.plan(is_at_work, store.is_wipe_held_up()))?;
         }
         log.set_short_of_space(room.is_short())?;
         store.note_shortage(room.is_short());
@@ -76,14 +76,15 @@ impl Room {
     }
 
     /// The reserve pays out to a store that `is_at_work` a margin at a time. More would look to the
-    /// other nodes on this disk like room for writes.
-    fn plan(self, is_at_work: bool) -> Plan {
+    /// other nodes on this disk like room for writes. One that `is_wiping` may have the log's
+    /// share too, but for what elections need, since it is about to free everything.
+    fn plan(self, is_at_work: bool, is_wiping: bool) -> Plan {
         Plan {
             target: self.owed + self.for_deletions(),
             step: self.for_deletions() / 4,
             margin: self.margin(),
             wanted_free: if is_at_work { self.margin().min(self.owed + SLICE) } else { 0 },
-            floor: self.for_deletions() / 2,
+            floor: self.for_deletions() / if is_wiping { 32 } else { 2 },
         }
     }
 

@@ -3,15 +3,17 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
 
-use abreast_engine::{Error, InMemory, Operation};
+use abreast_engine::{Backend, Error, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, Position, Record, Write};
 use abreast_store::{Digest, Event, Options, Pace, Store};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{HEADER, Interrupted, View};
+use rand::prelude::*;
 
 /// The events are those of checkpoints and failures.
-fn open(backend: &InMemory) -> (Arc<Store>, Receiver<Event>) {
+fn open(backend: &dyn Backend) -> (Arc<Store>, Receiver<Event>) {
     let (sender, events) = channel();
     let on_event = move |event| {
         if matches!(event, Event::Checkpointed { .. } | Event::Failed(_)) {
@@ -140,4 +142,42 @@ fn a_start_reads_nothing_until_it_is_asked() {
     assert!(matches!(events.recv().unwrap(), Event::Checkpointed { .. }));
     store.close();
     assert!(events.try_recv().is_err());
+}
+
+/// The digests of 40 checkpoints. The first is a full digest of a mebibyte, and the last a wipe.
+fn digests_up_to_a_wipe(is_full: bool) -> Vec<Digest> {
+    let disk = SimDisk::new(1);
+    let (store, events) = open(&Lsm::new(disk.vfs()));
+    if is_full {
+        disk.set_capacity(256 << 10);
+        store.note_shortage(true);
+    }
+    let noise = Vec::from_iter(StdRng::seed_from_u64(1).random_iter().take(1 << 20));
+    for number in 1..=40_u8 {
+        assert!(!is_full || !store.is_congested(), "the wipe would not get in");
+        let end = Mark { position: Position(number.into()), ..Mark::default() };
+        let (point, write) = match number {
+            1 => (Point::Verify, Write::Object { key: b"key", field: HEADER, value: Some(&noise) }),
+            40 => (Point::Checkpoint, Write::ClearAll),
+            _ => (Point::Checkpoint, Write::Object { key: b"key", field: &[number], value: None }),
+        };
+        let batch = Batch::new([Record::default()], end, point);
+        store.install(batch.header(), &[store.change(end.position, write)]);
+        store.publish(batch.header());
+        while is_full && number == 1 && !store.is_out_of_space() {
+            std::thread::yield_now();
+        }
+    }
+    let digest = |_| match events.recv_timeout(Duration::from_secs(120)).unwrap() {
+        Event::Checkpointed { digest, .. } => digest,
+        other => panic!("{other:?}"),
+    };
+    let digests = (0..40).map(digest).collect();
+    assert!(!is_full || store.digests_underway().is_empty());
+    digests
+}
+
+#[test]
+fn a_wipe_passes_checkpoints_that_do_not_fit_the_disk() {
+    assert_eq!(digests_up_to_a_wipe(true), digests_up_to_a_wipe(false));
 }

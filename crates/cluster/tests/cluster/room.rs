@@ -36,6 +36,26 @@ fn with_every_disk_nearly_full_reads_go_on_and_writes_wait_for_room() {
     cluster.check();
 }
 
+/// One value under many keys packs well in the log, and not at all in the store.
+#[test]
+fn the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed() {
+    let tuning = Tuning { checkpoint_interval: Duration::from_secs(3600), ..unsuspecting() };
+    let mut cluster = Cluster::start_with(tuning, None);
+    let (service, value) = (cluster.primary().1, noise(1, 4000));
+    eventually(|| (service.store.stats().checkpoints_due == 0).then_some(()));
+    let write = |key: u32| put(&service, &key.to_be_bytes(), &value);
+    assert!(cluster.is_saved(&service, (0..2000).filter_map(write).max().unwrap()));
+    // No checkpoint gets past the shard that this holds.
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    scope.add(b"held");
+    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    (0..4).for_each(|index| cluster.set_free_bytes(index, 7 << 20));
+    eventually(|| (service.may_write() == Err(Unavailable::Full)).then_some(()));
+    drop(holder);
+    cluster.write(100);
+    cluster.check();
+}
+
 #[test]
 fn a_new_primary_on_a_nearly_full_disk_refuses_writes_from_the_start() {
     let mut cluster = Cluster::start_with(unsuspecting(), None);

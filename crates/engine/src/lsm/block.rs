@@ -133,6 +133,11 @@ impl Block {
         self.entries_end = 0;
     }
 
+    /// Its entries, as they are before they are compressed.
+    pub(super) fn entries(&self) -> &[u8] {
+        &self.bytes[..self.entries_end]
+    }
+
     /// Where its field lies, if it is the block of a [long](super::bulk) one.
     #[inline]
     pub(super) fn long_field(&self) -> Result<Option<Range<usize>>> {

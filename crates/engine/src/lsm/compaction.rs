@@ -16,6 +16,10 @@
 //! among themselves. The exceptions are runs that are nearly all garbage, a disk that is short of
 //! room, and a crowded partition.
 //!
+//! On a disk that is short of room, deletions take some before a merge gives any back. So a partition
+//! is merged whole as soon as they have taken a small part of the [room for them](room_for_deletions).
+//! If a merge finds the disk full, the partition's next is a smaller one, if any is due.
+//!
 //! A run that is [known to be damaged](super::check) goes before all else. It is merged with all the
 //! newer ones, since those say which of its blocks need not be read.
 
@@ -24,9 +28,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::merge::Merge;
+use super::outputs::Outputs;
 use super::partition::Partition;
 use super::run::Run;
-use super::writer::{Purpose, RunWriter, Value};
 use super::{PARTITIONS, Tree};
 use crate::{Error, Pacer, Result};
 
@@ -45,6 +49,19 @@ const CROWDED_RUNS: usize = super::STALL_AT_RUNS * 3 / 4;
 /// A merge that makes a transfer send data again must free this many times as much.
 const FREED_PER_RESENT: u64 = 8;
 
+/// On a disk that is short of room, a partition is merged once one part in this many is garbage.
+const SHORT_GARBAGE_RATIO: u64 = 32;
+/// It is merged sooner if newer runs, which have the deletions, have added this share to it.
+const SHORT_DELETIONS_RATIO: u64 = 256;
+/// While there is room, data may grow by this share of a merge to move to the newest dictionary.
+const GROWTH_RATIO: u64 = 16;
+
+/// What deletions may add to a store of `disk_bytes` before their room comes back. It is four times
+/// what makes merges due, since more come while the partitions take their turns.
+pub(super) fn room_for_deletions(disk_bytes: u64) -> u64 {
+    4 * disk_bytes / SHORT_DELETIONS_RATIO
+}
+
 /// A compaction that is due.
 #[derive(Clone, Copy)]
 struct Plan {
@@ -56,17 +73,19 @@ struct Plan {
     freed_bytes: u64,
     /// Whether any of them is damaged.
     mends: bool,
+    /// Whether it is due only for the number of the runs, which it therefore has to lower.
+    must_join: bool,
 }
 
 impl Plan {
-    /// The largest that is due in a partition and reads at most `most_bytes`. When the disk `is_short`
+    /// The largest that is due in a partition and `is_allowed`. When the disk `is_short`
     /// of room, it is worth merging all the runs for much less garbage.
     fn of(
         number: usize,
         partition: &Partition,
         extent_bytes: u64,
         is_short: bool,
-        most_bytes: u64,
+        is_allowed: impl Fn(Self) -> bool,
     ) -> Option<Self> {
         let stagger = number as f64 / PARTITIONS as f64;
         let fanout = LEAST_FANOUT * stagger.exp2();
@@ -89,16 +108,24 @@ impl Plan {
             let share = if freed_bytes > total / 10 { garbage_share } else { 2.0 * garbage_share };
             let is_wasteful = freed_bytes as f64 > share * bytes as f64;
             let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
-            let frees_room = is_short && count == runs.len() && freed_bytes > total / 32;
+            let has_garbage = freed_bytes > total / SHORT_GARBAGE_RATIO
+                || freed_bytes.min(bytes - run.about.size) > total / SHORT_DELETIONS_RATIO;
+            let frees_room = is_short && count == runs.len() && has_garbage;
             let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 3).contains(&count);
             let is_worthwhile = (is_wasteful || fills_a_tier) && spares_transfers;
             let is_damaged = run.file.is_damaged();
             mends |= is_damaged;
-            if bytes <= most_bytes && (is_worthwhile || frees_room || is_crowded || is_damaged) {
-                plan = Some(Self { partition: number, count, bytes, freed_bytes, mends });
+            let must_join = !(is_wasteful || frees_room || mends);
+            let this = Self { partition: number, count, bytes, freed_bytes, mends, must_join };
+            if (is_worthwhile || frees_room || is_crowded || is_damaged) && is_allowed(this) {
+                plan = Some(this);
             }
         }
         plan
+    }
+
+    fn output_bytes(self) -> u64 {
+        self.bytes.saturating_sub(self.freed_bytes)
     }
 
     /// The runs that it removes, for its size. When the disk `is_short` of room, the bytes.
@@ -117,7 +144,7 @@ pub(super) fn compact(tree: &Tree, is_short: bool, pacer: &mut Pacer<'_>) -> Res
 struct Job<'a> {
     tree: &'a Tree,
     is_short: bool,
-    partition: usize,
+    plan: Plan,
     inputs: Vec<Arc<Run>>,
     older: Vec<Arc<Run>>,
     /// What it has yet to read, which counts as the tree's debt, and what it has written.
@@ -132,7 +159,15 @@ impl<'a> Job<'a> {
         let live_bytes = tree.current().iter().map(|partition| partition.live_bytes()).sum();
         tree.live_bytes.store(live_bytes, Relaxed);
         let (state, current) = (tree.state.lock(), tree.current());
-        let plan = |at, most| Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, most);
+        let largest = |at: usize, most_read, most_written| {
+            let is_allowed = |it: Plan| it.bytes <= most_read && it.output_bytes() <= most_written;
+            Plan::of(at, &current[at], tree.pool.extent_bytes(), is_short, is_allowed)
+        };
+        let plan = |at: usize, most| {
+            let unfit_bytes = Some(tree.unfit_bytes[at].load(Relaxed)).filter(|bytes| *bytes > 0);
+            let smaller = unfit_bytes.and_then(|bytes| largest(at, most, bytes / 2));
+            smaller.or_else(|| largest(at, most, u64::MAX))
+        };
         let due = |most| (0..PARTITIONS).filter_map(move |at| plan(at, most));
         // One that has found the disk full lets the others go first, since they may make its room.
         let rank = |plan: &Plan| {
@@ -144,29 +179,34 @@ impl<'a> Job<'a> {
         let due_bytes: u64 = due(u64::MAX).map(|plan| plan.bytes).sum();
         tree.due_bytes.store(due_bytes.saturating_sub(best.map_or(0, |plan| plan.bytes)), Relaxed);
 
-        let Plan { partition, count, .. } = best?;
-        let (inputs, older) = current[partition].runs.split_at(count);
+        let plan = best?;
+        let (inputs, older) = current[plan.partition].runs.split_at(plan.count);
         inputs.iter().for_each(|run| run.is_compacting.store(true, Relaxed));
         let unread = inputs.iter().map(|run| run.about.size).sum();
         tree.unread_bytes.fetch_add(unread, Relaxed);
         let (inputs, older) = (inputs.to_vec(), older.to_vec());
-        Some(Self { tree, is_short, partition, inputs, older, unread, written: 0 })
+        Some(Self { tree, is_short, plan, inputs, older, unread, written: 0 })
     }
 
     /// Breaks if `pacer` has stopped it.
     fn run(mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
         let outcome = self.merge(pacer);
-        let count = &mut self.tree.state.lock().disk_full_count[self.partition];
-        *count = if matches!(outcome, Err(Error::NoSpace)) { *count + 1 } else { 0 };
+        let (at, is_full) = (self.plan.partition, matches!(outcome, Err(Error::NoSpace)));
+        let count = &mut self.tree.state.lock().disk_full_count[at];
+        *count = if is_full { *count + 1 } else { 0 };
+        let unfit_bytes = if is_full { self.plan.output_bytes().max(1) } else { 0 };
+        self.tree.unfit_bytes[at].store(unfit_bytes, Relaxed);
         outcome
     }
 
     /// Merges the inputs and puts the result in their place.
     fn merge(&mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
         let (tree, inputs) = (self.tree, self.inputs.clone());
-        let first_hash = crate::hashes_of(self.partition, PARTITIONS).start;
+        let first_hash = crate::hashes_of(self.plan.partition, PARTITIONS).start;
         let mut merge = Merge::new(&inputs, &tree.hasher, first_hash)?;
-        let mut writer = RunWriter::new(tree, Purpose::Compaction, &self.older);
+        let most = inputs.len() - usize::from(self.plan.must_join);
+        let most_growth = if self.is_short { 0 } else { self.plan.bytes / GROWTH_RATIO };
+        let mut outputs = Outputs::new(tree, (&inputs, &self.older), most, most_growth)?;
         // A writer that is begun after a wipe would leave the old data in extents that are not stale.
         if self.is_wiped() {
             return Ok(ControlFlow::Continue(()));
@@ -174,10 +214,10 @@ impl<'a> Job<'a> {
         let (mut charged, mut steps) = (0, 0_u64);
         while merge.next_key()? {
             if merge.is_cleared() {
-                writer.clear_members(merge.key())?;
+                outputs.clear_members(merge.key())?;
             }
-            while let Some((key, field, value)) = merge.next_object()? {
-                writer.put(key, field, value.map(Value::Stored))?;
+            while let Some(object) = merge.next_object()? {
+                outputs.put(object)?;
                 merge.let_go();
                 // Blocks that it passed over, as those of a cleared collection, were no work.
                 let work = merge.bytes_read() - charged;
@@ -185,7 +225,7 @@ impl<'a> Job<'a> {
                     continue;
                 }
                 (charged, steps) = (charged + work, steps + 1);
-                self.note_progress(merge.bytes_left(), writer.bytes_written());
+                self.note_progress(merge.bytes_left(), outputs.bytes_written());
                 let is_turn_over = steps.is_multiple_of(STEPS_A_TURN);
                 if pacer(work).is_break() || is_turn_over && self.make_way(pacer)?.is_break() {
                     return Ok(ControlFlow::Break(()));
@@ -195,7 +235,7 @@ impl<'a> Job<'a> {
                 }
             }
         }
-        self.install(writer.finish()?);
+        self.install(outputs.finish()?);
         Ok(ControlFlow::Continue(()))
     }
 
@@ -218,7 +258,7 @@ impl<'a> Job<'a> {
     }
 
     fn is_wiped(&self) -> bool {
-        self.place_in(&self.tree.partitions[self.partition].load().runs).is_none()
+        self.place_in(&self.tree.partitions[self.plan.partition].load().runs).is_none()
     }
 
     /// Where the inputs start among the partition's `runs`, unless it has been wiped meanwhile.
@@ -226,15 +266,17 @@ impl<'a> Job<'a> {
         runs.iter().position(|run| Arc::ptr_eq(run, &self.inputs[0]))
     }
 
-    /// Readers use the output at once. The manifest on disk may go on naming the inputs, which hold
+    /// Readers use the outputs at once. The manifest on disk may go on naming the inputs, which hold
     /// the same objects, so their space is free only after it has next been saved.
-    fn install(&self, output: Option<Arc<Run>>) {
-        let (mut state, slot) = (self.tree.state.lock(), &self.tree.partitions[self.partition]);
+    fn install(&self, outputs: Vec<Arc<Run>>) {
+        let (mut state, slot) =
+            (self.tree.state.lock(), &self.tree.partitions[self.plan.partition]);
         let mut runs = slot.load().runs.clone();
         if let Some(at) = self.place_in(&runs) {
-            let replaced = runs.splice(at..at + self.inputs.len(), output);
+            let is_whole = runs.len() == self.inputs.len();
+            let replaced = runs.splice(at..at + self.inputs.len(), outputs);
             state.replaced_bytes += replaced.map(|run| self.tree.space_of(&run)).sum::<u64>();
-            slot.store(Partition::new(runs));
+            slot.store(if is_whole { Partition::merged(runs) } else { Partition::new(runs) });
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A dictionary is two [symbol tables](super::symbols) that were trained on a sample of earlier blocks:
 //! one for their entries, and one for their long values, which have little in common with those.
-//! Each run names the dictionary that it was written with, and compaction moves its data to the newest.
+//! Each run names the dictionary that it was written with, and compaction moves its data to the newest,
+//! [unless it would grow](super::outputs).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -17,6 +17,11 @@ impl Partition {
         Arc::new(Self { runs: runs.into_iter().collect(), garbage: OnceLock::new() })
     }
 
+    /// One whose `runs` are all the outputs of one merge, and so have no garbage.
+    pub(super) fn merged(runs: Vec<Arc<Run>>) -> Arc<Self> {
+        Arc::new(Self { garbage: vec![0; runs.len()].into(), runs })
+    }
+
     /// See [`garbage::estimate`]. The first call may take milliseconds.
     pub(super) fn garbage(&self) -> &[u64] {
         self.garbage.get_or_init(|| garbage::estimate(&self.runs))

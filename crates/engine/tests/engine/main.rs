@@ -6,6 +6,7 @@
 mod damage;
 mod faults;
 mod files;
+mod full;
 mod history;
 mod long_fields;
 mod paused;

@@ -105,16 +105,18 @@ impl Queue {
     }
 
     /// Whether to stall. Small objects take more memory than log, so the caller has a say too.
+    /// While checkpoints are stuck on a full disk their number is no reason, since a wipe must get in.
     #[inline]
     pub(crate) fn is_full(
         &self,
         usual_bytes: impl FnOnce() -> u64,
         is_out_of_memory: impl FnOnce() -> bool,
+        is_stuck: impl FnOnce() -> bool,
     ) -> bool {
         let due = self.due();
         due >= FULL_AT && {
             let unsaved = self.published().saturating_sub(self.saved());
-            due >= TINY_FULL_AT + (unsaved >> 20) as usize
+            due >= TINY_FULL_AT + (unsaved >> 20) as usize && !is_stuck()
                 || unsaved >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes())
                 || is_out_of_memory()
         }
@@ -153,7 +155,7 @@ mod tests {
             while queue.backlog(usual_bytes) < 1.0 {
                 queue.request(queue.publish(checkpoint_bytes));
             }
-            assert!(!queue.is_full(|| usual_bytes, || false));
+            assert!(!queue.is_full(|| usual_bytes, || false, || false));
         }
     }
 

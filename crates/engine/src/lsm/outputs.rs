@@ -1,0 +1,134 @@
+//! The runs that a merge writes, which must take no more room than those that it has read.
+//!
+//! Mostly there is one, with the newest [dictionary](super::dictionary). But that was trained on the
+//! newest writes, and older data of another kind can take several times the room with it. Such data
+//! keeps its dictionary. A run has only one, so the merge then writes a run for each.
+//!
+//! No two outputs have the same object, so their order matters only to clears, which would delete the
+//! members of an older output. Those go into the oldest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::block::{Block, Entry, Offsets};
+use super::codec::{Encoder, Method};
+use super::dictionary::{self, Dictionary, Part};
+use super::merge::Object;
+use super::pool::OnMiss;
+use super::run::Run;
+use super::writer::{Purpose, RunWriter, Value};
+use super::{Tree, symbols};
+use crate::{Error, Key, Result};
+
+/// How many blocks of a run are tried with the newest dictionary.
+const TRIAL_BLOCKS: usize = 64;
+
+pub(super) struct Outputs<'a> {
+    /// The largest is last, and will be the oldest.
+    writers: Vec<RunWriter<'a>>,
+    /// For each of the others, the ids of the dictionaries whose data it takes.
+    sources: Vec<Vec<Option<u64>>>,
+}
+
+/// The inputs that go into one output.
+struct Group {
+    dictionary: Option<Arc<Dictionary>>,
+    sources: Vec<Option<u64>>,
+    bytes: u64,
+}
+
+impl<'a> Outputs<'a> {
+    /// No more than `most` runs. Data keeps its dictionary if it would grow by over `most_growth` bytes.
+    pub(super) fn new(
+        tree: &'a Tree,
+        (inputs, older): (&[Arc<Run>], &[Arc<Run>]),
+        most: usize,
+        most_growth: u64,
+    ) -> Result<Self> {
+        let mut by_dictionary = BTreeMap::<_, Vec<_>>::new();
+        inputs
+            .iter()
+            .for_each(|run| by_dictionary.entry(run.about.dictionary).or_default().push(run));
+        let newest = tree.dictionary.load_full();
+        let mut groups = vec![Group { dictionary: newest.clone(), sources: Vec::new(), bytes: 0 }];
+        for (id, runs) in by_dictionary {
+            let growths = runs.iter().map(|run| growth(run, newest.as_deref()));
+            let keeps = growths.sum::<Result<i64>>()? > most_growth as i64;
+            if keeps {
+                let dictionary = runs[0].dictionary.clone();
+                groups.push(Group { dictionary, sources: Vec::new(), bytes: 0 });
+            }
+            let at = if keeps { groups.len() - 1 } else { 0 };
+            groups[at].sources.push(id);
+            groups[at].bytes += runs.iter().map(|run| run.about.size).sum::<u64>();
+        }
+        groups.sort_by_key(|group| group.bytes);
+        groups.drain(..groups.len().saturating_sub(most.max(1)));
+        let writer = |group: &Group| {
+            RunWriter::new(tree, Purpose::Compaction, older).using(group.dictionary.clone())
+        };
+        let writers = groups.iter().map(writer).collect();
+        groups.pop();
+        Ok(Self { writers, sources: groups.into_iter().map(|group| group.sources).collect() })
+    }
+
+    pub(super) fn clear_members(&mut self, key: Key<'_>) -> Result<()> {
+        self.writers[self.sources.len()].clear_members(key)
+    }
+
+    #[inline]
+    pub(super) fn put(&mut self, (key, field, value): Object<'_>) -> Result<()> {
+        let takes = |ids: &Vec<_>| value.is_some_and(|it| ids.contains(&it.run.about.dictionary));
+        let at = self.sources.iter().position(takes).unwrap_or(self.sources.len());
+        self.writers[at].put(key, field, value.map(Value::Stored))
+    }
+
+    pub(super) fn bytes_written(&self) -> u64 {
+        self.writers.iter().map(RunWriter::bytes_written).sum()
+    }
+
+    /// The runs that are not empty, newest first.
+    pub(super) fn finish(self) -> Result<Vec<Arc<Run>>> {
+        self.writers.into_iter().filter_map(|writer| writer.finish().transpose()).collect()
+    }
+}
+
+/// An estimate of the bytes that `run` would gain if it were written with `new`.
+fn growth(run: &Run, new: Option<&Dictionary>) -> Result<i64> {
+    if run.about.dictionary.is_none_or(|id| new.is_some_and(|new| new.id == id)) {
+        return Ok(0);
+    }
+    let (mut encoder, mut out, mut decoded) = (Encoder::default(), Vec::new(), Vec::new());
+    let mut growth_of = |part, piece: &[u8]| {
+        let [before, after] = [run.table(part), dictionary::table(new, part)].map(|table| {
+            out.clear();
+            encoder.compress(piece, table, &mut out);
+            out.len() as i64
+        });
+        after - before
+    };
+    let (stride, mut block, mut total) =
+        (run.index.len().div_ceil(TRIAL_BLOCKS), Block::default(), 0);
+    for number in (0..run.index.len()).step_by(stride) {
+        // Larger ones are not made of symbols.
+        if run.index.bytes_in(number..number + 1) > 4 * symbols::MOST_BYTES as u64 {
+            continue;
+        }
+        match run.read(number, OnMiss::Wait, &mut block) {
+            // The merge may pass over it.
+            Err(Error::Corrupt(_)) => continue,
+            outcome => outcome?,
+        };
+        total += growth_of(Part::Entries, block.entries());
+        let at = &mut Offsets::default();
+        while let Some(entry) = block.take(at)? {
+            if let Entry::Object { value: Some(place), .. } = entry
+                && block.value(place).method == Method::Symbols
+            {
+                let value = block.value(place).decode(run.table(Part::LongValues), &mut decoded)?;
+                total += growth_of(Part::LongValues, value);
+            }
+        }
+    }
+    Ok(total * stride as i64)
+}

@@ -1,0 +1,29 @@
+# B44: a checkpoint outgrew the disk, and `FLUSHALL` waited behind it
+
+## How it showed
+
+One value under many keys packed sixteenfold in the log and not at all in the store. Its checkpoint never fitted, on any node, and `FLUSHALL` freed nothing (`tests/bugs/checkpoint_outgrows_full_disk.py`).
+
+## Cause
+
+The reserve counted the packed log. Checkpoints were taken strictly in turn, so the wipe's came after the one that did not fit. Sixteen small ones then piled up, and stopped all writes.
+
+## Fix
+
+- The reserve counts the unsaved records as they were before packing.
+- A checkpoint that has found the disk full takes in all those that wait, up to the last wipe. That set writes nothing from before the wipe, and still gives each checkpoint's digest.
+- While a checkpoint is stuck, the number of those that wait stops neither writes nor replay, so the wipe gets in. Their bytes still do.
+- A wipe that is held up may have nearly all of the reserve, the log's share too. No test covers that.
+
+## Test
+
+`a_wipe_passes_checkpoints_that_do_not_fit_the_disk` in `store/tests/failing_engine.rs`, and `the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed` in `cluster/tests/cluster/room.rs`. Both failed without the fix.
+
+## Cost
+
+Data that compresses well makes a disk nearly full sooner, until its checkpoint is taken three seconds later. A `verify` or a slice of the scrub that a wipe passes gives no digest on that node. No format has changed.
+
+## What remains
+
+If the reserve is lost while about three whole checkpoints are unsaved, the bound on memory stops `FLUSHALL` as it does any write, until there is room for one of them. That is from reading the code.
+A `DEL` does not pass a checkpoint that is stuck.
