@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::net::Shutdown;
 use std::process::Command;
+use std::time::Duration;
 
 use crate::common::{Cluster, Connection, run, wait_until};
 use crate::noise;
@@ -101,6 +102,23 @@ fn clients_that_do_not_read_hold_up_nobody_and_lose_nothing() {
     assert!(cluster.peak_memory(0) < 1 << 30, "{} MiB", cluster.peak_memory(0) >> 20);
     drop(idlers);
     wait_until("they are gone", || other.ask("INFO").field("connected_clients") == "1");
+}
+
+/// The large write comes only after their connections have read ahead.
+#[test]
+fn clients_with_few_requests_and_many_unread_replies_keep_nobody_from_the_reserve() {
+    let cluster = Cluster::start(2);
+    let mut other = cluster.connect_primary();
+    other.queue_words(&[b"SET", &b"a"[..], &noise(1, 100_000)]).receive();
+    let mut idlers = [(); 8].map(|()| cluster.connect_primary());
+    for part in [4000, 4000] {
+        for idler in &mut idlers {
+            idler.queue_raw("GET a\r\n".repeat(part)).flush().unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    assert_eq!(other.queue_words(&[b"SET", &b"b"[..], &noise(2, 8 << 20)]).receive(), "OK");
+    assert!(!cluster.log(0).contains("evicting") && !cluster.log(1).contains("evicting"));
 }
 
 #[test]

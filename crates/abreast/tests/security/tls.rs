@@ -1,14 +1,15 @@
 //! TLS on each kind of connection, with certificates made afresh.
 
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::common::{Connection, Ports, abreast, cli, eventually, run, wait_until};
+use crate::common::{Connection, Ports, abreast, cli, eventually, print_logs, run, wait_until};
 use crate::{guarded, strings, write};
 
 /// The paths of an authority's certificate, and of one that it has signed for a host.
@@ -117,6 +118,17 @@ impl Drop for Running {
     }
 }
 
+/// Prints the logs in a folder if the test fails.
+struct LogsOnPanic<'a>(&'a Path);
+
+impl Drop for LogsOnPanic<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            print_logs(self.0);
+        }
+    }
+}
+
 #[test]
 fn etcd_is_reached_with_a_certificate_and_not_without() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
@@ -124,6 +136,8 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         Certificates::new(dir.path(), "etcd", "127.0.0.1");
     let (client, peer) =
         (format!("https://{}", ports.client(8)), format!("http://{}", ports.peer(8)));
+    let _logs = LogsOnPanic(dir.path());
+    let log = |name: &str| File::create(dir.path().join(format!("{name}.log"))).unwrap();
     let etcd = Command::new("etcd")
         .current_dir(&dir)
         .args(["--listen-client-urls", &format!("{client},http://{}", ports.client(7))])
@@ -131,7 +145,7 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
         .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
         .args(["--initial-cluster", &format!("default={peer}"), "--client-cert-auth"])
         .args(["--trusted-ca-file", &authority, "--cert-file", &certificate, "--key-file", &key])
-        .stderr(Stdio::null())
+        .stderr(log("etcd"))
         .spawn();
     let _etcd = Running(etcd.expect("etcd is installed"));
     let url = format!("--coordinator=etcd://{}/test", ports.client(8));
@@ -159,16 +173,19 @@ fn etcd_is_reached_with_a_certificate_and_not_without() {
     };
     tokio::runtime::Runtime::new().unwrap().block_on(grant).unwrap();
 
-    let _nodes = [0, 1].map(|node| {
+    let mut nodes = [0, 1].map(|node| {
         let mut program = abreast();
         program.current_dir(&dir).arg("node").args(access).arg("--memory=64MiB");
         program.args([format!("--name=n{node}"), format!("--dir=n{node}")]);
         program.arg(format!("--listen={}", ports.client(node)));
         program.arg(format!("--peer-listen={}", ports.peer(node)));
-        Running(program.stderr(Stdio::null()).spawn().unwrap())
+        Running(program.stderr(log(&format!("n{node}"))).spawn().unwrap())
     });
     let set = |node| Connection::open(ports.client(node)).ok()?.try_ask("SET a 1").ok();
-    eventually("a write is saved", || (0..2).filter_map(set).find(|reply| *reply == "OK"));
+    eventually("a write is saved", || {
+        nodes.iter_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
+        (0..2).filter_map(set).find(|reply| *reply == "OK")
+    });
     let status = || cli(&["status", &ports.client(0).to_string()]).stdout;
     wait_until("the watermark is missed", || status().contains("watermark"));
 }

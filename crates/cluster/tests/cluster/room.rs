@@ -60,8 +60,12 @@ fn the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed() {
 fn a_new_primary_on_a_nearly_full_disk_refuses_writes_from_the_start() {
     let mut cluster = Cluster::start_with(unsuspecting(), None);
     let primary = cluster.primary().0;
-    (0..4).for_each(|index| cluster.set_free_bytes(index, SHORT));
-    (0..4).for_each(|index| wait_for_trouble(&cluster, index, &format!("of {}", name(index))));
+    // The primary comes last. If it took itself for the only one, it would hand over by itself.
+    for index in (1..=4).map(|step| (primary + step) % 4) {
+        cluster.set_free_bytes(index, SHORT);
+        let trouble = format!("the disk of {}", name(index));
+        (0..4).for_each(|asked| wait_for_trouble(&cluster, asked, &trouble));
+    }
     let next_primary = |cluster: &Cluster| {
         let services = || (0..4).filter_map(|index| cluster.node(index).service());
         let verdict = || services().map(|service| service.may_write()).find(is_a_primarys);
