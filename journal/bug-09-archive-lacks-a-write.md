@@ -25,3 +25,7 @@ Both fail without the fix.
 ## Cost
 
 The reply to a request names an epoch, so the peer protocol is version 7. Both commands wait for one more commit, and fail if it takes over 10 s.
+
+## Attack
+
+An independent review read how the point is marked, committed and matched, and reran the script. It found nothing, and staged no other case.

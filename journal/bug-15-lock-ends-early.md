@@ -43,3 +43,14 @@ When most clocks step ahead by 0.1 to 2 s, the cluster follows at once, as it do
 
 - A key can end up to 0.1 s early, and by as much more as the readings that the clock went by were late.
 - A jump of the primary's monotonic clock by up to 0.5 s cannot be told from a stall, and ends keys that much early.
+
+## Attack
+
+An independent review reran the scripts, and read the changed tests.
+
+- The simulation and the 15 s jump test are stricter than before. A lagging clock is still checked against every earlier deadline. `late_messages` counts the new refusals
+  against its old limit of 1%. The table again says what it did before it was eased.
+- The step-back test allows 95 s and not 70, but pins the rate at every step, so no other rate can pass. That is as strict as the promise of 5% allows.
+- By reading: a primary whose own clock is behind follows its peers' late readings, and steps when the links become quick again. Keys then end early by the one-way delay, which a lease
+  keeps under 0.5 s. That was not staged.
+- The jump of the monotonic clock was staged, and is [B83](bug-83-monotonic-jump-ends-keys-early.md).

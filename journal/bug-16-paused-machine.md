@@ -37,3 +37,17 @@ One more reading of a clock for each request, and three for each input: not meas
 
 If both clocks stand still, the node has nothing to go by: a request that was sent during the pause may be the first thing that it sees. It can then serve stale reads for what was left of its
 lease (0.5 s) or its freshness (2 s). The same holds if the time of day is set only some time after the machine has resumed. No write is lost.
+
+## Attack
+
+An independent review made one node's time of day flap by 3 s, on four real nodes. Once in 0.4 s did no harm, nor did any rate on a backup do harm to the others.
+
+**On the primary, once in 10 ms stopped nearly all reads and writes on every node, for as long as it lasted.** The fix had brought that: no lease was ever newer than the last jump, and the
+primary kept its role. Now a primary that sees a jump in every quarter of a second for 3 s hands over, and a switchover may begin while a jump has voided the lease. No safety rests on that lease, which could
+always end just after the check. Ignoring a clock that jumps often was not chosen, since a machine that stutters would then serve stale reads.
+`clocks::a_primary_whose_time_of_day_keeps_jumping_hands_over` fails without either half.
+
+What remains: service can stop for those 3 s, and the node with that clock serves reads slowly or not at all. A node hands over at most once a minute, and only if it has had a lease in its epoch.
+
+The search for `IgnoreLease` is as strict: the seed is only where it starts, and from the old 459 it arrives at 1086. The checker's one clock has the old margins, and a step back gives no key more time.
+By reading, a stall between the readings of the two clocks raises no alarm, and a pause during a handover leaves no freshness behind.

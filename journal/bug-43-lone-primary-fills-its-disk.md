@@ -21,3 +21,7 @@ Only `abreast verify` and `abreast backup` still log one each, whatever the stat
 ## Cost
 
 On an idle cluster whose commits take over 10 ms, the log's time moves once a commit, and so can be up to two commits old. Not measured.
+
+## Attack
+
+An independent review read what else a primary logs with no client, and reran the script. It found nothing, and staged no other case.

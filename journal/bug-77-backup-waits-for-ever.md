@@ -32,4 +32,11 @@ Bulletins carry two more lists (peer protocol 7). Both commands take two connect
 
 ## What remains
 
-If a firewall silently drops only the idle connection, and not the one with the pings, the command waits until the unit's limit.
+If a firewall silently drops only the waiting connection in spite of the probes, and not the one with the pings, the command waits until the unit's limit.
+
+## Attack
+
+An independent review read the waits. Nodes probed a silent connection only after 300 s, so a firewall with a shorter memory would drop that of every long `backup`. They now probe after 30 s
+(`node::tests::a_silent_connection_is_probed_within_a_minute`; no real firewall was staged). Sending empty lines from the command was tried and failed: after a read has timed out, the client library discards the next reply.
+
+The digest now also counts its reading of every byte as progress. Only a scan in which no thread meets a live object for a minute is still taken for a hang, and then the command says so.

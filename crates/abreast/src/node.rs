@@ -21,8 +21,9 @@ const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 /// With this many, the threads that serve clients wait for a hot key a quarter of the time. So beyond
 /// this their number grows more slowly with the cores.
 const MANY_THREADS: usize = 16;
-/// How long a client may be silent before its machine is asked whether it is still there.
-const KEEPALIVE: Duration = Duration::from_secs(300);
+/// How long a client may be silent before its machine is asked whether it is still there. The
+/// asking also keeps a firewall from dropping a connection that waits for hours, as `backup`'s does.
+const KEEPALIVE: Duration = Duration::from_secs(30);
 /// How long after a signal to stop its clients may still be taking their last replies. If the
 /// handover was slow, they have half of this after it.
 const STOP_WAIT: Duration = Duration::from_secs(2);
@@ -234,4 +235,19 @@ fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Load balancers forget a connection after as little as a minute.
+    #[test]
+    fn a_silent_connection_is_probed_within_a_minute() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().unwrap().0;
+        assert!(sockopt::socket_keepalive(&socket).unwrap());
+        assert!(sockopt::tcp_keepidle(&socket).unwrap() < Duration::from_secs(60));
+    }
 }

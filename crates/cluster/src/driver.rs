@@ -47,6 +47,8 @@ pub(crate) struct Driver {
     fresh: Option<Time>,
     /// [`Store::checkpoint_progress`], and since when it has been that.
     checkpointing: Option<(u64, Time)>,
+    /// There may have been a pause since [`slow_disk`](crate::slow_disk) last looked.
+    pub(crate) has_woken: bool,
     /// The one stream to each peer.
     streams: HashMap<Name, Stream>,
     /// The streams have something to send, once the lock is free.
@@ -83,6 +85,7 @@ impl Driver {
             commander: None,
             fresh: None,
             checkpointing: None,
+            has_woken: false,
             streams: HashMap::new(),
             has_news: false,
             routes: Routes::default(),
@@ -290,7 +293,7 @@ impl Driver {
     /// The machine may have been paused for any time, so the lease and the freshness are void.
     pub(crate) fn wake(&mut self, shared: &Shared) {
         self.machine.handle(clock::now(), Input::Paused);
-        self.fresh = self.fresh.map(|_| Time::ZERO);
+        (self.fresh, self.has_woken) = (self.fresh.map(|_| Time::ZERO), true);
         shared.outlets.services.void();
     }
 

@@ -1,4 +1,5 @@
-//! A primary whose disk is slow, and not stuck, hands over. So does one whose disk is nearly full.
+//! A primary whose disk is slow, and not stuck, hands over. So does one whose disk is nearly full,
+//! and one whose time of day keeps jumping, since each jump voids its lease.
 //!
 //! Every write waits for the primary's sync, but only for the quickest backup's. So the same disk
 //! that slows the whole cluster under its primary costs nothing under a backup. The remedy is an
@@ -47,6 +48,10 @@ fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
     });
     members.sort_by_key(|member| std::cmp::Reverse(member.report.map(|r| r.readable)));
     Some(members.into_iter().map(|member| member.name))
+}
+
+fn any_successor(shared: &Shared) -> Option<Name> {
+    successors(&shared.driver.lock())?.next()
 }
 
 /// If this primary is short of room, a backup that has some. It needs another, to save writes on.
@@ -113,7 +118,10 @@ struct Watch {
 impl Watch {
     /// Takes one look, and says whether it is time to hand over.
     fn judge(&mut self, now: Time, syncs: Option<&Syncs>) -> bool {
-        let is_slow = syncs.is_some_and(|syncs| syncs.quicker().next().is_some());
+        self.persists(now, syncs.is_some_and(|syncs| syncs.quicker().next().is_some()))
+    }
+
+    fn persists(&mut self, now: Time, is_slow: bool) -> bool {
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.take_if(|since| now >= self.not_before.max(*since + PERSISTENCE)).is_some()
     }
@@ -127,9 +135,17 @@ impl Watch {
 }
 
 pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
-    let mut watch = Watch::default();
+    let (mut watch, mut jumps) = (Watch::default(), Watch::default());
     loop {
         tokio::time::sleep(INTERVAL).await;
+        if jumps.persists(clock::now(), std::mem::take(&mut shared.driver.lock().has_woken))
+            && let Some(to) = any_successor(shared)
+        {
+            tracing::warn!(%to, "this node's time of day keeps jumping; handing over");
+            if hand_over(shared, to).await {
+                jumps.note_handover(clock::now());
+            }
+        }
         if let Some(to) = roomier_primary(shared) {
             tracing::warn!(%to, "this disk is nearly full; handing over");
             hand_over(shared, to).await;

@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value as Json;
 
 use crate::after;
-use crate::common::{Cluster, Value, eventually, run, wait_until};
+use crate::common::{Cluster, RaiseOnDrop, Value, eventually, run, wait_until};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -182,6 +183,25 @@ fn after_its_time_of_day_has_jumped_a_node_serves_nothing_until_it_hears_from_an
         cluster.0.resume(1 - node);
         wait_until("it serves again", || reader.ask("EXISTS k") == "0");
     }
+}
+
+/// Each step looks like a pause, so this primary is hardly ever sure of its lease.
+#[test]
+fn a_primary_whose_time_of_day_keeps_jumping_hands_over() {
+    let (cluster, done) = (Skewed::start(&[0, 0, 0]), AtomicBool::new(false));
+    cluster.switch_to(1);
+    std::thread::scope(|scope| {
+        let _done = RaiseOnDrop(&done);
+        scope.spawn(|| {
+            for error in (1..).take_while(|_| !done.load(Ordering::Relaxed)) {
+                cluster.set(1, error);
+                sleep(Duration::from_millis(5));
+            }
+        });
+        let takes_writes =
+            |node| cluster.0.connect(node).try_ask("SET k v").is_ok_and(|r| r == "OK");
+        wait_until("another node takes writes", || takes_writes(0) || takes_writes(2));
+    });
 }
 
 #[test]

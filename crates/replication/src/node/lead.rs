@@ -51,6 +51,14 @@ impl Node {
         self.leader().is_some_and(|leader| self.is_lease_valid(leader.lease))
     }
 
+    /// Whether this leader has had a lease, and has just been told of a pause. With a time of day that
+    /// keeps jumping it gets no other, and must still be able to hand over.
+    pub(super) fn is_waking(&self) -> bool {
+        self.leader().is_some_and(|leader| leader.lease != Time::ZERO)
+            && self.woke != Time::ZERO
+            && self.is_within(self.timing.heartbeat, self.woke)
+    }
+
     /// Whether a lease `until` has yet to end, and began after the last pause.
     fn is_lease_valid(&self, until: Time) -> bool {
         until > self.now.max(self.woke + self.timing.lease)

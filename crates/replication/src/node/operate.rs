@@ -139,7 +139,7 @@ impl Node {
             _ => {}
         }
         let is_ready = |&(readable, name): &(Position, Name)| name == to && readable >= replayed;
-        if self.has_lease()
+        if (self.has_lease() || self.is_waking())
             && self.log.work == Work::Appending
             && self.coordinator.can_swap()
             && self.successors().iter().any(is_ready)
