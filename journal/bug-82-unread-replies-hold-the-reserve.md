@@ -12,11 +12,11 @@ By reading, a connection that had been refused memory, and then had to wait for 
 
 ## Fix
 
-A connection that waits for its replies to go, and has at most 64 KiB of input and no large block, has no place in the queue. One with a deeper pipeline still takes its turn, and may be evicted.
+A connection that waits for its replies to go, and has at most 64 KiB of input and no block that needs the reserve, has no place in the queue. One with a deeper pipeline still takes its turn, and may be evicted.
 
 ## Test
 
-`connections::clients_with_few_requests_and_many_unread_replies_keep_nobody_from_the_reserve`, which failed 7 times of 7 without the fix. The older test is unchanged.
+`connections::clients_with_few_requests_and_many_unread_replies_keep_nobody_from_the_reserve`, which failed 7 times of 7 without the fix, and 24 of 24 with only the fixes of B64 to B71. The older test is unchanged.
 
 ## Cost
 
@@ -28,3 +28,5 @@ None expected, and not measured.
   showed it. The primary's disk now fills last, once every node knows of the others. No assertion changed.
 - `tls::etcd_is_reached_with_a_certificate_and_not_without` did not fail in 152 runs, 120 of them six at a time on two cores, so its cause is still not known. It now prints the logs of
   etcd and the nodes if it fails, and fails at once if a node has exited, as one does whose port is taken.
+
+One more failed once on a very busy machine, and has not been mended: `memory::a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other` got `NOREPLICAS`, so the lease had lapsed. Why is not known.

@@ -327,11 +327,20 @@ fn account_for_input(
         }
         input.shrink();
         session.set_input(input.footprint());
+        if matches!(pause, Pause::Output) && input.footprint() <= KEEP_BYTES {
+            session.give_way();
+        }
         return false;
     }
     // Reading ahead leaves half of the reserve for the requests to run in.
     let most = if reads_ahead { session.account.budget().request_limit() / 2 } else { usize::MAX };
     let made = input.make_room(|footprint| {
+        if reads_ahead && footprint <= KEEP_BYTES {
+            // Any connection has a buffer of this size, so it takes no turn at the reserve.
+            session.set_input(footprint);
+            session.give_way();
+            return Ok(());
+        }
         if footprint > most { Err(OverBudget::Request) } else { session.try_set_input(footprint) }
     });
     session.wait_to_read(reads_ahead && made == Err(OverBudget::Node));

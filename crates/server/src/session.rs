@@ -214,6 +214,15 @@ impl Session {
             && !self.account.needs_reserve_for(self.input_bytes + self.block_size())
     }
 
+    /// Leaves the queue for memory, unless its requests need the reserve. For a connection with little
+    /// input that waits for its replies to go: it would hold up others there, and be evicted for it.
+    #[inline]
+    pub(crate) fn give_way(&mut self) {
+        if !self.account.needs_reserve_for(self.input_bytes + self.block_size()) {
+            self.account.leave_queue();
+        }
+    }
+
     /// Notes whether the connection is in the queue for room to read ahead.
     #[inline]
     pub(crate) fn wait_to_read(&mut self, waits: bool) {
