@@ -42,7 +42,7 @@ pub(crate) async fn keep_remembering(shared: &Arc<Shared>) {
     let (mut wanted, mut failing) = (shared.evidence.seen.subscribe(), false);
     wanted.mark_changed();
     while wanted.changed().await.is_ok() {
-        let Some(seen) = *wanted.borrow_and_update() else { continue };
+        let Some(seen) = wanted.borrow_and_update().clone() else { continue };
         let saved = remember(shared, seen);
         if let Err(error) = &saved {
             if !failing {

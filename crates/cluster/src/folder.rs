@@ -293,7 +293,7 @@ impl Folder {
             tracing::warn!("what this node has seen could not be read: {error}");
             None
         });
-        let file = file.filter(|file| *file == SeenFile::new(cluster, file.seen, file.label));
+        let file = file.filter(|file| file.checksum == checksum_of(&(cluster, &file.seen)));
         file.map(|file| file.seen).unwrap_or_default()
     }
 
@@ -362,6 +362,15 @@ impl Folder {
         self.vfs.rename(&self.log(), &self.dir.join(DAMAGED_LOG))?;
         self.vfs.create_dir(&self.log())?;
         self.vfs.sync_dir(&self.dir)
+    }
+
+    /// Puts a loss on record in the same way, and gives an empty folder for what the log loses.
+    pub(crate) fn note_loss(&self) -> io::Result<PathBuf> {
+        self.forget_loss()?;
+        let aside = self.dir.join(DAMAGED_LOG);
+        self.vfs.create_dir(&aside)?;
+        self.vfs.sync_dir(&self.dir)?;
+        Ok(aside)
     }
 
     pub(crate) fn has_loss(&self) -> io::Result<bool> {

@@ -71,7 +71,7 @@ impl Recovery<'_> {
         Ok(Recovered { store, writer, proven })
     }
 
-    /// The log for the store at `checkpoint`, and whether the two are proven. A log that is damaged,
+    /// The log for the store at `checkpoint`, and whether the two are proven. A log that is
     /// foreign or does not reach the checkpoint is set aside for an empty one. None if it is the
     /// store that is foreign.
     fn open_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
@@ -79,7 +79,14 @@ impl Recovery<'_> {
         if is_recorded == Some(false) {
             return Ok(None);
         }
-        match self.open_writer(checkpoint) {
+        match self.open_up_to_damage(checkpoint) {
+            // Damage has ended it there. The store has all that is left of it.
+            Ok(mut writer)
+                if writer.end().position < checkpoint.position && self.folder.has_loss()? =>
+            {
+                writer.reset(checkpoint)?;
+                return Ok(Some((writer, self.origin_of(checkpoint) == Origin::Own)));
+            }
             Ok(writer) => {
                 let (history, origin) = (writer.log().history(), self.origin_of_log(&writer)?);
                 // If the coordinator has no record of the checkpoint's epoch, the log must vouch.
@@ -143,6 +150,23 @@ impl Recovery<'_> {
             end = before;
         }
         Ok(self.origin_of(end))
+    }
+
+    /// Damage after the checkpoint ends the log, which has a loss on record from then on.
+    fn open_up_to_damage(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
+        let mut aside = None;
+        loop {
+            let opened = self.open_writer(checkpoint);
+            let Err(error @ DiskError::Damaged { path, offset }) = &opened else { return opened };
+            tracing::error!("{error}");
+            let aside = match &aside {
+                Some(aside) => aside,
+                None => &*aside.insert(self.folder.note_loss()?),
+            };
+            if !abreast_log::end_at_damage(&**self.folder.vfs(), path, *offset, aside)? {
+                return opened;
+            }
+        }
     }
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {

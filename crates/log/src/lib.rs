@@ -19,7 +19,7 @@ pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
 pub use blocks::Blocks;
-pub use disk::{DiskError, History, Log, Writer, is_log_file};
+pub use disk::{DiskError, History, Log, Writer, end_at_damage, is_log_file};
 pub use packing::{Packer, pack, unpack};
 pub use position::{Epoch, EpochId, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};

@@ -132,7 +132,7 @@ pub struct Config {
     #[serde(default)]
     pub accepted_loss: Option<AcceptedLoss>,
     /// The members that have refused to start on this value, each with the later one that it had
-    /// seen. While there are any, nodes that have restarted elect nobody.
+    /// seen. While there are any, nobody leads.
     #[serde(default)]
     pub outdated_by: BTreeMap<Name, Edition>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
@@ -195,6 +195,17 @@ impl Config {
         }
         if self.epoch_ids.len() > REMEMBERED_EPOCHS as usize + REMEMBERED_OFFICES {
             self.epoch_ids.pop_first();
+        }
+    }
+
+    /// Uses up the epochs that the members of `outdated_by` have seen. They then start, and find
+    /// that what they have of those is foreign.
+    pub(crate) fn overtake_witnesses(&mut self, leader: Name, id: EpochId) {
+        let witnesses = std::mem::take(&mut self.outdated_by);
+        let latest = witnesses.values().map(|later| later.epoch).max().unwrap_or_default();
+        self.epoch = self.epoch.max(Epoch(latest.0.saturating_sub(REMEMBERED_EPOCHS)));
+        while self.epoch < latest {
+            self.raise_epoch(leader, id);
         }
     }
 

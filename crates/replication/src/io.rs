@@ -1,5 +1,7 @@
 //! The contract between a [`Node`](crate::Node) and its driver.
 
+use std::collections::BTreeMap;
+
 use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +12,7 @@ use crate::{
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
 /// other nodes have gone back. It is no promise, and may be out of date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
     /// Of the newest config.
     pub edition: Edition,
@@ -18,6 +20,8 @@ pub struct Seen {
     pub epoch_id: Option<EpochId>,
     /// The last record that the node held and knew to be committed.
     pub committed: LogId,
+    /// The same for every member, as far as the node had heard.
+    pub holdings: BTreeMap<Name, LogId>,
 }
 
 /// What a process finds when it starts.

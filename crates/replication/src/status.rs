@@ -199,8 +199,8 @@ pub enum Trouble {
     /// The sync set on record may not be the one that holds the saved writes.
     #[error(
         "the coordinator holds an older state of the cluster than {witnesses:?} have seen, so they \
-         have halted, and nodes that have restarted elect no primary: make its value anew, as \
-         when etcd has lost its data. If it is those nodes' folders that are wrong, empty them{}",
+         have halted, and there is no primary: make its value anew, as when etcd has lost its \
+         data, and first empty the folder of any node that has served on the older state. If it is those nodes' folders that are wrong, empty them{}",
         after.map_or(String::new(), |after| {
             format!(". Failing that, accept the loss, which may be any write after position {after}")
         })

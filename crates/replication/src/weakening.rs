@@ -38,6 +38,10 @@ pub enum Weakening {
     ForceAtOnce,
     /// A member that is still opening its data counts as gone.
     IgnoreOpening,
+    /// Forget at a start what the members' disks were known to hold.
+    ForgetHoldings,
+    /// Go on serving on a value that a member has found to be old.
+    ServeOnOldValue,
     /// Tell the operator that nothing is lost before the end of the best log.
     NameLogEnd,
     /// Take a floor of zero to mean that nobody has had data.
@@ -72,7 +76,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 31] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -88,6 +92,8 @@ impl Weakening {
         Self::IgnoreDoubt,
         Self::ForceAtOnce,
         Self::IgnoreOpening,
+        Self::ForgetHoldings,
+        Self::ServeOnOldValue,
         Self::NameLogEnd,
         Self::BelieveZeroFloor,
         Self::DropLogWithStore,

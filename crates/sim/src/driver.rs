@@ -90,7 +90,7 @@ impl World {
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged),
             store: machine.disk.health,
-            seen: machine.disk.seen,
+            seen: machine.disk.seen.clone(),
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };

@@ -97,6 +97,8 @@ pub enum Loss {
     Damaged,
     /// With its log, and an empty store in the place of a damaged one.
     Store,
+    /// Without the record of what its node had seen.
+    Seen,
     /// As it was, but the coordinator has forgotten its epochs, if they are before the floor.
     Forgotten,
     /// The same, but its store is a fork's, with other writes under the same numbers.
@@ -226,6 +228,7 @@ impl World {
             Loss::Store => {
                 (machine.disk.checkpoint, machine.disk.health) = Default::default();
             }
+            Loss::Seen => machine.disk.seen = Default::default(),
             Loss::Forgotten => machine.disk.unproven = true,
             Loss::Fork => {
                 machine.disk.unproven = true;

@@ -208,6 +208,8 @@ fn two_empty_disks_stop_a_cluster_whose_value_was_made_anew() {
     story(3, Some(Weakening::BelieveZeroFloor), |world| {
         black_out_with_laggards(world, 2..3)?;
         world.inject(RemakeValue);
+        // So only the floor can show it.
+        world.inject(LoseDisk(2, Loss::Seen));
         each(world, 0..2, CopyDisk);
         each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
         each(world, 0..3, Start);
@@ -245,6 +247,28 @@ fn two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes() {
             // The old watermark does not stand in the way of the next start.
             each(world, 0..4, PowerCut);
             each(world, 0..4, Start);
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_watermark() {
+    for is_remade in [false, true] {
+        story(3, Some(Weakening::ForgetHoldings), |world| {
+            each(world, 0..2, CopyDisk);
+            world.run_for(ms(3000))?;
+            world.inject(CoordinatorDown(true));
+            black_out_with_laggards(world, 2..3)?;
+            world.inject(CoordinatorDown(false));
+            if is_remade {
+                world.inject(RemakeValue);
+            }
+            each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+            each(world, 0..3, Start);
+            world.run_for(ms(5000))?;
+            assert!(matches!(trouble(world, 2), Trouble::DisksLost { .. }));
+            accept_loss(world, 2)?;
             world.run_until_whole().map(drop)
         });
     }
@@ -307,6 +331,11 @@ fn the_watermark_rises_once_a_second_and_rests_with_the_log() {
 /// The coordinator goes back to when machines 0 and 1 were the sync set. Then 1 left, 2 and 3 saved
 /// writes, and 0 has lost its disk. Only if machine 1 `knows` did it see the later values.
 fn restore_old_value(world: &mut World, knows: bool) -> Outcome {
+    restore_value_from_before(world, knows, &[])
+}
+
+/// The same, but the role has also gone to each of the `successors` since.
+fn restore_value_from_before(world: &mut World, knows: bool, successors: &[usize]) -> Outcome {
     let sync_set_has = |size| move |world: &World| world.config().sync_set.len() == size;
     each(world, 2..4, Kill);
     world.run_until(sync_set_has(2))?;
@@ -319,6 +348,12 @@ fn restore_old_value(world: &mut World, knows: bool) -> Outcome {
     world.run_for(ms(100))?;
     world.inject(Kill(1));
     world.run_for(ms(3000))?;
+    for successor in successors {
+        let to = Some(name_of(*successor));
+        world.inject(Command(world.primary().unwrap(), Command::Switchover { to }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.run_for(ms(1000))?;
+    }
     each(world, 0..4, PowerCut);
     world.inject(LoseDisk(0, Loss::Empty));
     world.inject(RestoreValue);
@@ -407,4 +442,33 @@ fn the_earlier_history_of_a_fork_is_kept_if_the_other_folders_are_emptied() {
         assert_eq!(outcome(world)?, Ok(()));
         world.run_until_whole().map(drop)
     });
+}
+
+#[test]
+fn a_node_of_an_epoch_that_the_value_never_knew_stops_those_that_have_gone_on() {
+    let tell = |world: &mut World| {
+        restore_value_from_before(world, false, &[2, 3, 2])?;
+        each(world, 0..2, Start);
+        world.run_for(ms(100))?;
+        world.forgive_after(world.status(1).unwrap().members[1].report.unwrap().durable.position);
+        world.run_for(ms(3000))?;
+        assert!(world.primary().is_some());
+        each(world, 2..4, Start);
+        world.run_for(ms(5000))?;
+        if world.primary().is_some() {
+            let how = "the cluster goes on without the writes of machines 2 and 3".into();
+            return Err(Violation { promise: Promise::Saved, how });
+        }
+        assert!(matches!(trouble(world, 0), Trouble::CoordinatorOld { after: Some(_), .. }));
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
+        world.unforgive();
+        each(world, 2..4, Kill);
+        world.inject(RemakeValue);
+        each(world, 0..4, Start);
+        world.run_for(ms(3000))?;
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.run_until_whole().map(drop)
+    };
+    story(4, Some(Weakening::ServeOnOldValue), tell);
 }

@@ -40,6 +40,8 @@ fn after_the_recipe_for_a_lost_value_two_empty_disks_still_stop_the_cluster() {
     assert_eq!(cluster.connect_primary().ask("SET a saved"), "OK");
     (0..2).for_each(|node| cluster.kill(node));
     remake_value(&cluster, 3);
+    // So only the floor can show it.
+    drop(fs::remove_file(cluster.node_dir(2).join("seen.json")));
 
     let disks = [0, 1].map(|node| cluster.dir().join(format!("unmounted{node}")));
     (0..2).for_each(|node| fs::rename(cluster.node_dir(node), &disks[node]).unwrap());
@@ -154,4 +156,43 @@ fn a_node_halts_on_an_older_value_of_the_same_epoch_and_the_recipe_mends_it() {
     remake_value(&cluster, 3);
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
+}
+
+#[test]
+fn a_node_of_later_epochs_stops_a_cluster_on_an_old_value_until_the_loss_is_accepted() {
+    let mut cluster = Cluster::start(3);
+    let old = |name: &str| cluster.dir().join(format!("old-{name}"));
+    let folders = [cluster.dir().join("coordinator"), cluster.node_dir(0), cluster.node_dir(1)];
+    let copies = ["coordinator", "0", "1"].map(old);
+    save(&cluster, "old");
+    (0..3).for_each(|node| cluster.kill(node));
+    folders.iter().zip(&copies).for_each(|(folder, old)| copy(folder, old));
+    let third = cluster.dir().join("old-2");
+    copy(&cluster.node_dir(2), &third);
+    cluster.start_all();
+    for _ in 0..20 {
+        cluster.admin("switchover", &[]);
+    }
+    save(&cluster, "new");
+    cluster.wait_ready();
+    (0..3).for_each(|node| cluster.kill(node));
+
+    let witness = cluster.dir().join("witness");
+    copy(&cluster.node_dir(2), &witness);
+    folders.iter().zip(&copies).for_each(|(folder, old)| copy(old, folder));
+    copy(&third, &cluster.node_dir(2));
+    cluster.start_all();
+    save(&cluster, "fork");
+    cluster.kill(2);
+    copy(&witness, &cluster.node_dir(2));
+    assert!(run(&mut cluster.node_command(2)).failure().contains("an older state"));
+    wait_for_status(&cluster, 0, "accept the loss");
+    wait_until("the loss is accepted", || {
+        !cli(&["accept-loss", &cluster.address(0), "--yes"]).stdout.contains("an older state")
+    });
+    cluster.start_node(2);
+    cluster.wait_ready();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "fork");
+    assert!(cluster.node_dir(2).join("kept").exists());
+    cluster.admin("verify", &[]).success();
 }

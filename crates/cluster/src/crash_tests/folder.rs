@@ -208,9 +208,13 @@ fn a_new_folder_starts_and_so_does_a_nodes_own_without_its_label() {
 
 /// A stopped node with a checkpoint at 3, and a log through 6 that has two records to a segment.
 fn stopped_node() -> (Member, SimDisk) {
+    stopped_at(6)
+}
+
+fn stopped_at(end: u64) -> (Member, SimDisk) {
     let (member, disk) = (Member::first(), SimDisk::new(0));
     let Started { folder, mut writer, .. } = member.start(&disk.vfs()).unwrap();
-    (1..=6).for_each(|position| writer.append(&[batch(position, Point::Plain)]).unwrap());
+    (1..=end).for_each(|position| writer.append(&[batch(position, Point::Plain)]).unwrap());
     save_checkpoint(&disk.vfs(), &folder.store(), 3).unwrap();
     (member, disk)
 }
@@ -240,6 +244,32 @@ fn damage_behind_the_checkpoint_costs_a_start_only_the_log_up_to_there() {
     let (member, disk) = stopped_node();
     spoil(&disk, "log/00000000000000000003.log", 6000);
     assert_always_finds(&disk, &member, (3, [3, 6]), true);
+}
+
+#[test]
+fn damage_after_the_checkpoint_costs_only_the_log_from_there() {
+    // In a group or a header, and in a log that is too old to be checked.
+    let cases = [("5", 6000, 4), ("5", 10, 4), ("3", 14_000, 3), ("3", 10, 3), ("7", 6000, 6)];
+    for ((segment, offset, end), is_old) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut member, disk) = stopped_at(10);
+        if is_old {
+            member.config.epoch_ids.clear();
+        }
+        spoil(&disk, &format!("log/{segment:0>20}.log"), offset);
+        crash_during_recovery(&disk, &(), |vfs, ()| {
+            let node = member.start(vfs)?;
+            assert_eq!(
+                (node.checkpoint, node.writer.end()),
+                (mark(3), mark(end)),
+                "{segment} {offset}"
+            );
+            assert!(node.folder.has_loss()?);
+            (3..end).try_for_each(|after| node.writer.log().read(Position(after)).map(drop))?;
+            Ok(())
+        });
+    }
 }
 
 #[test]

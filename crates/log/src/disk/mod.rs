@@ -39,6 +39,7 @@ use abreast_vfs::Vfs;
 use parking_lot::Mutex;
 
 use self::file::BlockFile;
+pub use self::recover::end_at_damage;
 use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, Mark, Position};

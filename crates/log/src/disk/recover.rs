@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use abreast_vfs::Vfs;
+use abreast_vfs::{Open, Vfs};
 use bytes::Bytes;
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{SegmentHeader, VERSION, decode_group, decode_group_header};
-use super::{DiskError, Segment, segment_path};
+use super::{DiskError, Segment, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
 
 /// The files in `dir` whose names end in `extension`, in the order of their names.
@@ -104,6 +104,44 @@ pub(super) fn scan(
         found.segments.push_front(segment);
     }
     Ok(found)
+}
+
+/// Ends a log that is not open where opening it found [damage](DiskError::Damaged). The folder
+/// `aside` gets the files that this costs, as they were. Says whether there was anything to drop.
+pub fn end_at_damage(
+    vfs: &(dyn Vfs + 'static),
+    path: &Path,
+    offset: u64,
+    aside: &Path,
+) -> io::Result<bool> {
+    let dir = path.parent().expect("a segment is in a folder");
+    let mut files = list(vfs, dir, "log")?;
+    files.retain(|file| **file >= *path);
+    if files.is_empty() || (files == [path] && offset > 0 && vfs.size(path)? <= offset) {
+        return Ok(false);
+    }
+    for file in &files {
+        let link = aside.join(file.file_name().expect("it was listed"));
+        if !vfs.exists(&link)? {
+            vfs.hard_link(file, &link)?;
+        }
+    }
+    vfs.sync_dir(aside)?;
+    // The newest goes first, so that a crash leaves a prefix.
+    for file in files.iter().rev() {
+        if file == path && offset > 0 {
+            let sound = BlockFile::open(vfs, path)?.read(0, offset as usize)?;
+            let draft = spare_path(dir, vfs.nonce());
+            let copy = vfs.open(&draft, Open::Write)?;
+            copy.write_all_at(&sound, 0)?;
+            copy.sync()?;
+            vfs.rename(&draft, path)?;
+        } else {
+            vfs.remove_file(file)?;
+        }
+        vfs.sync_dir(dir)?;
+    }
+    Ok(true)
 }
 
 /// Stands for a segment whose header is damaged, until it is trimmed.

@@ -150,6 +150,7 @@ impl Node {
         self.phase = Phase::Running;
         self.config = config;
         self.lost |= self.config.sync_set.contains(&self.name) && self.log.end() < self.floor();
+        self.recall_holdings();
         self.watch.heard = self.now;
         // An earlier process may have confirmed a heartbeat a moment ago.
         self.bind();

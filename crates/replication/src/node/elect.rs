@@ -258,7 +258,9 @@ impl Node {
         let trust_all = self.is_weakened(Weakening::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
         let may_miss = if self.is_weakened(Weakening::ElectWithTwoMissing) { 2 } else { 1 };
-        if trusted().count() >= sync_set.len().saturating_sub(may_miss).max(1) {
+        if trusted().count() >= sync_set.len().saturating_sub(may_miss).max(1)
+            && !self.is_outdated()
+        {
             return Ok(self.best(trusted()));
         }
         let after = self.loss_after(voices);

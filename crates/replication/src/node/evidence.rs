@@ -7,7 +7,8 @@
 //! - The coordinator has the *watermark*, a record that is committed. Nodes that have restarted
 //!   elect no log below it. They read it as they start, after which no earlier process of theirs can
 //!   raise it, and pass it on in their reports. A quorum of trusted nodes has no need of it.
-//! - Each disk has what its node has [`Seen`]. The node does not start on an older config. And it
+//! - Each disk has what its node has [`Seen`]. The node does not start on an older config, and
+//!   says so there, which stops the cluster. And it
 //!   gives up no committed record unless an operator has accepted a loss since. If a primary was
 //!   elected without one, the node *dissents*, and nobody leads while they hear that.
 
@@ -48,7 +49,25 @@ impl Node {
     pub fn seen(&self) -> Option<Seen> {
         self.config.member(self.name)?;
         let epoch_id = self.config.epoch_ids.get(&self.config.epoch).copied();
-        Some(Seen { edition: self.config.edition(), epoch_id, committed: self.held() })
+        let (edition, holdings) = (self.config.edition(), self.holdings.clone());
+        Some(Seen { edition, epoch_id, committed: self.held(), holdings })
+    }
+
+    /// Takes up what an earlier process knew of the members' disks, if that was in this history.
+    pub(super) fn recall_holdings(&mut self) {
+        let committed = self.evidence.seen.committed;
+        if self.proven_history().is_some_and(|history| history.end() >= committed)
+            && !self.has_seen_a_fork_of(&self.config)
+            && !self.is_weakened(Weakening::ForgetHoldings)
+        {
+            let holdings = self.evidence.seen.holdings.clone();
+            holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
+        }
+    }
+
+    fn has_seen_a_fork_of(&self, config: &Config) -> bool {
+        let Seen { edition, epoch_id, .. } = self.evidence.seen;
+        config.epoch_ids.get(&edition.epoch).is_some_and(|id| Some(*id) != epoch_id)
     }
 
     pub(super) fn note_watermark(&mut self, watermark: LogId) {
@@ -98,16 +117,18 @@ impl Node {
 
     /// The edition that this disk has seen, if `config` is older.
     pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
-        let Seen { edition, epoch_id, .. } = self.evidence.seen;
-        let is_of_a_fork =
-            config.epoch_ids.get(&edition.epoch).is_some_and(|id| Some(*id) != epoch_id);
         let mut latest = Edition { epoch: self.log.end().epoch, version: 0 };
-        if !is_of_a_fork && !self.is_weakened(Weakening::CompareOnlyEpochs) {
-            latest = latest.max(edition);
+        if !self.has_seen_a_fork_of(config) && !self.is_weakened(Weakening::CompareOnlyEpochs) {
+            latest = latest.max(self.evidence.seen.edition);
         }
         // Each start raises the version, which makes the value no newer.
         let has_said_so = config.outdated_by.get(&self.name) == Some(&latest);
         (latest > config.edition() || has_said_so).then_some(latest)
+    }
+
+    /// Whether a member has said that the config is old. Then nobody leads, trusted or not.
+    pub(super) fn is_outdated(&self) -> bool {
+        !self.config.outdated_by.is_empty() && !self.is_weakened(Weakening::ServeOnOldValue)
     }
 
     pub(super) fn coordinator_is_old(&self, after: Option<Position>) -> Option<Trouble> {
@@ -126,7 +147,9 @@ impl Node {
 
     pub(super) fn advance_evidence(&mut self) {
         let mut reports = self.peers.iter().filter_map(|peer| self.live_report(peer));
-        if !matches!(self.state, State::Backup) && reports.any(|report| self.dissents(report)) {
+        if !matches!(self.state, State::Backup)
+            && (self.is_outdated() || reports.any(|report| self.dissents(report)))
+        {
             self.step_down();
         }
 
@@ -139,9 +162,11 @@ impl Node {
             self.outbox.push_back(Output::RaiseWatermark(watermark));
         }
 
-        let Some(seen) = self.seen().filter(|seen| *seen != self.evidence.seen) else { return };
-        if seen.edition != self.evidence.seen.edition || self.now >= self.evidence.remember_at {
-            (self.evidence.seen, self.evidence.remember_at) = (seen, self.now + self.timing.poll);
+        let is_due = self.config.edition() != self.evidence.seen.edition
+            || self.now >= self.evidence.remember_at;
+        if is_due && let Some(seen) = self.seen().filter(|seen| *seen != self.evidence.seen) {
+            self.evidence.seen = seen.clone();
+            self.evidence.remember_at = self.now + self.timing.poll;
             self.outbox.push_back(Output::Remember(seen));
         }
     }

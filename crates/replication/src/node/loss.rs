@@ -99,9 +99,9 @@ impl Node {
         if best >= kept {
             let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
             self.swap(|config| {
+                config.overtake_witnesses(leader, id);
                 config.raise_epoch(leader, id);
                 config.accepted_loss = Some(AcceptedLoss { epoch: config.epoch, kept: best });
-                config.outdated_by.clear();
             });
         } else {
             self.acceptance = None;
