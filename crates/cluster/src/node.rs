@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Position};
-use abreast_replication::{Command, Halt, History, Input, LogId, Name, Start};
+use abreast_replication::{Command, Config, Halt, History, Input, LogId, Name, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -62,9 +62,14 @@ impl Node {
         folder.claim(config.cluster, name, hash_secret)?;
 
         let outlets = Arc::<Outlets>::default();
+        // An old value is no judge of this data. The state machine will halt, unless the value
+        // changes first, and must not believe the data then.
+        let seen = folder.seen(config.cluster);
+        let is_outdated = seen.outdates(&config, name);
+        let blank = is_outdated.then(|| Config::new(config.cluster, config.members.clone()));
         let recovery = Recovery {
             folder: &folder,
-            config: &config,
+            config: blank.as_ref().unwrap_or(&config),
             segment_bytes: options.tuning.segment_bytes,
         };
         let Recovered { store, writer, proven } = recovery.run(|dir| {
@@ -77,11 +82,11 @@ impl Node {
             name,
             client_address: options.client_address.clone(),
             history: outline(&writer.log().history()),
-            proven,
+            proven: proven && !is_outdated,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             store: folder.health()?,
-            seen: folder.seen(config.cluster),
+            seen,
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };

@@ -81,12 +81,22 @@ pub struct Member {
     /// recorded that. For as long as it is set, the member is suspect at best.
     #[serde(default)]
     pub doubt: Option<u64>,
+    /// Drawn at random at its last start. Its disk keeps it too.
+    #[serde(default)]
+    pub start_id: Option<EpochId>,
 }
 
 impl Member {
     /// A member that has never started.
     pub fn new(name: Name, peer_address: String) -> Self {
-        Self { name, peer_address, client_address: None, incarnation: None, doubt: None }
+        Self {
+            name,
+            peer_address,
+            client_address: None,
+            incarnation: None,
+            doubt: None,
+            start_id: None,
+        }
     }
 }
 

@@ -22,6 +22,27 @@ pub struct Seen {
     pub committed: LogId,
     /// The same for every member, as far as the node had heard.
     pub holdings: BTreeMap<Name, LogId>,
+    /// The [ids](crate::Member::start_id) of the latest starts on this disk, oldest first.
+    pub starts: Vec<EpochId>,
+}
+
+impl Seen {
+    /// Whether `config` is an older state of the cluster than the member `name` has seen here, or
+    /// has gone on from one.
+    pub fn outdates(&self, config: &Config, name: Name) -> bool {
+        if self.is_of_a_fork_of(config) {
+            // If the member has run on another disk since they parted, this one is misplaced.
+            let last_start = config.member(name).and_then(|member| member.start_id);
+            return last_start.is_some_and(|id| self.starts.contains(&id))
+                && config.loss_since(self.edition.epoch).is_none();
+        }
+        // Each start raises the version, which makes the value no newer.
+        self.edition > config.edition() || config.outdated_by.get(&name) == Some(&self.edition)
+    }
+
+    pub(crate) fn is_of_a_fork_of(&self, config: &Config) -> bool {
+        config.epoch_ids.get(&self.edition.epoch).is_some_and(|id| Some(*id) != self.epoch_id)
+    }
 }
 
 /// What a process finds when it starts.

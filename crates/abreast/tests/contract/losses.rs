@@ -196,3 +196,48 @@ fn a_node_of_later_epochs_stops_a_cluster_on_an_old_value_until_the_loss_is_acce
     assert!(cluster.node_dir(2).join("kept").exists());
     cluster.admin("verify", &[]).success();
 }
+
+#[test]
+fn a_node_whose_epoch_an_old_value_has_used_again_keeps_its_data_and_stops_the_cluster() {
+    let mut cluster = Cluster::start(3);
+    let folders = [cluster.dir().join("coordinator"), cluster.node_dir(0), cluster.node_dir(1)];
+    let copies = ["coordinator", "0", "1"].map(|name| cluster.dir().join(format!("old-{name}")));
+    let epoch = |cluster: &Cluster| {
+        let info = cluster.connect_primary().ask("INFO replication").to_string();
+        let digits = info.split_once("epoch:").unwrap().1.split(|c: char| !c.is_ascii_digit());
+        digits.take(1).collect::<String>().parse::<u64>().unwrap()
+    };
+    save(&cluster, "old");
+    cluster.terminate(2);
+    wait_until("two are the sync set", || {
+        cli(&["status", &cluster.address(0), "--json"])
+            .stdout
+            .replace([' ', '\n'], "")
+            .contains(r#""in_sync_set":false"#)
+    });
+    (0..2).for_each(|node| cluster.kill(node));
+    folders.iter().zip(&copies).for_each(|(folder, old)| copy(folder, old));
+    cluster.start_all();
+    save(&cluster, "new");
+    let true_epoch = epoch(&cluster);
+    cluster.terminate(2);
+    (0..2).for_each(|node| cluster.kill(node));
+
+    folders.iter().zip(&copies).for_each(|(folder, old)| copy(old, folder));
+    (0..2).for_each(|node| cluster.start_node(node));
+    while epoch(&cluster) < true_epoch {
+        cluster.admin("switchover", &[]);
+    }
+    cluster.start_node(2);
+    wait_for_status(&cluster, 0, "the coordinator holds an older state");
+    assert!(!cluster.node_dir(2).join("kept").exists());
+    cluster.kill(2);
+    wait_for_status(&cluster, 0, "accept the loss");
+    wait_until("the loss is accepted", || {
+        !cli(&["accept-loss", &cluster.address(0), "--yes"]).stdout.contains("an older state")
+    });
+    cluster.start_node(2);
+    cluster.wait_ready();
+    assert!(cluster.node_dir(2).join("kept").exists());
+    cluster.admin("verify", &[]).success();
+}

@@ -7,16 +7,18 @@
 //! - The coordinator has the *watermark*, a record that is committed. Nodes that have restarted
 //!   elect no log below it. They read it as they start, after which no earlier process of theirs can
 //!   raise it, and pass it on in their reports. A quorum of trusted nodes has no need of it.
-//! - Each disk has what its node has [`Seen`]. The node does not start on an older config, and
-//!   says so there, which stops the cluster. And it
-//!   gives up no committed record unless an operator has accepted a loss since. If a primary was
-//!   elected without one, the node *dissents*, and nobody leads while they hear that.
+//! - Each disk has what its node has [`Seen`], of the config and of the other disks. The node does
+//!   not start on an older config, and says so there, which stops the cluster. And it gives up no
+//!   committed record unless an operator has accepted a loss since. If a primary was elected
+//!   without one, the node *dissents*, and nobody leads while they hear that.
 
 use abreast_log::Position;
 
 use super::{Node, State};
 use crate::weakening::Weakening;
 use crate::{Config, Edition, LogId, Output, Report, Seen, Time, Trouble};
+
+const REMEMBERED_STARTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Evidence {
@@ -50,24 +52,24 @@ impl Node {
         self.config.member(self.name)?;
         let epoch_id = self.config.epoch_ids.get(&self.config.epoch).copied();
         let (edition, holdings) = (self.config.edition(), self.holdings.clone());
-        Some(Seen { edition, epoch_id, committed: self.held(), holdings })
+        let mut starts = self.evidence.seen.starts.clone();
+        if starts.last() != Some(&self.epoch_id) {
+            starts.push(self.epoch_id);
+            starts.drain(..starts.len().saturating_sub(REMEMBERED_STARTS));
+        }
+        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts })
     }
 
     /// Takes up what an earlier process knew of the members' disks, if that was in this history.
     pub(super) fn recall_holdings(&mut self) {
         let committed = self.evidence.seen.committed;
         if self.proven_history().is_some_and(|history| history.end() >= committed)
-            && !self.has_seen_a_fork_of(&self.config)
+            && !self.evidence.seen.is_of_a_fork_of(&self.config)
             && !self.is_weakened(Weakening::ForgetHoldings)
         {
             let holdings = self.evidence.seen.holdings.clone();
             holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
         }
-    }
-
-    fn has_seen_a_fork_of(&self, config: &Config) -> bool {
-        let Seen { edition, epoch_id, .. } = self.evidence.seen;
-        config.epoch_ids.get(&edition.epoch).is_some_and(|id| Some(*id) != epoch_id)
     }
 
     pub(super) fn note_watermark(&mut self, watermark: LogId) {
@@ -117,13 +119,13 @@ impl Node {
 
     /// The edition that this disk has seen, if `config` is older.
     pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
-        let mut latest = Edition { epoch: self.log.end().epoch, version: 0 };
-        if !self.has_seen_a_fork_of(config) && !self.is_weakened(Weakening::CompareOnlyEpochs) {
-            latest = latest.max(self.evidence.seen.edition);
+        let seen = &self.evidence.seen;
+        let written = Edition { epoch: self.log.end().epoch, version: 0 };
+        if seen.outdates(config, self.name) && !self.is_weakened(Weakening::CompareOnlyEpochs) {
+            return Some(seen.edition.max(written));
         }
-        // Each start raises the version, which makes the value no newer.
-        let has_said_so = config.outdated_by.get(&self.name) == Some(&latest);
-        (latest > config.edition() || has_said_so).then_some(latest)
+        let has_said_so = config.outdated_by.get(&self.name) == Some(&written);
+        (written > config.edition() || has_said_so).then_some(written)
     }
 
     /// Whether a member has said that the config is old. Then nobody leads, trusted or not.
