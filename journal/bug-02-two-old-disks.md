@@ -32,3 +32,14 @@ second's worth, or all that was written while the coordinator was down or full.
 No fix exists within the design. Take a write that was acknowledged when it was on two disks, with no record of it elsewhere, and cut the power. If those disks are put back to
 just before it, every disk and the coordinator are as they would be had the power failed before the write. From that state the cluster must restart unattended. So telling the
 two apart takes a third durable record before every acknowledgement. In the coordinator, that stops writes while it is down. On a third node, it stops a cluster of two.
+
+## Attack
+- **An etcd user with only the permission that 0.1's documents asked for could not start a node.** A refused read of the watermark now counts as none, and `status` says that none is kept.
+  `etcd_is_reached_with_a_certificate_and_not_without` has such a user now, and fails without the change. What it checked before is still there.
+- 2,000 simulated runs mixed B2 to B11's faults: three rounds each of up to four empty, old, damaged, storeless or forgotten disks, remade values, late starts and `accept-loss`.
+  None had a false dissent. Four lost the last writes before a power cut without a word, though a third node had heard of later states of the old disk: it forgot that when it restarted.
+  `seen.json` now keeps what each member held, and those four pass. `a_third_disk_shows_two_old_ones_…` loses a write on every seed under `ForgetHoldings`.
+- The three tests of `contract/losses.rs` were run against a240445. Two fail, and the third never ends, since its node does not halt.
+- The search for `ElectLongest` begins at seed 6858 again. From there it comes to 22310 by itself, so the changed start was no less strict. Searches now use eight threads.
+
+What remains is [B84](bug-84-writes-after-the-watermark.md).

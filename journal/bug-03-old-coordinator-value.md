@@ -26,6 +26,16 @@ recipe afterwards. `cluster/crash_tests/folder.rs` covers the file.
 One small file is replaced once a second while the log grows, and at each change of the value. Folders and values without the new parts still open. Speed: not measured.
 
 ## What remains
-- If all of the old sync set start first, and none of them saw a later value, nothing can tell them so. They serve the old data until a node that knows better returns.
-- If that node's writes are of an epoch that the old value never knew, its folder looks like that of a fork. It halts, and `status` says so, but the others go on serving. Once they
-  have reached that epoch, its data goes to `kept/`.
+Nodes that know no better serve old data until one that does returns: [B85](bug-85-unaware-nodes.md).
+If an operator then makes the value anew without emptying their folders, as `status` says to, the longer of the two histories wins.
+A loss that was accepted under a240445 is not on record. By reading, a node that held those writes and first returns after the upgrade dissents, until its folder is emptied.
+
+## Attack
+Two ways in were left, and are closed.
+- A node of a later epoch halted, but a cluster that had gone on from the old value kept serving. An entry in `outdated_by` now stops it, as a dissent does. So a misplaced folder of a later epoch stops it too, until it is emptied.
+  `accept-loss` then uses up the epochs that the halted nodes had seen, so that they start, and do not stop it again.
+- If the others had used its epoch again, it moved the acknowledged writes to `kept/` and joined. Its folder differs from a fork's in one thing: the member has started on no other since.
+  So each start leaves a random id in the value and in `seen.json`, and a folder that has the value's id halts with its data in place.
+
+Tests: `a_node_of_an_epoch_that_the_value_never_knew_…` in the simulator, which catches `ServeOnOldValue`, and two in `contract/losses.rs`. `tests/bugs/unaware_nodes_serve_old_value.py epoch` showed the second before the change.
+The value gains `start_id`; one without it still opens.

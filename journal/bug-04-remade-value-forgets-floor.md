@@ -19,3 +19,7 @@ Two members that have never had data also stop the first election after the reci
 
 ## What remains
 The true floor is lost with the value. So in that one election, two disks that are old and not empty are noticed only if another node's folder shows it.
+
+## Attack
+The floor held in the mixed runs of [B2's attack](bug-02-two-old-disks.md#attack). Two old disks are now also noticed if the third node had heard of later states of them. The rest is [B86](bug-86-old-disks-after-remade-value.md).
+That second guard hid the first from both tests above, so they now take the third node's `seen.json` away. `BelieveZeroFloor` is still caught on every seed.

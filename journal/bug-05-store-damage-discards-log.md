@@ -34,3 +34,8 @@ The peers' reports have a new field (protocol 7). Such a node trims no log until
 ## What remains
 
 If every node has lost its store, `accept-loss` no longer goes on with an empty cluster until one node is started on an empty folder.
+
+## Attack
+It held in the mixed runs of [B2's attack](bug-02-two-old-disks.md#attack). The only runs that did not recover were the five in which no running node had a store, as is said above.
+`a_store_is_replaced_whole_and_a_loss_is_on_record` is as strict as it was: its last step still allows exactly one state, and it reads more of the log. A step before it still has a loss on record.
+The simulator's new losses take a third of its empty and damaged disks and a sixth of its old ones. Its checks are the same, and it still catches every mutation.

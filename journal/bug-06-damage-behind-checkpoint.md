@@ -28,4 +28,8 @@ No format changes. A start looks at one header for each block behind the last gr
 
 ## What remains
 
-Damage after the checkpoint still sets the whole log aside. So does damage to the group that holds the first record after the checkpoint, or to the header of its segment or a later one.
+The sound records behind such damage are still set aside: [B87](bug-87-records-behind-damage.md).
+
+## Attack
+Damage after the checkpoint, or in a header, cost the sound log before it too. It now ends the log there (`end_at_damage`), with a loss on record, and the files that this costs are kept as they were.
+`damage_after_the_checkpoint_costs_only_the_log_from_there` crashes that at every step. It fails without the change. A start copies up to one segment for it.

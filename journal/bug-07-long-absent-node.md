@@ -32,3 +32,6 @@ The coordinator's value grows by about 27 bytes for each change of primary, up t
 
 A node that has missed over 1,024 changes of primary needs a whole copy, and only `accept-loss` can use its data. The same goes for the epochs that a240445 had already forgotten, or that were among its last 64.
 If such data is in fact from a fork of this cluster, and is all that is left, `accept-loss` goes on with it. `status` says beforehand that it could not be checked.
+
+## Attack
+It held in the mixed runs of [B2's attack](bug-02-two-old-disks.md#attack). That `accept-loss` may use a fork's data is [B88](bug-88-accept-loss-uses-fork.md).

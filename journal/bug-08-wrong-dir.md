@@ -23,3 +23,6 @@ A folder with no sound `node.json` was taken for a new one, or for a node's own 
 ## Cost
 
 A node's first start now needs a folder with no other visible file in it, such as its configuration. Later starts do not mind. No format changes.
+
+## Attack
+Its script passes. The rule was read, and no way round it was found. No other folders were staged.

@@ -19,3 +19,8 @@ Naming only what is known to be committed would be true too, but after a restart
 
 ## Cost
 The coordinator's value gains `earlier_floors`, of up to about 4 KB. One without it still opens. `status --json` gains `loss_after`.
+
+## Attack
+A second `accept-loss` named too late a position. The first one's leader had saved its first record and never taken office, and then a node with a longer log came back.
+The position was that node's, though the forced leader's log is the one kept. It is now no later than what the first kept.
+`a_second_loss_is_named_by_the_log_that_is_kept_…` fails without that. In the mixed runs of [B2's attack](bug-02-two-old-disks.md#attack), no write up to a named position was lost.

@@ -24,4 +24,9 @@ which lose a saved write on every seed with the old rule (`Weakening::ForceAtOnc
 `accept-loss` takes up to 5 s longer just after a start or a failure. The peer protocol is version 7. The coordinator's value gains a field; one without it still opens.
 
 ## What remains
-No wait tells a slow node from a dead one. One that stays cut off for over 5 s, or is still opening its folder, counts as gone. `status` and `accept-loss` name it as away.
+No wait tells a node that is cut off from a dead one. After 5 s it counts as gone. `status` and `accept-loss` name it as away, and ask that it be stopped.
+
+## Attack
+A node that was still opening its folder counted as gone after 5 s, and its writes were given up. It now tells callers that it is opening, from the moment that it has its port, and nothing is forced meanwhile.
+`a_forced_election_waits_for_a_member_that_is_opening_its_data` catches `IgnoreOpening` on every seed. `no_loss_is_accepted_while_a_member_is_opening_its_data` fails without the change on real processes.
+The cost: a node that hangs as it opens must be stopped before `accept-loss` works, as the command has always asked.

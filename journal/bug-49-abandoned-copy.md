@@ -19,3 +19,6 @@ The task asks ten times a second whether its stream is still wanted, and ends if
 ## Cost
 
 None is known; not measured.
+
+## Attack
+Its script passes, and so does its test. No other way in was staged.

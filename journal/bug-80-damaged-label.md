@@ -24,4 +24,7 @@ None is known. No format changes.
 
 ## What remains
 
-A label that is missing, or mostly gone, still has the data set aside in `kept/`.
+If `seen.json` is gone too, or this version has never run on the folder, nothing shows whose the data is, and it goes to `kept/`. The node then counts as having lost it.
+
+## Attack
+A label that was missing or wholly spoilt still cost the data. `seen.json` now has the label's checksum, and is as good a witness. `a_label_that_is_gone_costs_no_data_of_a_node_that_has_run` fails without that.

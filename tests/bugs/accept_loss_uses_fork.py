@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""A folder from a fork of the cluster has the cluster's id. Once the coordinator has forgotten that folder's epoch, as it has
+after its value was made anew, it cannot be told from that of a member that was long away. If the other disks are lost,
+`accept-loss` goes on with it, and serves a value that this cluster never had. `status` says that it could not be checked.
+Should: the fork's value is never served.
+usage: accept_loss_uses_fork.py ABREAST   (exit 1: the bug shows)"""
+
+from rewind import *
+
+
+def run_and_save(cl, value):
+    start(cl, 0, 1)
+    cl.ready()
+    save(cl, value)
+    stop(cl, 0, 1)
+
+
+def shows():
+    cl, folders = Cluster(sys.argv[1], 27180, n=2), ("coord", "n0", "n1")
+    cl.ready()
+    stop(cl, 0, 1)
+    for folder in folders:
+        copy(cl, folder, f"true-{folder}")
+    run_and_save(cl, "fork")
+    copy(cl, "n1", "fork")
+    for folder in folders:
+        copy(cl, f"true-{folder}", folder)
+    remake_value(cl)
+    run_and_save(cl, "true")
+    shutil.rmtree(f"{cl.dir}/n0")
+    copy(cl, "fork", "n1")
+    start(cl, 0, 1)
+    if served(cl, 8) is None:
+        print(cl.cli("accept-loss", 0, "--yes")[1])
+    print("served:", value := served(cl))
+    return value == b"fork"
+
+
+judge(shows)

@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""Writes after the last watermark are lost without a word, if both of their disks go back and no other node had heard from those.
+That is about a second's worth, or, as here, all that was written while the coordinator was down.
+Should: the cluster stops and says why, or the write is there.
+usage: old_disks_lose_writes_after_watermark.py ABREAST   (exit 1: the bug shows)"""
+
+from rewind import *
+
+
+def shows():
+    cl = Cluster(sys.argv[1], 27100, n=2)
+    cl.ready()
+    save(cl, "old")
+    os.rename(f"{cl.dir}/coord", f"{cl.dir}/down")
+    open(f"{cl.dir}/coord", "w").close()
+    time.sleep(1)
+    copy(cl, "n0", "old0"), copy(cl, "n1", "old1")
+    save(cl, "new")
+    stop(cl, 0, 1)
+    os.remove(f"{cl.dir}/coord")
+    os.rename(f"{cl.dir}/down", f"{cl.dir}/coord")
+    copy(cl, "old0", "n0"), copy(cl, "old1", "n1")
+    start(cl, 0, 1)
+    print("served:", value := served(cl))
+    return value not in (None, b"new")
+
+
+judge(shows)
