@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Position};
-use abreast_replication::{Command, Config, Halt, History, Input, LogId, Name, Start};
+use abreast_replication::{Command, Halt, History, Input, LogId, Name, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -16,7 +16,7 @@ use crate::driver::{self, Driver};
 use crate::folder::Folder;
 use crate::link::Identity;
 use crate::outlets::Outlets;
-use crate::recovery::{Recovered, Recovery};
+use crate::recovery::{Recovered, Recovery, judge_of};
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
 use crate::reserve::Reserve;
@@ -62,16 +62,10 @@ impl Node {
         folder.claim(config.cluster, name, hash_secret)?;
 
         let outlets = Arc::<Outlets>::default();
-        // An old value is no judge of this data. The state machine will halt, unless the value
-        // changes first, and must not believe the data then.
         let seen = folder.seen(config.cluster);
-        let is_outdated = seen.outdates(&config, name);
-        let blank = is_outdated.then(|| Config::new(config.cluster, config.members.clone()));
-        let recovery = Recovery {
-            folder: &folder,
-            config: blank.as_ref().unwrap_or(&config),
-            segment_bytes: options.tuning.segment_bytes,
-        };
+        let (judge, is_judged) = judge_of(&config, &seen, name);
+        let segment_bytes = options.tuning.segment_bytes;
+        let recovery = Recovery { folder: &folder, config: &judge, segment_bytes };
         let Recovered { store, writer, proven } = recovery.run(|dir| {
             let store = outlets.open_store(dir, &options, &reserve, hash_secret)?;
             let checkpoint = store.checkpointed();
@@ -82,7 +76,7 @@ impl Node {
             name,
             client_address: options.client_address.clone(),
             history: outline(&writer.log().history()),
-            proven: proven && !is_outdated,
+            proven: proven && is_judged,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             store: folder.health()?,

@@ -14,7 +14,7 @@
 use std::path::Path;
 
 use abreast_log::{DiskError, Mark, Position, Writer};
-use abreast_replication::{Config, LogId};
+use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
 use crate::folder::Folder;
@@ -171,6 +171,16 @@ impl Recovery<'_> {
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
         Writer::salvage(self.folder.vfs(), &self.folder.log(), self.segment_bytes, checkpoint)
+    }
+}
+
+/// What to check the member's data against, and whether that proves anything. An old value is no
+/// judge of it, so a blank one stands in, by which nothing is foreign. The state machine will halt,
+/// unless the value changes first, and must not believe the data then.
+pub(crate) fn judge_of(config: &Config, seen: &Seen, name: Name) -> (Config, bool) {
+    match seen.outdates(config, name) {
+        true => (Config::new(config.cluster, config.members.clone()), false),
+        false => (config.clone(), true),
     }
 }
 
