@@ -34,3 +34,13 @@ A transfer that meets harmless damage starts again after the rewrite. No format 
 
 A merge reads the first and last blocks of a deleted collection, which other keys may share, and the blocks of members that were deleted one by one. It cannot tell what a damaged one held, so that node takes a new copy.
 Every check has always met such damage, so it does not spread.
+
+## Attack
+
+An independent review flipped 3,000 single bits in an archive that had deleted collections, replaced large values, deleted members and long fields. `check-backup` failed for every one in a run or the manifest.
+`restore` refused 2,568 of the archives and rewrote 427, and none of those kept the damaged run. The other five are under [B12](bug-12-unrestorable-archive.md).
+
+It then flipped 138 bits in the pools, runs and manifests of a running cluster of three, mostly the primary's, and in 87 of those rounds emptied another node at the same time.
+Every round ended with `verify` passing and with the right answers on all nodes, those for deleted members too. Three times a node's process had exited, and was started again; why was not looked into.
+
+Damage in a block that a merge needs is refused by every check, so no copy shares it. A rewrite that finds the disk full is a merge like any other ([B46](bug-46-unfit-merge-ends-checkpoints.md)). A crash during `restore` was not staged. Nothing was changed.

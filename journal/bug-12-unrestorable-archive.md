@@ -19,3 +19,8 @@ The check opened the folder as a store and never looked at the list, while `rest
 ## Cost
 
 An archive whose list gives a file too small a size could sometimes be restored, and is now refused by both, with the file's name. The list is plain JSON and can be put right. The format is the same.
+
+## Attack
+
+In an independent review, `check-backup` and `restore` agreed on all of 3,000 archives with one flipped bit, 336 of them in `backup.json`.
+Five passed both. The three that were looked at changed a name in `confirmed_by`, or the case of a hexadecimal digit. The changed test only gained cases. Nothing was changed.

@@ -24,3 +24,7 @@ A pass of the scrub also reads the indexes, about three bytes an object. Not mea
 ## What remains
 
 A node that restarts before the rewrite has no index to read the run with, and takes a new copy, as it did before.
+
+## Attack
+
+The review of [B1](bug-01-unchecked-blocks.md) also flipped bits in the runs and manifests of running primaries, and rebuilt a node from them. No rebuild was blocked. Nothing was changed.

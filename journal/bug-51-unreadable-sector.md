@@ -29,6 +29,17 @@ A thread that meets `EIO` waits 8 to 16 s, where it used to fail at once. No for
 
 ## What remains
 
-- A fault that fails single blocks on every node for over 8 s, while writes and other reads work, cannot be told from bad sectors. The stores are then set aside in `kept/`.
+- A fault that fails single blocks of every node's *log* for over 8 s, while all else works, counts as damage to those logs.
 - A bad sector just after the log's last group counts as damage to the log, though it may never have held anything.
 - `EIO` from a folder's listing or a file's opening still only stops the node.
+
+## Attack
+
+An independent review had one block of every node's store fail for 20 s (`tests/bugs/shared_storage_fails_one_block.py`). All three set their stores aside, and the cluster stayed down
+until an operator stepped in, where the earlier build would only have exited until the fault was over.
+
+No node can tell such a fault from a bad sector, so the verdict can now be undone (`cluster/src/second_look.rs`). A node that has only its log, and knows of no primary, reads the store that it last set aside as damaged, every three seconds.
+If every object can be read, it puts that store back and starts again. In the script, all nodes served again 3 s after the fault had ended.
+
+`stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read` in `cluster/tests/cluster/strain.rs` fails without that. The cost is that such a node reads its old store again and again while there is no primary.
+Bad sectors at the log's end and in a segment's header were only read about in the code: each counts as damage, and never as a torn end.

@@ -19,3 +19,7 @@ The subtraction stops at zero. The figure is only an estimate, and the next plan
 ## Cost
 
 None.
+
+## Attack
+
+An independent review read the other sums of the debt and of a compaction's output. Each subtracts only what the same job has added. Nothing was staged, and nothing was changed.

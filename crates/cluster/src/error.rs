@@ -75,6 +75,9 @@ pub enum Error {
     /// The store failed.
     #[error("{0}")]
     Store(Arc<abreast_store::Error>),
+    /// The next start goes on with a store that had been set aside.
+    #[error("the store that was set aside as damaged can be read again, and is taken back")]
+    StoreIsBack,
     /// The rules of replication say that this process must stop.
     #[error(transparent)]
     Halted(#[from] Halt),
@@ -84,11 +87,12 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether this node's data is at fault. Its next start sets that aside and takes a good copy.
+    /// Whether this node's data is at fault. Its next start puts that right.
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
             Self::Store(error) => error.is_damage(),
+            Self::StoreIsBack => true,
             _ => false,
         }
     }

@@ -355,6 +355,27 @@ impl Folder {
         self.vfs.ensure_dir(&self.store())
     }
 
+    /// The last store that was set aside, if that was for damage.
+    pub(crate) fn last_damaged_store(&self) -> io::Result<Option<PathBuf>> {
+        let kept = self.dir.join(KEPT);
+        let names = if self.has(KEPT)? { self.vfs.list(&kept)? } else { Vec::new() };
+        let stores = names.iter().filter(|name| name.starts_with(&format!("{STORE}-")));
+        let Some(last) = stores.max() else { return Ok(None) };
+        let dir = kept.join(last);
+        Ok(self.vfs.exists(&dir.join(CONDEMNED))?.then_some(dir))
+    }
+
+    /// Has the next start put that store, in `dir`, in the place of the present one.
+    pub(crate) fn take_back_store(&self, dir: &Path) -> io::Result<()> {
+        // After a crash between the two, that start sets it aside again.
+        let new = self.dir.join(NEW_STORE);
+        self.vfs.rename(dir, &new)?;
+        self.vfs.sync_dir(&self.dir.join(KEPT))?;
+        self.vfs.sync_dir(&self.dir)?;
+        self.vfs.remove_file(&new.join(CONDEMNED))?;
+        self.vfs.sync_dir(&new)
+    }
+
     /// Sets the log aside and leaves an empty one. The folder has a loss on record from now on,
     /// across restarts, until [`Self::forget_loss`].
     pub(crate) fn give_up_log(&self) -> io::Result<()> {

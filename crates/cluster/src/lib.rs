@@ -62,6 +62,7 @@ mod replayer;
 mod requests;
 mod reserve;
 mod room;
+mod second_look;
 mod service;
 mod shared;
 mod shipping;

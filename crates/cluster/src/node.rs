@@ -28,7 +28,9 @@ use crate::{
     ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
     Verification,
 };
-use crate::{auditing, callers, chores, clock, coordination, evidence, slow_disk, writing};
+use crate::{
+    auditing, callers, chores, clock, coordination, evidence, second_look, slow_disk, writing,
+};
 
 /// How long a stopping primary tries to hand over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -144,6 +146,7 @@ impl Node {
                 tokio::join!(
                     chores::keep_announcing(shared),
                     slow_disk::keep_watch(shared),
+                    second_look::keep_looking(shared),
                     auditing::keep_clearing_doubts(shared),
                 );
             }),

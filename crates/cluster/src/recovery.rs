@@ -61,7 +61,10 @@ impl Recovery<'_> {
                         tracing::error!(?checkpoint, "the store is not from this cluster's history")
                     }
                 },
-                Err(error) if error.is_damage() => tracing::error!("{error}"),
+                Err(error) if error.is_damage() => {
+                    tracing::error!("{error}");
+                    self.folder.condemn_store()?;
+                }
                 Err(error) => return Err(error.into()),
             }
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,6 +127,35 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     cluster.launch(primary);
     cluster.check();
     assert!(!cluster.dir(backup).join("kept").exists());
+}
+
+/// As when storage that the nodes share fails to read a block for a while.
+#[test]
+fn stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read() {
+    let mut cluster = Cluster::start_with(unsuspecting(), None);
+    cluster.write(2000);
+    cluster.check();
+    let has_trimmed = |index| !cluster.dir(index).join(format!("log/{:020}.log", 1)).exists();
+    eventually(|| (0..4).all(has_trimmed).then_some(()));
+    let flip = |store: &Path| {
+        let first = fs::read(store.join("manifest")).unwrap()[0];
+        let manifest = File::options().write(true).open(store.join("manifest")).unwrap();
+        manifest.write_all_at(&[!first], 0).unwrap();
+    };
+    (0..4).for_each(|index| cluster.kill(index));
+    (0..4).for_each(|index| flip(&cluster.dir(index).join("store")));
+    (0..4).for_each(|index| cluster.launch(index));
+    for index in 0..4 {
+        let mut kept = fs::read_dir(cluster.dir(index).join("kept")).unwrap();
+        flip(&kept.next().unwrap().unwrap().path());
+    }
+    for index in 0..4 {
+        assert!(cluster.failure(index).is_damage());
+        cluster.kill(index);
+    }
+    (0..4).for_each(|index| cluster.launch(index));
+    cluster.write(100);
+    cluster.check();
 }
 
 /// Spoils the last byte of a node's largest run, which is read only at a start. Returns the run's name.
