@@ -146,6 +146,19 @@ class Resp2(unittest.TestCase):
                 self.assertEqual(block.execute(on_primary=True).value[0], "1")
             self.assertEqual(asked[-1], PRIMARY)
 
+    def test_a_node_that_names_the_wrong_primary_is_not_believed_for_ever(self):
+        self.session.set("a", 1)
+        ask = Node.ask
+
+        def misleading(node, requests, writes=False):
+            if node.address == BACKUPS[0] and "get-master-addr-by-name" in requests[0]:
+                return BACKUPS[1].split(":")
+            return ask(node, requests, writes)
+
+        self.cluster._refresh_at = 0.0
+        with patch.object(Node, "ask", misleading):
+            self.assertIs(self.session.set("a", 2).value, True)
+
 
 class Resp3(Resp2):
     protocol = 3

@@ -42,6 +42,13 @@ pub(crate) struct Args {
     node_options: Vec<String>,
 }
 
+/// A member that `up` runs.
+struct Member {
+    name: String,
+    peer_address: String,
+    client_port: u16,
+}
+
 /// A running node. Dropping it kills it.
 struct Process {
     name: String,
@@ -63,8 +70,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let members = find_or_create(args, &dir, &coordinator)?;
     machine::block_on(async {
         let stop = machine::stop_signal()?;
-        let start = |index| args.start(&dir, &coordinator, &members, index);
-        let mut nodes = (0..members.len()).map(start).collect::<anyhow::Result<Vec<_>>>()?;
+        let start = |member| args.start(&dir, &coordinator, member, members.len());
+        let mut nodes = members.iter().map(start).collect::<anyhow::Result<Vec<_>>>()?;
         let outcome = tokio::select! {
             () = stop => Ok(ExitCode::SUCCESS),
             error = supervise(&mut nodes) => Err(error),
@@ -79,8 +86,9 @@ fn lock_soon(lock: &File) -> bool {
     (0..20).any(|_| lock.try_lock().inspect_err(|_| std::thread::sleep(POLL)).is_ok())
 }
 
-/// Each member's name and peer address, which stay the same from one run to the next.
-fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<(String, String)>> {
+/// The members that the cluster began with and still has. Each keeps its addresses from one run to
+/// the next. One that was added later is run by whoever added it.
+fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<Member>> {
     let path = dir.join("members.json");
     if !path.exists() {
         let member = |i| Ok((format!("n{i}"), free_address(args.port + i + PEER_OFFSET)?));
@@ -88,17 +96,24 @@ fn find_or_create(args: &Args, dir: &Path, url: &str) -> anyhow::Result<Vec<(Str
         let members: Vec<_> = members.collect::<anyhow::Result<_>>()?;
         abreast_vfs::real().write_atomically(&path, &serde_json::to_vec(&members)?)?;
     }
-    let members: Vec<(String, String)> = serde_json::from_slice(&fs::read(path)?)?;
+    let first: Vec<(String, String)> = serde_json::from_slice(&fs::read(path)?)?;
+    match abreast_cluster::init(url.parse()?, first.clone()) {
+        Ok(()) | Err(abreast_cluster::Error::AlreadyExists) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let present = abreast_cluster::members(&url.parse()?)?;
+    let members: Vec<_> = (first.into_iter().zip(args.port..))
+        .filter(|(member, _)| present.contains(member))
+        .map(|((name, peer_address), client_port)| Member { name, peer_address, client_port })
+        .collect();
+    ensure!(!members.is_empty(), "every member in {} has been removed", dir.display());
     let backups = members.len() - 1;
     ensure!(
         args.backups.is_none_or(|asked| usize::from(asked) == backups),
         "the cluster in {} has {backups} backups",
         dir.display()
     );
-    match abreast_cluster::init(url.parse()?, members.clone()) {
-        Ok(()) | Err(abreast_cluster::Error::AlreadyExists) => Ok(members),
-        Err(error) => Err(error.into()),
-    }
+    Ok(members)
 }
 
 fn free_address(preferred: u16) -> anyhow::Result<String> {
@@ -111,17 +126,17 @@ impl Args {
         &self,
         dir: &Path,
         coordinator: &str,
-        members: &[(String, String)],
-        index: usize,
+        member: &Member,
+        nodes: usize,
     ) -> anyhow::Result<Process> {
-        let (name, peer_address) = members[index].clone();
-        let port = self.port + index as u16;
+        let (name, port) = (member.name.clone(), member.client_port);
         let (address, log) = (format!("{HOST}:{port}"), dir.join(format!("{name}.log")));
         let http_address = free_address(port + HTTP_OFFSET)?;
         let output = File::options().create(true).append(true).open(&log)?;
         let mut command = Command::new(std::env::current_exe()?);
         command
-            .args(["node", "--name", &name, "--listen", &address, "--peer-listen", &peer_address])
+            .args(["node", "--name", &name, "--listen", &address, "--advertise", &address])
+            .args(["--peer-listen", &member.peer_address])
             .args(["--coordinator", coordinator, "--dir"])
             .arg(dir.join(&name))
             .args(["--sentinel-listen", &free_address(port + SENTINEL_OFFSET)?])
@@ -131,10 +146,10 @@ impl Args {
         let options = options_of(&command)?;
         // The nodes share the machine, and leave most of it to the page cache, which holds the stores.
         if options.memory.is_none() {
-            command.arg(format!("--memory={}", machine::memory() / 5 * 2 / members.len() as u64));
+            command.arg(format!("--memory={}", machine::memory() / 5 * 2 / nodes as u64));
         }
         if options.threads.is_none() {
-            command.arg(format!("--threads={}", client_threads(machine::cores(), members.len())));
+            command.arg(format!("--threads={}", client_threads(machine::cores(), nodes)));
         }
         let scheme =
             if options.security.acceptor(Ports::Http)?.is_some() { "https" } else { "http" };

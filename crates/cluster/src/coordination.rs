@@ -43,6 +43,12 @@ pub fn init(url: Url, members: Vec<(String, String)>) -> Result<(), Error> {
     create(url, first_config(members)?, HashSecret::random())
 }
 
+/// The name and the peer address of each member that the cluster has now. Blocks, as [`init`] does.
+pub fn members(url: &Url) -> Result<Vec<(String, String)>, Error> {
+    let (_, stored) = decode(url, block_on(Coordinator::new(url.clone()).read())?)?;
+    Ok(stored.config.members.into_iter().map(|it| (it.name.to_string(), it.peer_address)).collect())
+}
+
 pub(crate) fn first_config(members: Vec<(String, String)>) -> Result<Config, Error> {
     let (names, addresses): (BTreeSet<_>, BTreeSet<_>) = members.iter().cloned().unzip();
     if members.len() < 2 || names.len().min(addresses.len()) < members.len() {

@@ -78,7 +78,7 @@ pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use backup::{Backup, BackupError, Manifest, restore};
 pub use clock::{ClockTrust, ClusterClock, wall_ms};
-pub use coordination::init;
+pub use coordination::{init, members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};
 pub use error::{Error, RequestError};
 pub use failovers::Failover;

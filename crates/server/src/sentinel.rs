@@ -56,6 +56,13 @@ pub(crate) fn is_primary(status: &Status) -> bool {
     status.primary.as_ref() == Some(&status.name)
 }
 
+/// Whether this node hears too few members to take part in an election, which needs all but one.
+fn is_cut_off(status: &Status) -> bool {
+    let others = || status.members.iter().filter(|member| member.name != status.name);
+    let heard = others().filter(|member| member.reachable).count();
+    heard == 0 || heard + 1 < others().count()
+}
+
 /// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
 pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
     let subcommand = keyword(args[1]);
@@ -70,12 +77,11 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
     let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
     let working = primary(status).map(|(_, address)| address.to_owned());
     let leader = || status.member(status.leader.as_ref()?)?.client_address.clone();
-    let known = working.clone().or_else(|| server.primary_watch.last_address()).or_else(leader);
+    let known = working.clone().or_else(leader).or_else(|| server.primary_watch.last_address());
     let master = known.as_deref().unwrap_or(NOWHERE);
     // A bare address has no flags, and clients believe the first one that they get. So a node that
     // is cut off, and would give the old one for ever, sends them to the next Sentinel.
-    let is_cut_off = !status.members.iter().any(|m| m.reachable && m.name != status.name);
-    let gives_address = working.is_some() || known.is_some() && !is_cut_off;
+    let gives_address = working.is_some() || known.is_some() && !is_cut_off(status);
     match (&subcommand[..], &args[2..]) {
         (b"get-master-addr-by-name", [name]) if is_ours(name) && gives_address => {
             let (host, port) = split(master);

@@ -39,6 +39,19 @@ fn with_no_primary_the_last_one_is_flagged_as_down() {
     assert_eq!(sentinel.ask("SENTINEL master other"), "-ERR No such master with that name");
 }
 
+#[test]
+fn two_nodes_that_hear_only_each_other_name_no_primary() {
+    let mut cluster = Cluster::start(4);
+    cluster.wait_acquainted();
+    let (old, backups) = (cluster.primary(), cluster.backups());
+    let mut sentinel = cluster.connect(backups[0]);
+    cluster.kill(backups[2]);
+    cluster.kill(old);
+    wait_until("it sends clients on", || {
+        sentinel.ask("SENTINEL get-master-addr-by-name abreast") == "nil"
+    });
+}
+
 /// Hands the role to `node`, and waits until `listener` has been told so.
 fn switch(cluster: &Cluster, node: usize, listener: &mut Connection) -> Value {
     cluster.admin("switchover", &["--to", &format!("n{node}")]).success();

@@ -110,6 +110,21 @@ fn up_reports_a_dead_node_and_leaves_it_dead() {
 }
 
 #[test]
+fn up_leaves_out_a_removed_member_and_keeps_the_ports_of_the_others() {
+    let mut site = Site::new();
+    site.start();
+    assert_eq!(site.connect_primary().ask("SET a 1"), "OK");
+    cli(&["member", "remove", &site.ports.client(0).to_string(), "n1"]).success();
+    site.signal(Signal::TERM);
+    site.exit_status();
+
+    site.start();
+    assert_eq!(site.connect_primary().ask("GET a"), "1");
+    assert!(Connection::open(site.ports.client(1)).is_err());
+    assert_eq!(site.connect(3).ask("SENTINEL myid"), "n3");
+}
+
+#[test]
 fn up_says_which_port_is_in_use_and_leaves_nothing_running() {
     let site = Site::new();
     let taken = TcpListener::bind(site.ports.client(2)).unwrap();
