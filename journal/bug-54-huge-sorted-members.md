@@ -33,4 +33,11 @@ A store that the earlier build had given 15 random members of 30 MB, and took 90
 
 ## What remains
 
-A log that the earlier build left with several members of 30 MB after its last checkpoint took a node of 128 MiB to between 430 and 535 MiB while it was replayed, once. That does not grow with the store.
+A log that the earlier build left with several members of 30 MB after its last checkpoint takes a node of 128 MiB to between 405 and 535 MiB while it is replayed, once. That is [B90](bug-90-backlog-of-huge-records.md).
+
+## Attack
+
+An independent review found no order in which the two turns could deadlock: a thread that has the turn to read waits only for the disk.
+Ten commands with two fields, members or values of 30 MB each, for a hash, a set and strings, kept a backup of 128 MiB under 300 MiB, and both nodes under 280 after a start. A backup that has to catch up on such records does not stay there (B90).
+
+Forty members of 8 MB with one score and the same first 40 KB gave the last by its rank in 18 to 21 s. Other clients' requests took at most 33 ms meanwhile, and `verify` took 4 s. That was left as it is.
