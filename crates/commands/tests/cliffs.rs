@@ -265,3 +265,36 @@ fn long_members_are_not_moved_in_bulk() {
     check(&mut local, (usize::MAX, 0), &[(&format!("zrank z {long}1"), "1"), ("zcard z", "100")]);
     local.audit();
 }
+
+#[test]
+fn removing_small_elements_does_not_write_their_large_neighbours_again() {
+    let (mut local, large) = (Local::default(), "v".repeat(6 << 20));
+    for n in 0..4 {
+        local.call(&["rpush", "l", &large, &format!("x{n}"), "gone", &large, "gone"]);
+    }
+    let script = [("lrem l 0 gone", "8"), ("lrem l 1 x0", "1"), ("lrem l 1 x2", "1")];
+    check(&mut local, (100, 200), &script);
+    check(&mut local, (100, 200), &[("linsert l before x1 new", "11"), ("lindex l 3", "new")]);
+    // Nor when most of the list goes.
+    (0..4).for_each(|_| _ = local.call(&["lpush", "l", &large]));
+    repeat(&mut local, "rpush l #", 0..100);
+    check(&mut local, (200, 2000), &[("ltrim l 0 14", "OK"), ("llen l", "15")]);
+    local.audit();
+}
+
+#[test]
+fn many_cuts_in_a_large_list_are_merged_a_little_at_a_time() {
+    let mut local = Local::default();
+    let element = |n: usize| if n % 3 == 1 { "gone".to_owned() } else { format!("{n:01000}") };
+    let mut model: Vec<_> = (0..30_000).map(element).collect();
+    model.iter().for_each(|element| _ = local.call(&["rpush", "l", element]));
+    check(&mut local, (100_000, 1_300_000), &[("lrem l 0 gone", "10000")]);
+    model.retain(|element| element != "gone");
+    for step in 0..60 {
+        let request = format!("lrem l 0 {}", model.remove(step * 7919 % model.len()));
+        check(&mut local, (100_000, 1_300_000), &[(&request, "1")]);
+    }
+    assert!(local.wear.bytes_written < 600_000, "the merges have caught up");
+    assert_eq!(local.call(&["lrange", "l", "0", "-1"]).texts(), model);
+    local.audit();
+}

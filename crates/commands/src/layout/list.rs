@@ -13,7 +13,14 @@ use super::packed::{self, Packed};
 use super::runs::{Run, Runs};
 use super::{Entry, Kind, Rows};
 use crate::failure::Outcome;
-use crate::limits::MAX_SINGLE_DELETES;
+use crate::limits::{
+    MAX_SINGLE_DELETES, MOST_CLOSED_UP_BYTES, MOST_MERGED_BYTES, MOST_REBUILT_BYTES,
+};
+
+/// About what a record takes for the field of an element that is deleted or put.
+const FIELD_BYTES: usize = 8;
+/// How many runs a merge may find too large, before it is left for later.
+const MOST_RUNS_PASSED: usize = 8;
 
 /// A list. After a change it must be saved.
 pub(crate) struct List<'k> {
@@ -118,6 +125,34 @@ impl<'k> List<'k> {
         Rows::collect(|visit| self.walk(view, places, direction, |_, element| visit(element, &[])))
     }
 
+    /// The elements in each of `parts`, unless putting them would take over `most_bytes`. Says which
+    /// place it reached, if so.
+    fn load_within(
+        &self,
+        view: &mut dyn View,
+        parts: impl IntoIterator<Item = Range<usize>>,
+        most_bytes: usize,
+    ) -> Outcome<Result<Rows, usize>> {
+        let (mut bytes, mut reached) = (0, None);
+        let rows = Rows::collect(|visit| {
+            for places in parts {
+                if reached.is_some() {
+                    break;
+                }
+                self.walk(view, places, Direction::Forward, |place, element| {
+                    bytes += FIELD_BYTES + element.len();
+                    if bytes <= most_bytes {
+                        return visit(element, &[]);
+                    }
+                    reached = Some(place);
+                    Break(())
+                })?;
+            }
+            Ok(())
+        })?;
+        Ok(reached.map_or(Ok(rows), Err))
+    }
+
     /// Puts `new` elements in the place of those at `places`.
     pub(crate) fn splice<'a>(
         &mut self,
@@ -150,12 +185,28 @@ impl<'k> List<'k> {
     /// Removes the elements at `places`, which are in order.
     pub(crate) fn remove(&mut self, view: &mut dyn View, places: &[usize]) -> Outcome {
         let (Some(&first), Some(&last)) = (places.first(), places.last()) else { return Ok(()) };
-        // Each cut may lead to a merge of runs, so close ones are cheaper to make all at once.
-        if places.len() * self.most_runs() < last - first {
-            let mut places = places.iter().rev();
-            return places.try_for_each(|&at| self.splice(view, at..at + 1, std::iter::empty()));
+        let (span, spilled) = (first..last + 1, self.collection.entry.spilled);
+        // Each cut may lead to a merge of runs, so close ones are cheaper to close up all at once.
+        if spilled && places.len() * self.most_runs() < last - first {
+            return self.cut(view, places);
         }
-        let between = self.load(view, first..last + 1, Direction::Forward)?;
+        if span.len() == places.len() {
+            return self.splice(view, span, std::iter::empty());
+        }
+        if spilled && self.is_cheaper_to_rebuild(self.len() - places.len()) {
+            let starts = [0].into_iter().chain(places.iter().map(|place| place + 1));
+            let ends = places.iter().copied().chain([self.len()]);
+            let gaps = starts.zip(ends).map(|(start, end)| start..end);
+            return match self.load_within(view, gaps, MOST_REBUILT_BYTES)? {
+                Ok(kept) => self.splice(view, 0..self.len(), kept.members()),
+                Err(_) => self.cut(view, places),
+            };
+        }
+        // What moves is deleted as well as put.
+        let most_bytes = MOST_CLOSED_UP_BYTES.saturating_sub(FIELD_BYTES * span.len());
+        let Ok(between) = self.load_within(view, [span], most_bytes)? else {
+            return self.cut(view, places);
+        };
         let (mut kept, mut charge) = (Vec::new(), Charge::default());
         charge.reserve(&mut kept, between.len() - places.len())?;
         let stays = |(at, element)| places.binary_search(&at).is_err().then_some(element);
@@ -163,10 +214,57 @@ impl<'k> List<'k> {
         self.splice(view, first..last + 1, kept.into_iter())
     }
 
+    /// Deletes the elements at `places`, which are in order and not all, and moves no others.
+    fn cut(&mut self, view: &mut dyn View, places: &[usize]) -> Outcome {
+        let key = &self.collection.entry.key;
+        let (mut runs, mut start, mut ahead) = (Runs::default(), 0, places);
+        // The runs, their copies while they are merged, and their table.
+        Charge::default().add(4 * size_of::<Run>() * places.len())?;
+        for run in self.runs.read_all(view, key)?.0 {
+            let (mut from, within) = (0, ahead.partition_point(|place| *place < start + run.len));
+            for to in ahead[..within].iter().map(|place| place - start).chain([run.len]) {
+                if from < to {
+                    runs.0.push(Run { first: run.first + from as i64, len: to - from, ..run });
+                }
+                if to < run.len {
+                    view.delete(key, &run.field(to));
+                }
+                from = to + 1;
+            }
+            (start, ahead) = (start + run.len, &ahead[within..]);
+        }
+        self.runs = runs;
+        self.collection.len -= places.len();
+        self.collection.changed = true;
+        self.merge_runs(view)
+    }
+
+    /// If it has too many runs, writes the shortest stretch of them again as one, as far as that is cheap.
+    fn merge_runs(&mut self, view: &mut dyn View) -> Outcome {
+        let Some(excess @ 1..) = self.runs.0.len().checked_sub(self.most_runs()) else {
+            return Ok(());
+        };
+        let bounds = self.runs.shortest_stretch(excess + 1);
+        let mut bounds = &bounds[..];
+        for _ in 0..MOST_RUNS_PASSED {
+            let [start, _, .., end] = *bounds else { break };
+            match self.load_within(view, std::iter::once(start..end), MOST_MERGED_BYTES)? {
+                Ok(elements) => return self.replace(view, start..end, elements.members()),
+                // Either the runs that did fit, or those after the one that did not.
+                Err(reached) => match bounds.partition_point(|bound| *bound <= reached) {
+                    passed @ 3.. => bounds = &bounds[..passed],
+                    passed => bounds = &bounds[passed..],
+                },
+            }
+        }
+        Ok(())
+    }
+
     /// Removes all but the elements at `places`.
     pub(crate) fn trim(&mut self, view: &mut dyn View, places: Range<usize>) -> Outcome {
-        if self.is_cheaper_to_rebuild(places.len()) {
-            let kept = self.load(view, places, Direction::Forward)?;
+        if self.is_cheaper_to_rebuild(places.len())
+            && let Ok(kept) = self.load_within(view, [places.clone()], MOST_REBUILT_BYTES)?
+        {
             return self.splice(view, 0..self.len(), kept.members());
         }
         self.splice(view, places.end..self.len(), std::iter::empty())?;
@@ -195,25 +293,20 @@ impl<'k> List<'k> {
             return Ok(());
         }
         self.collection.changed = true;
-        if self.is_cheaper_to_rebuild(new_len) {
-            let front = self.load(view, 0..places.start, Direction::Forward)?;
-            let back = self.load(view, places.end..len, Direction::Forward)?;
+        if self.is_cheaper_to_rebuild(new_len)
+            && let Ok(kept) =
+                self.load_within(view, [0..places.start, places.end..len], MOST_REBUILT_BYTES)?
+        {
+            let (front, back) =
+                (kept.members().take(places.start), kept.members().skip(places.start));
             view.clear_members(&self.collection.entry.key);
             (self.collection.len, self.had_table) = (new_len, false);
-            self.put_all(
-                view,
-                front.members().chain(new.map(|it| it as &[u8])).chain(back.members()),
-            );
+            self.put_all(view, front.chain(new.map(|it| it as &[u8])).chain(back));
             return Ok(());
         }
         let is_in_the_middle = places.start > 0 && places.end < len;
         self.replace(view, places, new)?;
-        while is_in_the_middle && self.runs.0.len() > self.most_runs() {
-            let pair = self.runs.shortest_pair();
-            let elements = self.load(view, pair.clone(), Direction::Forward)?;
-            self.replace(view, pair, elements.members())?;
-        }
-        Ok(())
+        if is_in_the_middle { self.merge_runs(view) } else { Ok(()) }
     }
 
     /// Deletes the elements at `places`. The `new` ones join the run at an end of the list, or else

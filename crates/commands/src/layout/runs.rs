@@ -12,7 +12,7 @@
 //!
 //! The header describes the first run and the last, so work at the ends reads and writes nothing
 //! else. The runs between are listed in one object, the *table*. Once a list has more runs than the
-//! square root of its length, the two shortest neighbours are written again as one.
+//! square root of its length, the shortest neighbours are written again as one, unless they are large.
 //!
 //! Invariants: no run is empty, and the runs of a lane are in the list in the order of their indexes.
 //! So the first run is free to grow downwards, and the last upwards. No run has a tombstone in it.
@@ -28,6 +28,9 @@ use super::number::sortable;
 /// These first bytes are above those of lane 0, whose fields are bare indexes.
 const TABLE: &[u8] = &[0x89];
 const OTHER_LANE: u8 = 0x8a;
+
+/// How many elements make a stretch of more than three runs too long to be merged.
+const LONG_STRETCH: usize = 1024;
 
 /// The lane of a stand-in for all the runs in a table that has not been read.
 const UNREAD: i64 = -1;
@@ -155,13 +158,21 @@ impl Runs {
         Run { lane, first: 0, len: 0 }
     }
 
-    /// The places of the elements of the two shortest neighbours.
-    pub(super) fn shortest_pair(&self) -> Range<usize> {
-        let pairs = self.0.windows(2).scan(0, |start, pair| {
-            let places = *start..*start + pair[0].len + pair[1].len;
-            *start += pair[0].len;
-            Some(places)
+    /// Of the `count` neighbours that have the fewest elements, where each starts and the last ends.
+    /// It takes fewer, down to three, if they have many: those would include runs that are long enough.
+    pub(super) fn shortest_stretch(&self, mut count: usize) -> Vec<usize> {
+        let ends = self.0.iter().scan(0, |end, run| {
+            *end += run.len;
+            Some(*end)
         });
-        pairs.min_by_key(Range::len).expect("there are two runs or more")
+        let bounds: Vec<_> = [0].into_iter().chain(ends).collect();
+        loop {
+            let len = |bounds: &&[usize]| bounds[count] - bounds[0];
+            let shortest = bounds.windows(count + 1).min_by_key(len).expect("there are that many");
+            if count <= 3 || len(&shortest) <= LONG_STRETCH {
+                return shortest.to_vec();
+            }
+            count = (count / 2).max(3);
+        }
     }
 }

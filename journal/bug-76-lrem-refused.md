@@ -1,0 +1,19 @@
+# B76: `LREM` of a few tiny elements was refused for ever
+
+## How it showed
+`tests/bugs/lrem_refused.py`: 1,600 elements of a list of 80 MB, and one element between others of 33 MiB.
+
+## Cause
+A list chose what to write again by counting elements, whatever their size: all between close cuts, the two shortest runs, and what stays when most goes.
+
+## Fix
+Each of those now has a limit in bytes (commands/limits.rs), and is done without beyond it. `LREM` then makes all its cuts in one pass. A command merges one stretch of runs, of 1 MiB at most, and later ones merge more.
+
+## Test
+In `commands/tests/cliffs.rs`: `removing_small_elements_does_not_write_their_large_neighbours_again` and `many_cuts_in_a_large_list_are_merged_a_little_at_a_time`.
+
+## Cost
+A large list can have more runs than the square root of its length, so work in its middle reads and writes a longer table, some bytes a run. Not measured. The format is unchanged.
+
+## What remains
+The limits are for one command. A block of several `LREM`s, each of which closes up nearly 16 MiB, can still exceed a record.
