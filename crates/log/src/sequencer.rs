@@ -17,6 +17,10 @@ use crate::{
 const TRAYS: usize = 32;
 /// Some tens of microseconds' worth.
 const SPINS: usize = 800;
+/// A record waits this many times this long for [held time](Sequencer::hold_time), and then ends the hold.
+const HOLD_NAPS: usize = 50;
+const HOLD_NAP: Duration = Duration::from_millis(1);
+const NOT_HELD: u64 = u64::MAX;
 const POISONED: &str = "a thread panicked while appending to the log";
 
 /// A finished transaction that asks for a position.
@@ -107,6 +111,8 @@ pub struct Sequencer {
     closed: CachePadded<AtomicBool>,
     /// See [`Self::filled_bytes`]. Every write reads it too.
     filled_bytes: CachePadded<AtomicU64>,
+    /// See [`Self::hold_time`]. Every record reads it.
+    held_at_ms: CachePadded<AtomicU64>,
 }
 
 /// What every record changes lies in the cache line of its lock: the fields through `end.totals`.
@@ -161,6 +167,7 @@ impl Sequencer {
             has_records: Condvar::new(),
             closed: CachePadded::default(),
             filled_bytes: CachePadded::default(),
+            held_at_ms: AtomicU64::new(NOT_HELD).into(),
         }
     }
 
@@ -168,6 +175,9 @@ impl Sequencer {
     pub fn append(&self, draft: Draft<'_>) -> Result<Slot, Refusal> {
         if draft.record.size() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge);
+        }
+        if draft.time_ms > self.held_at_ms.load(Ordering::Relaxed) {
+            self.wait_for_held_time(draft.time_ms);
         }
         // While this is held, nothing is sealed.
         let mut tray = lock(&self.trays[this_threads_tray()]);
@@ -187,6 +197,33 @@ impl Sequencer {
             self.has_records.notify_one();
         }
         Ok(slot)
+    }
+
+    /// Has records of a later time than `time_ms` wait briefly during `work`, so that one which is
+    /// outdated just after that time can go first. That only delays them: nothing may rely on it.
+    pub fn hold_time<T>(&self, time_ms: u64, work: impl FnOnce() -> T) -> T {
+        self.held_at_ms.fetch_min(time_ms, Ordering::Relaxed);
+        let result = work();
+        self.release_time(time_ms);
+        result
+    }
+
+    fn release_time(&self, held_at_ms: u64) {
+        let relaxed = Ordering::Relaxed;
+        _ = self.held_at_ms.compare_exchange(held_at_ms, NOT_HELD, relaxed, relaxed);
+    }
+
+    #[cold]
+    fn wait_for_held_time(&self, time_ms: u64) {
+        let mut held_at_ms = NOT_HELD;
+        for _ in 0..HOLD_NAPS {
+            held_at_ms = self.held_at_ms.load(Ordering::Relaxed);
+            if time_ms <= held_at_ms {
+                return;
+            }
+            std::thread::sleep(HOLD_NAP);
+        }
+        self.release_time(held_at_ms);
     }
 
     /// The position that a transaction which wrote nothing has read at.
@@ -324,6 +361,20 @@ impl Sealer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn held_time_delays_only_later_records_and_not_for_ever() {
+        let sequencer = Sequencer::new(Mark::default(), Epoch(1));
+        let is_held = || sequencer.held_at_ms.load(Ordering::Relaxed) != NOT_HELD;
+        sequencer.hold_time(10, || {
+            sequencer.append(Draft::tick(10)).unwrap();
+            assert!(is_held());
+            sequencer.append(Draft::tick(11)).unwrap();
+            assert!(!is_held());
+        });
+        sequencer.hold_time(20, || assert!(is_held()));
+        assert!(!is_held());
+    }
 
     #[test]
     fn trays_keep_their_memory_between_bursts_and_give_it_back_when_idle() {

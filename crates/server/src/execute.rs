@@ -5,17 +5,22 @@
 //! for long is run again at [`Pace::Patient`] on a thread of its own, where it holds up no other
 //! client. What meets the locks of such a request [backs off](crate::backoff).
 
+mod slow;
+
+use std::time::{Duration, Instant};
+
 use abreast_budget::OverBudget;
 use abreast_cluster::{ClockTrust, Service, Unavailable};
-use abreast_log::{Position, Refusal, Sequencer};
+use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
+use crate::backoff::poll_interval;
 use crate::errors;
 
-/// A patient job is interrupted only by a checkpoint that it outlasts or a key that expires under
-/// it. If that happens this often, it will go on happening.
+/// A patient job is interrupted only by a checkpoint that it outlasts. If that happens this often,
+/// it will go on happening.
 const PATIENT_ATTEMPTS: usize = 4;
 
 /// How often a quick transaction tries to lock its hot keys last, before it locks all in order.
@@ -23,6 +28,9 @@ const STAGED_ATTEMPTS: usize = 2;
 
 /// A read is refused rather than show a key that expired longer ago than this, by the cluster clock.
 const MAX_OVERDUE_MS: u64 = 2000;
+
+/// How long a patient job waits for a record to commit, before it does without.
+const COMMIT_WAIT: Duration = Duration::from_secs(2);
 
 /// Something atomic to do with the data.
 ///
@@ -41,6 +49,8 @@ pub(crate) trait Job {
     }
     /// The keys that it may touch.
     fn scope(&self, store: &Store) -> Scope;
+    /// Shows `visit` each key of its scope. A slow write is validated by these alone.
+    fn keys(&self, visit: &mut dyn FnMut(&[u8]));
     /// Does the work and writes one reply.
     fn run(
         &self,
@@ -145,7 +155,8 @@ fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
 
 /// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
 /// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
-/// One that walks all the keys is not worth stopping every writer for.
+/// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
+/// locks: it has the log's time moved on to when it began, and reads a new snapshot.
 pub(crate) fn read<J: Job>(
     job: &J,
     store: &Store,
@@ -158,17 +169,22 @@ pub(crate) fn read<J: Job>(
     let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&now_ms));
     // A slow read is judged by when it began.
     let began_ms = (pace == Pace::Patient).then(now_ms);
-    let effect = match job.run(&mut snapshot, reply) {
+    let mut effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
         ran => ran?,
     };
     if let Some(sequencer) = sequencer
-        && snapshot.valid_before_ms().is_some_and(|deadline| deadline <= now_ms())
+        && snapshot.valid_before_ms().is_some_and(|ms| ms <= began_ms.unwrap_or_else(now_ms))
         && !job.scope(store).is_everything()
     {
-        drop(snapshot);
+        drop((snapshot, effect));
         reply.rewind(start);
-        return transact(job, store, sequencer, now_ms, pace, Limits { full: None, clock }, reply);
+        if !began_ms.is_some_and(|began_ms| move_time_on(store, sequencer, began_ms)) {
+            let limits = Limits { full: None, clock };
+            return transact(job, store, sequencer, now_ms, pace, limits, reply);
+        }
+        snapshot = store.snapshot(pace).with_clock(&now_ms);
+        effect = job.run(&mut snapshot, reply)?;
     }
     if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
         return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
@@ -181,24 +197,71 @@ pub(crate) fn read<J: Job>(
     Ok(Outcome::Read(snapshot.end().position, effect))
 }
 
+/// Says whether a snapshot now judges deadlines by `time_ms` at least.
+fn move_time_on(store: &Store, sequencer: &Sequencer, time_ms: u64) -> bool {
+    let tick = || sequencer.append(Draft::tick(time_ms));
+    store.readable().time_ms >= time_ms
+        || tick().is_ok_and(|slot| wait_until_readable(store, sequencer, slot.position))
+}
+
+/// Says whether `position` became readable in time, and while this node was still the primary.
+fn wait_until_readable(store: &Store, sequencer: &Sequencer, position: Position) -> bool {
+    let began = Instant::now();
+    while store.readable().position < position {
+        if sequencer.is_closed() || began.elapsed() > COMMIT_WAIT {
+            return false;
+        }
+        std::thread::sleep(poll_interval(began.elapsed()));
+    }
+    !sequencer.is_closed()
+}
+
+fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
+    Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
+}
+
+/// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
+#[inline]
+fn commit<J: Job>(
+    job: &J,
+    transaction: Transaction<'_>,
+    effect: J::Effect,
+    Limits { full, clock }: Limits<'_>,
+    is_due: impl FnOnce() -> bool,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
+        return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
+    }
+    let bytes = transaction.record_bytes();
+    if full.is_some_and(|service| !service.take_room(bytes)) {
+        return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+    }
+    let committed = transaction.commit_when(is_due);
+    match committed.inspect_err(|_| full.iter().for_each(|service| service.return_room(bytes))) {
+        Ok(position) => Ok(Outcome::Tentative(position, effect)),
+        Err(Refusal::Closed) => Ok(closed(job)),
+        Err(Refusal::TooLarge) if full.is_some() => Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE)),
+        Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
+        Err(Refusal::Outdated) => Err(Interrupted::Retry),
+    }
+}
+
 pub(crate) fn transact<J: Job>(
     job: &J,
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
     pace: Pace,
-    Limits { full, clock }: Limits<'_>,
+    limits: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    let closed = if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED };
     if sequencer.is_closed() {
-        return Ok(Outcome::Refused(closed));
+        return Ok(closed(job));
+    }
+    if pace == Pace::Patient {
+        return slow::transact(job, store, sequencer, now_ms, limits, reply);
     }
     let start = reply.mark();
-    if pace == Pace::Patient {
-        // A dry run, so that it does not wait for the disk with its locks held.
-        job.run(&mut store.rehearse(sequencer, now_ms(), pace)?, reply)?;
-    }
     let mut attempt = |in_stages: bool| {
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
@@ -209,26 +272,12 @@ pub(crate) fn transact<J: Job>(
             }
             ran => ran?,
         };
-        if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
-            return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
-        }
-        let bytes = transaction.record_bytes();
-        if full.is_some_and(|service| !service.take_room(bytes)) {
-            return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
-        }
-        match transaction.commit().inspect_err(|_| full.iter().for_each(|s| s.return_room(bytes))) {
-            Ok(position) => Ok(Outcome::Tentative(position, effect)),
-            Err(Refusal::Closed) => Ok(Outcome::Refused(closed)),
-            Err(Refusal::TooLarge) if full.is_some() => {
-                Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE))
-            }
-            Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
-            Err(Refusal::Outdated) => Err(Interrupted::Retry),
-        }
+        transaction.check_reservations()?;
+        commit(job, transaction, effect, limits, || true)
     };
     // Most jobs find their hot keys soon free. One that is not in stages can make all the others
     // give up, so if they followed it there would be no end.
-    for _ in 0..if pace == Pace::Quick { STAGED_ATTEMPTS } else { 0 } {
+    for _ in 0..STAGED_ATTEMPTS {
         match attempt(true) {
             Err(Interrupted::Retry) => {}
             outcome => return outcome,

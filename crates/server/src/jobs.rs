@@ -45,6 +45,10 @@ impl Job for Single<'_> {
         scope
     }
 
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.command.stored_keys(self.args, visit);
+    }
+
     fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
         self.command.run(view, self.args, reply)
     }
@@ -136,8 +140,12 @@ impl Job for Watch<'_> {
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
-        self.keys.iter().for_each(|key| scope.add(&stored_key(key)));
+        self.keys(&mut |key| scope.add(key));
         scope
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.keys.iter().for_each(|key| visit(&stored_key(key)));
     }
 
     fn run(
@@ -243,6 +251,13 @@ impl Job for Block<'_> {
             request.with_args(|args| declare(&mut scope, command, args));
         }
         scope
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.watched.keys.keys().for_each(|key| visit(&stored_key(key)));
+        for (command, request) in self.queue.iter() {
+            request.with_args(|args| command.stored_keys(args, &mut *visit));
+        }
     }
 
     fn run(

@@ -77,6 +77,9 @@ fn sweep(service: &Service, shard: IndexShard, pace: Pace) -> Result<bool, Inter
     scope.add(&shard.key());
     let mut transaction = store.begin(sequencer, scope, clock.now_ms(), pace)?;
     let swept = transaction.delete_expired(shard)?;
+    if transaction.check_reservations().is_err() {
+        return Ok(false);
+    }
     let has_room = || {
         service.may_write() != Err(Unavailable::Full)
             || service.take_room(transaction.record_bytes())

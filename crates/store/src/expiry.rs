@@ -67,7 +67,7 @@ impl Place {
     /// No earlier than any entry.
     pub(crate) const END: Self = Self(u64::MAX);
 
-    fn of_field(field: &[u8]) -> Self {
+    pub(crate) fn of_field(field: &[u8]) -> Self {
         Self(u64::from_be_bytes(*field.first_chunk().expect("an entry starts with its place")))
     }
 

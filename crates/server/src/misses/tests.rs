@@ -29,6 +29,10 @@ impl Job for Counted<'_> {
         self.0.scope(store)
     }
 
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.0.keys(visit);
+    }
+
     fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
         self.1.update(|runs| runs + 1);
         self.0.run(view, reply)

@@ -1,6 +1,7 @@
 //! The two views that commands run on: transactions, which lock and write, and snapshots.
 
 pub(crate) mod hot_keys;
+pub(crate) mod reservations;
 pub(crate) mod scope;
 pub(crate) mod snapshot;
 pub(crate) mod transaction;

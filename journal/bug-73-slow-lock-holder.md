@@ -1,0 +1,26 @@
+# B73: a slow request that held locks stalled unrelated reads and writes
+
+## How it showed
+`tests/bugs/slow_lock_holder_stops_all_writes.py`, also with `write`, and `wide_block_stalls_unrelated_reads.py`.
+
+## Cause
+A slow write ran with its shards locked, and so did a slow read that met an expiring key. Checkpoints, and every key of those shards, waited.
+
+## Fix
+A slow read takes no locks (B74). A slow write runs on a snapshot, then locks its shards, and commits only if no key that it declares has been written or wiped since, committed or not
+(`Transaction::lock_if_unchanged`). Reads and checkpoints take the shard's lock as before. The expiry index's bounds are lowered again under the locks, since a sweep may have raised them.
+
+If a key has changed, a write of over 50 ms reserves its keys, waits for earlier writes to commit, and does the same again. Other writers of those keys, and the sweeper, give way.
+Nothing's correctness depends on that: validation still decides. If that run fails too, or the write is short, it runs under its locks.
+
+## Test
+`server/src/execute/slow/tests.rs` stages reads, writes, `FLUSHALL` and sweeps in the middle of a slow write.
+
+## Cost
+A slow write with no conflict runs once, where it ran twice. One whose reserved run fails too, by a `FLUSHALL`, a checkpoint or 2 s with no commit, runs three times, and all count towards `--max-cpu-ms`.
+Every write reads one more flag. Speed was not measured.
+
+## What remains
+- A block that writes and needs every key, as with `DBSIZE`, still runs with all shards locked. If it is slow, all data commands wait.
+- The last resort above holds its shards for a whole run. Validating, encoding and installing a large record are always done under the locks.
+- As before, a slow write whose first run outlasts a checkpoint four times gets `TRYAGAIN`.

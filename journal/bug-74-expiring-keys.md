@@ -1,0 +1,23 @@
+# B74: a command over thousands of expiring keys was refused every time
+
+## How it showed
+`tests/bugs/expiring_keys_starve_large_commands.py`: `MGET`, `DEL` and a block over 50,000 keys got `TRYAGAIN` five times out of five.
+
+## Cause
+A transaction is outdated once the log's time passes a deadline that it took to lie ahead, and one passed during every attempt. A read that met such a deadline became a transaction.
+
+## Fix
+A slow read is judged by when it began. If it met a deadline before that, it appends a tick, waits for it, and reads a new snapshot. Only if nothing commits for 2 s does it become a transaction.
+
+A slow write that has been outdated twice judges deadlines by a time at which it expects to have finished, and waits for the clock to reach that time before it takes its position.
+The sequencer's check is unchanged, so no key is revived, and none expires early. Aiming alone missed in 3 of 9 requests beside steady writes, on a machine with five threads to a core, since the next deadline was a millisecond later.
+So from the time aimed at until that write has finished, records of a later time wait, for about 50 ms at most (`Sequencer::hold_time`).
+
+## Test
+In `server/src/execute/slow/tests.rs`: `a_write_among_keys_that_keep_expiring_is_answered`, `a_read_among_keys_that_keep_expiring_is_answered_without_locks` and `a_slow_write_does_not_revive_a_key_that_expired_while_it_ran`.
+
+## Cost
+Such a write waits for at least half as long again as it ran, a short one with its locks held, and spins for the last 3 ms. All other writes can pause for about 50 ms at its end. Every record reads one more word. Speed was not measured.
+
+## What remains
+A write whose runs keep taking far longer than the one before still misses. It has eight in all, and then gets `TRYAGAIN`.
