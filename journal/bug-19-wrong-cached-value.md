@@ -29,3 +29,13 @@ Both fail without the comparison. The store's model test fails on any false alar
 ## What remains
 
 Until the scrub or `verify` comes to the key, the value is served. The engine's indexes and filters in memory are not compared.
+
+## Attack
+
+An independent review looked for false alarms on three processes: hashes, sets, sorted sets, lists, long fields, expiry, keys that are deleted and made again, and `FLUSHALL`,
+with 64 and 256 MiB of memory, and with kills, pauses, switchovers and rebuilds. 388 verifies raised none.
+
+`trust` of a node that was suspect only for its cache would, by the code, have condemned every sound node, and left nobody to serve. It is now refused, which the cluster test checks.
+
+`damage_that_is_met_only_after_the_start` (contract) took 60.6 s, and waits for 60 s at most. Nothing in it read the damaged blocks, so it waited for the scrub's first minute, as a240445 would: that too had found nothing after 8 s.
+It now reads every key from that node, and also checks each answer. It takes under 2 s. `the_scrub_finds_damage_that_nobody_reads` (cluster) keeps what it covered by chance.

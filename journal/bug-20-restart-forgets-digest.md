@@ -28,5 +28,15 @@ Format: `recent` in the metadata, and a new file; both may be absent. Protocol: 
 
 ## What remains
 
-After its start the node may serve until it has heard the others' digests and, if only the primary differs from it, until its audit ends (B21).
 If it was down for over 4,096 checkpoints, or for over 64 while every other node restarted too, only the scrub finds the value.
+
+## Attack
+
+A restarted node served the value until its audit had ended, though it had heard that its digest was contradicted. `restart_forgets_differing_digest.py watch` shows that, and failed before this change.
+Digests are now the first note on a control connection. A store that is opened with a contradicted checkpoint takes no lease and no freshness until an audit has upheld it, or has proved impossible.
+So a right node that starts in the middle of a dispute begins to serve later, by one audit at most. One that serves already goes on, and nothing waits while digests agree.
+
+A `digests.json` that could not be written, as on a full disk, was not tried again until it changed. Now it is, ten times a second. That was found by reading, and has only a unit test.
+
+`plant` in the cluster's `scrub.rs` now writes `overruled`. It builds its store as one checkpoint of the whole log, whose saved digest is unlike any other node's, and would give away
+what is meant to be a fault at rest. The tests that use it assert what they did, and must still find the value by comparing the state.

@@ -33,4 +33,16 @@ The log is trimmed a little later. Protocol: version 7.
 
 ## What remains
 
-The wrong primary serves until the first audit ends. What it has worked out from a wrong value is in the log, and stays. Wrong data at rest is still put to a vote, in which a tie goes to the primary.
+A primary that ran the write serves until the first audit ends (B89). What it has worked out from a wrong value is in the log, and stays. Wrong data at rest is still put to a vote, in which a tie goes to the primary.
+
+## Attack
+
+An audit that was wrong in itself would condemn every node. So a trial build audited every checkpoint under the load of B19's attack: all 788 audits gave the checkpoint's digest.
+
+A wrong backup that was elected served until the audit ended, though it had only replayed those writes, like the two that agreed against it. It now stops at once.
+`wrong_primary_serves_during_audit.py elected` failed before that. The same for writes that the primary ran itself is B89.
+
+With the log gone from every node, the primary is still the reference for what it ran. And a tied vote on data at rest still goes to the primary: with no log, and as many witnesses
+on each side, no node can know which is right, and to stop both sides would stop the right one.
+
+`rotten_memory` is stricter than it was. `when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it` still has three suspect backups and rebuilds the primary, and now also checks that no other node is rebuilt.

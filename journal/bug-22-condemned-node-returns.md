@@ -25,8 +25,20 @@ The script set its scene with B21, and so could no longer set it. It now plants 
 ## Cost
 
 An absentee, even a right one, serves nothing and cannot be elected until a `verify` has ended, which every node takes part in. Not measured. If the trusted nodes all fail before that, an operator must trust one that is left.
-With a member and the coordinator both down, `trust` tells the others and then fails. Format: `doubt` for each member, which may be absent. Protocol: version 7.
+Format: `doubt` for each member, which may be absent. Protocol: version 7.
 
 ## What remains
 
-A coordinator's value that is made anew has no doubts.
+If the coordinator has no record, and no node that knows of the ruling is up, the absentees cannot learn of it.
+
+## Attack
+
+The wrong node came back, served its value and spread it, if the coordinator was down during `trust` or its value was made anew. The script's modes `no-coordinator` and `remade` showed both.
+Now the nodes that are told also save a *ruling* that names the absentees (`cluster/digests/ruling.rs`), and pass it on with their digests. A member that hears of one that names it serves nothing, and puts itself in doubt.
+A later store of that member, empty or copied, is not affected. `trust` no longer fails for want of the coordinator. Format: `ruling` in `digests.json`, which may be absent. Protocol: version 7.
+
+The `verify` that clears a doubt may take hours, and overruled all that the node had found against itself in that time. It now overrules only what came before its point,
+and does nothing to a store that has been replaced meanwhile. That was found by reading; `a_verify_that_clears_a_node_does_not_cover_what_went_wrong_while_it_ran` has the rule.
+
+The first script required `status` to show two of three nodes stopped for one wrong primary, which is B21, so no right store could set its scene.
+The new one fails on a240445, and is stricter: it watches from the node's start, and now also requires the right value from every node in the end.

@@ -23,3 +23,8 @@ The script planted its value with B21's help. It now keeps the node from rebuild
 ## Cost
 
 The file: see B20.
+
+## Attack
+
+Nothing was found. The first script required the primary to serve a value, after a restart, that a comparison had shown wrong, which is B20 and B21, so no right store could set its scene.
+The new one fails on a240445, for the old reason, and asks more. "Other slices that match clear nobody" used a vote on the whole state, which rightly clears a node now. It now tests what it says.

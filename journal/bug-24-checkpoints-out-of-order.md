@@ -27,3 +27,8 @@ Sixteen copies on one core now pass, and it still fails if a congested store is 
 ## Cost
 
 One lock for each batch, which nobody waits for. Not measured.
+
+## Attack
+
+Read only: the order rests on one lock around all of `publish`. The switchovers and kills under load in B19's attack gave no differing digest.
+`time_records_pile_no_checkpoints…` has the same assertion and waits. It now also waits until the store is congested, which is the state that it is about, so it is as strict.

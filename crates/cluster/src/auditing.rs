@@ -1,12 +1,14 @@
 //! The slow work of settling whose store is right.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_replication::{LogId, Name, Status, StoreHealth};
+use abreast_replication::{Command, LogId, Name, Status, StoreHealth};
 
+use crate::digests::Ruling;
 use crate::shared::Shared;
-use crate::{Verification, clock, requests};
+use crate::{Verification, chores, clock, requests};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// An audit may use this part of the node's memory.
@@ -40,15 +42,22 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
     let (mut open, mut tried, mut pause) = (None, clock::now(), Duration::ZERO);
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let Some(doubt) = shared.driver.lock().machine.doubt() else { continue };
+        let doubt = shared.driver.lock().machine.doubt();
+        let Some(doubt) = doubt else {
+            if shared.outlets.digests.lock().is_passed_over(shared.name) {
+                _ = requests::command(shared, Command::Doubt { names: vec![shared.name] }).await;
+            }
+            continue;
+        };
         if open.replace(doubt) != Some(doubt) {
             pause = Duration::ZERO;
         }
         if clock::now() < tried + pause || !is_following(shared) {
             continue;
         }
+        let ruling = shared.outlets.digests.lock().last_ruling().clone();
         if let Ok(point) = requests::mark_verify_point(shared).await {
-            clear_doubt(shared, doubt, point).await;
+            clear_doubt(shared, doubt, ruling, point).await;
             (tried, pause) = (clock::now(), LONGEST_PAUSE.min(2 * pause + Duration::from_secs(1)));
         }
     }
@@ -62,7 +71,7 @@ fn is_following(shared: &Shared) -> bool {
         && own.is_some_and(|own| own.trusted && !own.rebuilding && own.store != StoreHealth::Wrong)
 }
 
-async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, point: LogId) {
+async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, ruling: Ruling, point: LogId) {
     tracing::warn!("`abreast trust` passed this node over: comparing its data with the others'");
     let verification = requests::gather_digests(shared, point).await;
     let (status, doubt_now) = {
@@ -71,9 +80,33 @@ async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, point: LogId) {
     };
     let health = judge(&verification, &status, shared.name);
     if let Some(health) = health.filter(|_| doubt_now == Some(doubt)) {
-        let outcome = requests::judge(shared, health, None, Some(doubt)).await;
+        let record = move |shared: &Arc<Shared>| record(shared, health, ruling, point);
+        let outcome = requests::judge(shared, Some(doubt), record).await;
         tracing::warn!(?health, ?outcome, "this node's data has been compared with the others'");
     }
+}
+
+/// Records what the comparison at `point` has found, unless it is out of date. It may have taken
+/// hours, in which the store may have been replaced, or have gone wrong.
+fn record(
+    shared: &Arc<Shared>,
+    health: StoreHealth,
+    ruling: Ruling,
+    point: LogId,
+) -> io::Result<bool> {
+    if shared.outlets.digests.lock().own.whole_at(point).is_none() {
+        return Ok(false);
+    }
+    shared.outlets.digests.lock().abide_by(ruling);
+    let own = requests::healths(&shared.driver.lock().machine.status().members)
+        .find(|it| it.0 == shared.name);
+    if health == StoreHealth::Wrong {
+        requests::overrule(shared, health, None)?;
+    } else if own.is_some_and(|(_, health)| health != StoreHealth::Wrong) {
+        shared.outlets.digests.lock().vindicate(point.position);
+        chores::set_health(shared, StoreHealth::Suspect)?;
+    }
+    Ok(true)
 }
 
 /// None unless the sound members that gave a digest are all with `me`, or all against.

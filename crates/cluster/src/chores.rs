@@ -80,6 +80,7 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
     let Some(health) = health_of(shared.name) else { return Ok(()) };
     let members = status.members.iter().map(|member| member.name);
     let jury = Jury {
+        me: shared.name,
         others: members.filter(|name| *name != shared.name).collect(),
         primary: status.primary.filter(|name| health_of(*name) == Some(StoreHealth::Sound)),
     };
@@ -102,7 +103,8 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
         tracing::warn!("the scrub's progress could not be saved: {error}");
     }
     if let Err(error) = save_case(shared, &shared.options.storage.vfs, false) {
-        tracing::warn!("this node's digests could not be saved: {error}");
+        tracing::debug!("this node's digests could not be saved, and will be tried again: {error}");
+        shared.outlets.digests.lock().return_case();
     }
     Ok(())
 }

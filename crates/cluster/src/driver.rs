@@ -109,6 +109,8 @@ impl Driver {
 
     fn carry_out(&mut self, shared: &Arc<Shared>, output: Output) {
         match output {
+            Output::Lease(_) | Output::Fresh(_)
+                if !shared.outlets.digests.lock().may_serve(shared.name) => {}
             Output::Send { to, envelope } => self.send(to, envelope),
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config.into()))),
@@ -209,6 +211,7 @@ impl Driver {
     fn lead(&mut self, shared: &Shared, epoch: Epoch, epoch_id: EpochId, after: LogId) {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
+        shared.outlets.digests.lock().elected(after.position);
         let end = Mark { epoch_id, ..self.end };
         self.update_clock(shared);
         let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));

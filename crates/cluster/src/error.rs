@@ -128,6 +128,9 @@ pub enum RequestError {
     /// It named something that cannot be a member.
     #[error("{0:?} is not a valid name")]
     Name(String),
+    /// The node that was to be trusted knows that its memory is wrong.
+    #[error("the cache of {0} differs from its files: check its memory, and restart it first")]
+    WrongCache(String),
     /// The node that had to do it did not answer, and may have done it.
     #[error("{name} did not answer: {reason}")]
     Unreachable {

@@ -33,7 +33,13 @@ pub(crate) type Stamped = (Reading, Note);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     Protocol(Envelope),
-    Bulletin { remarks: Remarks, digests: Bulletin },
+    Bulletin {
+        remarks: Remarks,
+        digests: Bulletin,
+    },
+    /// The first on a connection. It may keep the peer from serving, so no lease or freshness
+    /// must come before it.
+    Digests(Bulletin),
 }
 
 /// What a node tells the others that no rule of replication depends on.
@@ -142,6 +148,10 @@ async fn send_notes(
     mut link: Link,
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
+    let first = Note::Digests(shared.outlets.digests.lock().announcement());
+    if let Err(error) = link.sender.send(&(shared.clock.reading(), first)).await {
+        return error;
+    }
     loop {
         let outcome = tokio::select! {
             Some(note) = notes.recv() => link.sender.send(&(shared.clock.reading(), note)).await,
@@ -167,7 +177,14 @@ pub(crate) async fn receive_notes(
             Note::Bulletin { remarks, digests } => {
                 if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {
                     peer.remarks = remarks;
-                    shared.outlets.digests.lock().heard(from, digests);
+                    shared.outlets.digests.lock().heard(from, digests, shared.name);
+                }
+            }
+            Note::Digests(digests) => {
+                // A node that has just started does not know the members yet.
+                let peers = &shared.driver.lock().peers.0;
+                if peers.is_empty() || peers.contains_key(&from) {
+                    shared.outlets.digests.lock().heard(from, digests, shared.name);
                 }
             }
         }

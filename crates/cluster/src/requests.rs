@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replication::{
-    Command, CommandError, Footing, LogId, MemberStatus, Name, Report, StoreHealth,
+    Command, CommandError, Footing, LogId, MemberStatus, Name, Report, StoreHealth, Trouble,
 };
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::digests::{Bulletin, Verdict};
+use crate::digests::{Bulletin, Ruling, Verdict};
 use crate::link::{Link, Purpose};
 use crate::shared::Shared;
 use crate::{DigestCheck, RequestError, Service, chores, clock, slow_disk};
@@ -31,7 +31,7 @@ pub(crate) enum Request {
     /// To the primary: mark a point at which all digest their whole state.
     Verify,
     /// What an operator says of this node's store. Without a verdict, any primary may rebuild it.
-    Judge(StoreHealth, Option<Verdict>),
+    Judge(StoreHealth, Option<Verdict>, Ruling),
     /// Try out this node's disk. It is unfinished if the syncs take longer than this.
     ProbeDisk(Duration),
     /// To the primary: raise the log's clock offset by the cluster clock's lead.
@@ -123,9 +123,13 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
         Request::Command(order) => command(shared, order).await.map(|()| None),
         Request::Verify => mark_point(shared).await,
         Request::ResetClock => reset_clock(shared).await,
-        Request::Judge(health, verdict) => {
+        Request::Judge(health, verdict, ruling) => {
             let doubt = shared.driver.lock().machine.doubt();
-            judge(shared, health, verdict, doubt).await.map(|()| None)
+            let record = move |shared: &Arc<Shared>| {
+                shared.outlets.digests.lock().abide_by(ruling);
+                overrule(shared, health, verdict.as_ref()).map(|()| true)
+            };
+            judge(shared, doubt, record).await.map(|()| None)
         }
         Request::ProbeDisk(limit) => match slow_disk::probe(shared) {
             Ok(latency) if latency <= limit => Ok(None),
@@ -134,7 +138,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
     }
 }
 
-async fn command(shared: &Arc<Shared>, command: Command) -> Result<(), CommandError> {
+pub(crate) async fn command(shared: &Arc<Shared>, command: Command) -> Result<(), CommandError> {
     let (commander, finished) = oneshot::channel();
     shared.drive(|driver| {
         driver.machine.command(clock::now(), command).map(|()| driver.commander = Some(commander))
@@ -142,26 +146,33 @@ async fn command(shared: &Arc<Shared>, command: Command) -> Result<(), CommandEr
     finished.await.unwrap_or(Err(CommandError::Unfinished))
 }
 
-/// Records the `health` of this node's store, and then settles that `doubt` of it.
-pub(crate) async fn judge(
+/// Sets the `health` of this node's store, whatever its digests have said.
+pub(crate) fn overrule(
     shared: &Arc<Shared>,
     health: StoreHealth,
-    verdict: Option<Verdict>,
+    verdict: Option<&Verdict>,
+) -> io::Result<()> {
+    shared.outlets.digests.lock().overrule();
+    shared.folder.set_verdict(verdict)?;
+    chores::set_health(shared, health)
+}
+
+/// Has `record` judge this node's store, and then settles that `doubt` of it, if it says that it did.
+pub(crate) async fn judge(
+    shared: &Arc<Shared>,
     doubt: Option<u64>,
+    record: impl FnOnce(&Arc<Shared>) -> io::Result<bool> + Send + 'static,
 ) -> Result<(), CommandError> {
     let record = {
         let shared = Arc::clone(shared);
         move || {
             let _swapping = shared.swapping.lock();
-            shared.outlets.digests.lock().overrule();
-            (shared.folder.set_verdict(verdict.as_ref()))
-                .and_then(|()| chores::set_health(&shared, health))
-                .map_err(|error| shared.fail(error.into()))
+            record(&shared).map_err(|error| shared.fail(error.into()))
         }
     };
     match (tokio::task::spawn_blocking(record).await, doubt) {
-        (Ok(Ok(())), Some(doubt)) => command(shared, Command::Settle { doubt }).await,
-        (Ok(Ok(())), None) => Ok(()),
+        (Ok(Ok(true)), Some(doubt)) => command(shared, Command::Settle { doubt }).await,
+        (Ok(Ok(true)), None) => Ok(()),
         _ => Err(CommandError::Unfinished),
     }
 }
@@ -204,7 +215,9 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
     let leads = status.config.as_ref().is_some_and(|config| config.leader == Some(name));
     match (leads, another(StoreHealth::Sound), another(StoreHealth::Suspect)) {
         (false, Some(_), _) => {
-            ask(shared, name, Request::Judge(StoreHealth::Wrong, None)).await.map(drop)
+            ask(shared, name, Request::Judge(StoreHealth::Wrong, None, Ruling::default()))
+                .await
+                .map(drop)
         }
         (true, Some(_), _) => Err(CommandError::IsPrimary(name).into()),
         (true, None, Some((suspect, _))) => trust(shared, suspect).await.map(drop),
@@ -214,7 +227,7 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
 
 /// Settles a disagreement in favour of the store of `trusted`. The members on its side are cleared,
 /// and the others that can be reached are marked as wrong. Returns the names of those. Any that
-/// cannot are put in doubt in the coordinator, and have their stores compared when they are back.
+/// cannot are put in doubt, and have their stores compared when they are back.
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let status = shared.driver.lock().machine.status();
@@ -228,6 +241,10 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     };
     let standing = healths(&status.members).find(|(name, _)| *name == trusted);
     let (_, standing) = standing.ok_or_else(|| unheard(trusted))?;
+    // It is suspect, but on no other side, and would be left with nobody to serve.
+    if shared.outlets.digests.lock().of(trusted, shared.name).is_some_and(|it| it.has_wrong_cache) {
+        return Err(RequestError::WrongCache(trusted.to_string()));
+    }
     // A member that only this node does not hear would go on serving the other side's data. One that
     // is really gone soon leaves the sync set, unless nobody leads.
     let mut reports = status.members.iter().filter(|m| m.reachable).filter_map(|m| m.report);
@@ -237,7 +254,10 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         return Err(unheard(missing.name));
     }
     // One that is in doubt already is suspect for that, which puts it on neither side.
-    let is_doubted = |name| status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some();
+    let is_doubted = |name| {
+        status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some()
+            || shared.outlets.digests.lock().is_passed_over(name)
+    };
     let mut judged: Vec<_> = healths(&status.members).collect();
     judged.retain(|&(name, health)| {
         name == trusted || health != StoreHealth::Suspect || !is_doubted(name)
@@ -257,19 +277,25 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         let lineages = right.iter().map(|&(name, _)| lineage(name).ok_or_else(|| unheard(name)));
         Verdict::trusting(lineages.collect::<Result<Vec<_>, _>>()?)
     };
-    // The others can be told even while the coordinator is down.
-    let recorded =
-        if has_absentees { command(shared, Command::Doubt { names }).await } else { Ok(()) };
+    let ruling = shared.outlets.digests.lock().last_ruling().next(names.clone(), clock::wall_ms());
+    // Without the coordinator, the absentees learn of the ruling from those that are told it.
+    if has_absentees && !status.troubles.contains(&Trouble::NoCoordinator) {
+        _ = command(shared, Command::Doubt { names }).await;
+    }
     // The primary goes last, so that no other wrong store takes over from it.
     wrong.sort_by_key(|(name, _)| Some(*name) == status.primary);
     for (name, _) in &wrong {
-        ask(shared, *name, Request::Judge(StoreHealth::Wrong, Some(verdict.clone()))).await?;
+        ask(
+            shared,
+            *name,
+            Request::Judge(StoreHealth::Wrong, Some(verdict.clone()), ruling.clone()),
+        )
+        .await?;
     }
     // Even a sound one must forget its digests, if others may yet come back to dispute them.
     for (name, _) in right.into_iter().filter(|it| it.1 != StoreHealth::Sound || has_absentees) {
-        ask(shared, name, Request::Judge(StoreHealth::Sound, None)).await?;
+        ask(shared, name, Request::Judge(StoreHealth::Sound, None, ruling.clone())).await?;
     }
-    recorded?;
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, wait_until};
+use crate::common::{Cluster, Connection, Value, wait_until};
 use crate::{EXTENT, after, noise, write};
 
 /// A stopped backup whose store has a checkpoint of some size.
@@ -19,9 +19,17 @@ fn cluster_with_a_stopped_backup() -> (Cluster, usize) {
     (cluster, backup)
 }
 
-fn assert_repairs_itself(mut cluster: Cluster, node: usize) {
+fn assert_repairs_itself(cluster: Cluster, node: usize) {
+    assert_repairs_itself_under(cluster, node, |_| {});
+}
+
+/// Repeats `requests` until the node has found the damage.
+fn assert_repairs_itself_under(mut cluster: Cluster, node: usize, requests: impl Fn(&Cluster)) {
     cluster.start_node(node);
-    wait_until("it sets data aside", || cluster.node_dir(node).join("kept").exists());
+    wait_until("it sets data aside", || {
+        requests(&cluster);
+        cluster.node_dir(node).join("kept").exists()
+    });
     cluster.wait_ready();
     let mut primary = cluster.connect_primary();
     primary.ask("GET last");
@@ -41,7 +49,17 @@ fn damage_that_is_met_only_after_the_start() {
     assert!(!long_runs.is_empty());
     long_runs.into_iter().for_each(|run| run[100] ^= 1);
     fs::write(path, pool).unwrap();
-    assert_repairs_itself(cluster, backup);
+    // With no reads it is the scrub that meets it, a minute later.
+    assert_repairs_itself_under(cluster, backup, |cluster| {
+        let address = cluster.address(backup).parse().unwrap();
+        let Ok(mut connection) = Connection::open(address) else { return };
+        for key in 0..200 {
+            match connection.try_ask(&format!("GET {key}")) {
+                Ok(Value::Error(_)) | Err(_) => return,
+                Ok(value) => assert!(value.bytes() == noise(key, 10_000), "{key} is wrong"),
+            }
+        }
+    });
 }
 
 #[test]

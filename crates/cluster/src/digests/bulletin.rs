@@ -7,7 +7,7 @@ use abreast_replication::LogId;
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Lineage, ScrubProgress};
+use super::{Lineage, Ruling, ScrubProgress};
 
 /// How many digests of each kind a node tells the others, and compares. One set of files may
 /// end nearly 50 checkpoints at once.
@@ -41,6 +41,7 @@ pub(crate) struct Bulletin {
     pub(super) is_witness: bool,
     /// Its memory differs from the files that its `states` are of.
     pub(crate) has_wrong_cache: bool,
+    pub(super) ruling: Ruling,
     pub(crate) lineage: Lineage,
     pub(crate) scrub: ScrubProgress,
 }
@@ -49,6 +50,17 @@ impl Bulletin {
     /// Begins a new series, with no digests.
     pub(super) fn new(lineage: Lineage, scrub: ScrubProgress) -> Self {
         Self { lineage, scrub, ..Self::default() }
+    }
+
+    /// Begins a new series, with only the digests that the whole state's at `point` does not cover.
+    pub(super) fn forget_through(&mut self, point: Position) {
+        self.series = Series::default();
+        for list in [&mut self.changes, &mut self.audits] {
+            list.0.retain(|entry| entry.at.position > point);
+        }
+        for list in [&mut self.states, &mut self.wholes] {
+            list.0.retain(|entry| entry.at.position >= point);
+        }
     }
 
     pub(crate) fn whole_at(&self, point: LogId) -> Option<Digest> {
@@ -69,6 +81,7 @@ impl Bulletin {
             states,
             wholes: latest(&self.wholes),
             audits: latest(&self.audits),
+            ruling: self.ruling.clone(),
             lineage: self.lineage.clone(),
             ..*self
         }

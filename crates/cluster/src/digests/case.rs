@@ -4,6 +4,7 @@ use abreast_log::{Position, Slice};
 use abreast_replication::LogId;
 use serde::{Deserialize, Serialize};
 
+use super::Ruling;
 use super::bulletin::Entry;
 use super::disputes::Dispute;
 
@@ -14,6 +15,8 @@ use super::disputes::Dispute;
 pub(crate) struct Case {
     /// An operator has judged the store, and change digests up to here do not count.
     pub(super) overruled: Position,
+    /// The last that it has been judged under, or that did not pass it over.
+    pub(super) ruling: Ruling,
     /// The node is suspect only for reasons that can pass, and then goes on by itself.
     pub(super) is_provisional: bool,
     pub(super) disputes: Vec<Dispute>,

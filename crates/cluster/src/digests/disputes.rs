@@ -17,7 +17,7 @@ use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::bulletin::{ANNOUNCED, Entry};
-use super::{Digests, Jury};
+use super::{Bulletin, Digests, Jury};
 
 /// Further ones wait until some of these are settled.
 const MAX_DISPUTES: usize = 4 * ANNOUNCED;
@@ -63,11 +63,22 @@ impl Digests {
         self.next_audit().map_or(self.matched, |Audit(entry)| entry.after.min(self.matched))
     }
 
+    /// Whether a checkpoint that the store was opened with is contradicted, and has been neither
+    /// upheld by an audit nor found to be beyond one.
+    pub(super) fn was_opened_in_dispute(&self) -> bool {
+        let is_beyond_audit = |entry: &Entry| {
+            self.case.disputes.iter().any(|it| it.entry == *entry && it.is_audited)
+                && self.own.audits.find(entry.at).is_none()
+        };
+        let differences = self.differences(self.others.values());
+        differences.iter().any(|it| it.at.position <= self.opened && !is_beyond_audit(it))
+    }
+
     pub(super) fn judge_changes(&mut self, jury: &Jury) -> StoreHealth {
         let matches =
             self.own.changes.latest().filter(|it| self.is_matched(*it, jury, |of| &of.changes));
         self.matched = matches.last().map_or(self.matched, |entry| entry.at.position);
-        let differences = self.differences(jury);
+        let differences = self.differences(self.bulletins(jury));
         let mut disputes = std::mem::take(&mut self.case.disputes);
         for &entry in &differences {
             if disputes.len() < MAX_DISPUTES && disputes.iter().all(|it| it.entry != entry) {
@@ -101,8 +112,8 @@ impl Digests {
     }
 
     /// The last of its digests that differ from another node's, and that no audit has upheld.
-    fn differences(&self, jury: &Jury) -> Vec<Entry> {
-        let lists = self.bulletins(jury).flat_map(|other| [&other.changes, &other.audits]);
+    fn differences<'a>(&self, others: impl Iterator<Item = &'a Bulletin>) -> Vec<Entry> {
+        let lists = others.flat_map(|other| [&other.changes, &other.audits]);
         let differing = lists.flat_map(|list| self.own.changes.differences(list).take(ANNOUNCED));
         differing.filter(|it| self.own.audits.find(it.at) != Some(it.digest)).collect()
     }
@@ -115,8 +126,16 @@ impl Digests {
         audits.find(|audit| found().filter(|digest| digest == audit).count() >= 2)
     }
 
-    /// How many nodes have the primary's digest, unless this one has it too.
+    /// How many nodes have the primary's digest, unless this one has it too. A primary has no better
+    /// claim than others to what it only replayed, so there two that agree count against it alone.
     fn witnesses_against(&self, entry: Entry, jury: &Jury) -> usize {
+        if jury.primary == Some(jury.me) && entry.after < self.ran_after {
+            let originals = self.bulletins(jury).filter(|it| it.is_original_at(entry.at));
+            let digests: Vec<_> = originals.filter_map(|it| it.changes.find(entry.at)).collect();
+            let is_outvoted =
+                |first| first != entry.digest && digests.iter().all(|it| *it == first);
+            return if digests.len() >= 2 && is_outvoted(digests[0]) { digests.len() } else { 0 };
+        }
         let primary = self.primary(jury).and_then(|it| it.changes.find(entry.at));
         let Some(primary) = primary.filter(|digest| *digest != entry.digest) else { return 0 };
         let originals = self.bulletins(jury).filter(|it| it.is_original_at(entry.at));

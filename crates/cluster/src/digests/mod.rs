@@ -21,6 +21,7 @@ mod case;
 mod coverage;
 mod disputes;
 mod lineage;
+mod ruling;
 mod verdict;
 
 use std::collections::HashMap;
@@ -36,6 +37,7 @@ pub(crate) use self::case::Case;
 pub(crate) use self::coverage::Coverage;
 pub use self::coverage::{Pass, ScrubProgress};
 pub(crate) use self::lineage::Lineage;
+pub(crate) use self::ruling::Ruling;
 pub(crate) use self::verdict::Verdict;
 
 /// How a member's last digests compare with the primary's. [`ScrubProgress`] says how much of its
@@ -54,6 +56,7 @@ pub enum DigestCheck {
 /// The members whose digests a node is judged by.
 #[derive(Debug)]
 pub(crate) struct Jury {
+    pub(crate) me: Name,
     /// Every member but the node itself, reachable or not.
     pub(crate) others: Vec<Name>,
     /// The primary, if there is one and its store is sound. It may be the node itself.
@@ -66,8 +69,12 @@ pub(crate) struct Digests {
     /// One for each member that has been heard from.
     others: HashMap<Name, Bulletin>,
     case: Case,
-    /// The case as it was last saved.
-    saved: Case,
+    /// The case as it was last saved, or None if that failed.
+    saved: Option<Case>,
+    /// The checkpoint that the store was opened with, until it begins to serve.
+    opened: Position,
+    /// Where the log ended when it was last elected. It only replayed what came before.
+    ran_after: Position,
     /// The votes that it was losing when they were last counted.
     losses: Vec<LogId>,
     /// The last of its change digests that has [matched](Self::is_matched).
@@ -94,38 +101,79 @@ impl Digests {
         case.disputes.iter().for_each(|dispute| own.changes.remember(dispute.entry));
         case.states.iter().for_each(|entry| own.states.remember(*entry));
         let (matched, covered) = (earlier.first().map_or(void, |it| it.after), own.states.end());
-        let (saved, others) = (case.clone(), std::mem::take(&mut self.others));
-        *self = Self { own, others, case, saved, losses: Vec::new(), matched, coverage, covered };
+        let (saved, others) = (Some(case.clone()), std::mem::take(&mut self.others));
+        let (opened, ran_after, losses) = (own.changes.end(), Position::ZERO, Vec::new());
+        *self = Self {
+            own,
+            others,
+            case,
+            saved,
+            opened,
+            ran_after,
+            losses,
+            matched,
+            coverage,
+            covered,
+        };
     }
 
     /// An operator has judged the store, and the digests so far must not overturn that.
     pub(crate) fn overrule(&mut self) {
         let overruled = self.case.overruled.max(self.own.changes.end());
-        self.case = Case { overruled, ..Case::default() };
+        self.case = Case { overruled, ..self.case_of_copy() };
         let own = Bulletin::new(self.own.lineage.clone(), self.own.scrub);
         self.own.has_wrong_cache = std::mem::replace(&mut self.own, own).has_wrong_cache;
+    }
+
+    /// The whole state at `point` has proved right. That says nothing of what came after it, so
+    /// the node is left to be [judged](Self::judge) by that.
+    pub(crate) fn vindicate(&mut self, point: Position) {
+        self.own.forget_through(point);
+        self.case.overruled = self.case.overruled.max(point);
+        self.case.disputes.retain(|it| it.entry.at.position > point);
+        self.case.lost.retain(|(at, _)| *at > point);
+        self.case.is_provisional = true;
+    }
+
+    /// Whether what the node `me` has heard so far lets it serve. It is asked before each lease and
+    /// each renewal of freshness, since the first of those may come before it has been judged.
+    pub(crate) fn may_serve(&mut self, me: Name) -> bool {
+        let must_wait =
+            self.is_passed_over(me) || self.opened > Position::ZERO && self.was_opened_in_dispute();
+        if !must_wait {
+            self.opened = Position::ZERO;
+        }
+        !must_wait
     }
 
     /// The case that a copy of this store begins with. The copy has its digests too, and is judged
     /// by them, since it has the faults that they may show.
     pub(crate) fn case_of_copy(&self) -> Case {
-        Case { overruled: self.case.overruled, ..Case::default() }
+        Case { overruled: self.case.overruled, ruling: self.case.ruling.clone(), ..Case::default() }
     }
 
     /// The case, if it has changed since it was last taken to be saved, or `anyway`.
     pub(crate) fn take_case(&mut self, anyway: bool) -> Option<Case> {
         self.case.states = self.own.states.latest().collect();
-        (anyway || self.case != self.saved).then(|| {
-            self.saved = self.case.clone();
-            self.case.clone()
-        })
+        (anyway || self.saved.as_ref() != Some(&self.case))
+            .then(|| self.saved.insert(self.case.clone()).clone())
+    }
+
+    /// The case that was taken could not be saved, and is due again.
+    pub(crate) fn return_case(&mut self) {
+        self.saved = None;
     }
 
     /// What the others are told. A node that was away for long can still compare what is disputed.
     pub(crate) fn announcement(&self) -> Bulletin {
         let mut bulletin = self.own.latest();
+        bulletin.ruling = self.case.ruling.clone();
         self.case.disputes.iter().for_each(|dispute| bulletin.changes.remember(dispute.entry));
         bulletin
+    }
+
+    pub(crate) fn elected(&mut self, after: Position) {
+        self.ran_after = after;
     }
 
     pub(crate) fn checkpointed(&mut self, after: Position, at: LogId, digest: Digest) {
@@ -141,8 +189,9 @@ impl Digests {
         self.own.states.remember(Entry::of_state(at, slice, digest));
     }
 
-    pub(crate) fn heard(&mut self, from: Name, bulletin: Bulletin) {
+    pub(crate) fn heard(&mut self, from: Name, bulletin: Bulletin, me: Name) {
         self.others.entry(from).or_default().update(bulletin);
+        self.take_up_ruling(me);
     }
 
     /// The last bulletin of `name`, on the node `me`.
@@ -161,21 +210,24 @@ impl Digests {
 
     /// What the digests say of this node's store, whose `health` is so far as given.
     pub(crate) fn judge(&mut self, health: StoreHealth, jury: &Jury) -> StoreHealth {
-        let changes = self.judge_changes(jury);
+        self.others.retain(|name, _| jury.others.contains(name));
+        let (changes, is_passed_over) = (self.judge_changes(jury), self.is_passed_over(jury.me));
         let health = if changes == StoreHealth::Wrong { changes } else { health };
         let is_final = match health {
             StoreHealth::Sound => false,
             StoreHealth::Suspect => !self.case.is_provisional,
             StoreHealth::Wrong => true,
         };
-        self.own.is_witness = !is_final && changes == StoreHealth::Sound;
+        self.own.is_witness = !is_final && !is_passed_over && changes == StoreHealth::Sound;
         if is_final {
             self.case.is_provisional = false;
             return health;
         }
         self.count_votes(jury);
-        self.case.is_provisional =
-            changes != StoreHealth::Sound || !self.case.lost.is_empty() || self.own.has_wrong_cache;
+        self.case.is_provisional = changes != StoreHealth::Sound
+            || !self.case.lost.is_empty()
+            || self.own.has_wrong_cache
+            || is_passed_over;
         if self.case.is_provisional { StoreHealth::Suspect } else { StoreHealth::Sound }
     }
 

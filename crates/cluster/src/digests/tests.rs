@@ -78,10 +78,10 @@ impl Nodes {
             let others = || (0..4).filter(|other| *other != me);
             for other in others() {
                 let bulletin = self.digests[other].announcement();
-                self.digests[me].heard(name(other), bulletin);
+                self.digests[me].heard(name(other), bulletin, name(me));
             }
             let primary = (self.health[0] == Sound).then(|| name(0));
-            let jury = Jury { others: others().map(name).collect(), primary };
+            let jury = Jury { me: name(me), others: others().map(name).collect(), primary };
             self.health[me] = self.digests[me].judge(self.health[me], &jury);
             if let Some((audit, log)) = self.digests[me].next_audit().zip(self.logs[me]) {
                 self.digests[me].audited(audit, (log != 0).then_some(Digest(log)));
@@ -218,6 +218,21 @@ fn during_an_audit_only_a_backup_that_two_nodes_contradict_stops_and_the_log_is_
 }
 
 #[test]
+fn during_an_audit_a_primary_stops_if_all_the_others_contradict_what_it_only_replayed() {
+    let verdicts = |elected_after, digests| {
+        let mut nodes = Nodes::new();
+        nodes.logs = [None; 4];
+        nodes.digests[0].elected(Position(elected_after));
+        nodes.checkpoint(5, digests);
+        nodes.settle()
+    };
+    assert_eq!(verdicts(5, [2, 1, 1, 0]), [Suspect, Sound, Sound, Sound]);
+    assert_eq!(verdicts(4, [2, 1, 1, 1]), [Sound; 4]);
+    assert_eq!(verdicts(5, [2, 1, 0, 0]), [Sound; 4]);
+    assert_eq!(verdicts(5, [1, 2, 2, 1])[0], Sound);
+}
+
+#[test]
 fn a_checkpoint_is_compared_after_a_restart_however_far_the_others_have_gone() {
     let mut nodes = Nodes::new();
     nodes.logs[1] = Some(1);
@@ -249,6 +264,71 @@ fn saved_digests_do_not_overturn_an_operator() {
 }
 
 #[test]
+fn a_member_learns_from_the_others_that_it_was_passed_over() {
+    let mut nodes = Nodes::new();
+    nodes.checkpoint(5, [1; 4]);
+    let ruling = Ruling::default().next(vec![name(3)], 0);
+    nodes.digests[1].abide_by(ruling.clone());
+    nodes.restart(1);
+    assert_eq!(nodes.settle(), [Sound, Sound, Sound, Suspect]);
+    assert!(!nodes.digests[3].own.is_witness && !nodes.digests[3].may_serve(name(3)));
+    nodes.restart(3);
+    assert_eq!(nodes.settle()[3], Suspect);
+    nodes.digests[3].abide_by(ruling);
+    nodes.restart(3);
+    assert_eq!(nodes.settle(), [Sound; 4]);
+
+    // The ruling stays, but is not about the member's later stores, whether empty or copied.
+    nodes.digests[3].begin(Lineage::root(name(3)), Coverage::default(), Case::default(), &[]);
+    assert_eq!(nodes.settle(), [Sound; 4]);
+    nodes.copy(0, 3);
+    assert_eq!(nodes.settle(), [Sound; 4]);
+}
+
+#[test]
+fn a_verify_that_clears_a_node_does_not_cover_what_went_wrong_while_it_ran() {
+    let verdict = |fault: fn(&mut Nodes)| {
+        let mut nodes = Nodes::new();
+        (nodes.health[3], nodes.logs) = (Suspect, [None; 4]);
+        fault(&mut nodes);
+        nodes.settle();
+        nodes.digests[3].vindicate(Position(5));
+        nodes.settle()[3]
+    };
+    assert_eq!(verdict(|nodes| nodes.checkpoint(5, [1, 1, 1, 2])), Sound);
+    assert_eq!(verdict(|nodes| _ = nodes.scan(4, [1, 1, 1, 2])), Sound);
+    assert_eq!(verdict(|nodes| nodes.checkpoint(6, [1, 1, 1, 2])), Suspect);
+    assert_eq!(verdict(|nodes| _ = nodes.scan(6, [1, 1, 1, 2])), Suspect);
+}
+
+#[test]
+fn a_store_that_is_opened_in_dispute_waits_for_the_audit_and_one_that_serves_does_not() {
+    for (log, may_serve) in [(1, false), (2, true), (0, true)] {
+        let mut nodes = Nodes::new();
+        nodes.logs = [None; 4];
+        nodes.checkpoint(5, [0, 2, 2, 0]);
+        (1..3).for_each(|index| nodes.restart(index));
+        assert!(nodes.digests[2].may_serve(name(2)));
+        nodes.checkpoint(5, [0, 0, 0, 1]);
+        assert_eq!(nodes.settle(), [Sound; 4]);
+        assert!(!nodes.digests[1].may_serve(name(1)) && nodes.digests[2].may_serve(name(2)));
+        nodes.logs[1] = Some(log);
+        nodes.settle();
+        assert_eq!(nodes.digests[1].may_serve(name(1)), may_serve, "{log}");
+    }
+}
+
+#[test]
+fn a_case_that_could_not_be_saved_is_due_again() {
+    let mut digests = Digests::default();
+    digests.scanned(at(5), Slice::ALL, Digest(1));
+    let case = digests.take_case(false);
+    assert!(case.is_some() && digests.take_case(false).is_none());
+    digests.return_case();
+    assert_eq!(digests.take_case(false), case);
+}
+
+#[test]
 fn a_slice_is_covered_only_where_it_has_matched() {
     let covered = |digests| {
         let mut nodes = Nodes::new();
@@ -267,14 +347,14 @@ fn a_backup_that_is_far_behind_is_compared_with_what_it_heard_earlier() {
     digests.checkpointed(Position(4), at(5), Digest(5));
     for position in 1..1000 {
         ahead.checkpointed(Position(position - 1), at(position), Digest(position.into()));
-        digests.heard(primary, ahead.own.latest());
+        digests.heard(primary, ahead.own.latest(), me);
     }
     assert_eq!(digests.check(me, primary, me), DigestCheck::Agrees(Position(5)));
     digests.checkpointed(Position(5), at(6), Digest(0));
-    ahead.heard(me, digests.own.latest());
+    ahead.heard(me, digests.own.latest(), primary);
     assert_eq!(ahead.check(me, primary, primary), DigestCheck::Differs(Position(6)));
 
     ahead.begin(Lineage::default(), Coverage::default(), Case::default(), &[]);
-    digests.heard(primary, ahead.own.latest());
+    digests.heard(primary, ahead.own.latest(), me);
     assert_eq!(digests.check(me, primary, me), DigestCheck::Unknown);
 }

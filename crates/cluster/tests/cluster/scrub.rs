@@ -223,6 +223,8 @@ fn a_node_whose_cache_is_wrong_fails_verify_and_serves_nothing_until_it_is_resta
         failed.map(|member| member.name.clone()).eq([name(primary)]).then_some(())
     });
     await_suspects(&cluster, &[primary]);
+    // That would have all the right stores replaced, and leave nobody to serve.
+    assert!(cluster.runtime.block_on(cluster.node(primary).trust(name(primary))).is_err());
     cluster.write(100);
 
     drop(service);

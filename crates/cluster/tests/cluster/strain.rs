@@ -112,11 +112,7 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     cluster.check();
     let (primary, backup) = (cluster.primary().0, cluster.backup());
     eventually(|| (cluster.node(primary).status().log_bytes < 512 << 10).then_some(()));
-    let run_start = cluster.largest_run(primary).read(0, BLOCK as u64).unwrap();
-    let pool = cluster.dir(primary).join("store/pool");
-    let block = fs::read(&pool).unwrap().chunks(BLOCK).position(|block| block == run_start);
-    let offset = (block.expect("the run is in the pool") * BLOCK) as u64;
-    File::options().write(true).open(pool).unwrap().write_all_at(b"rot", offset).unwrap();
+    spoil_a_block(&cluster, primary);
 
     cluster.kill(backup);
     fs::remove_dir_all(cluster.dir(backup)).unwrap();
@@ -156,6 +152,28 @@ fn stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read() {
     (0..4).for_each(|index| cluster.launch(index));
     cluster.write(100);
     cluster.check();
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nobody_reads() {
+    let tuning = Tuning { checkpoint_interval: Duration::from_secs(3600), ..unsuspecting() };
+    let mut cluster = Cluster::start_with(Tuning { scrub_bytes: 1 << 30, ..tuning }, None);
+    cluster.write(2000);
+    cluster.check();
+    let primary = cluster.primary().0;
+    spoil_a_block(&cluster, primary);
+    // An election begins a slice. The node may stop before it has seen that through.
+    _ = cluster.runtime.block_on(cluster.node(primary).switchover(None));
+    assert!(cluster.failure(primary).is_damage());
+}
+
+/// Spoils the first block of a node's largest run.
+fn spoil_a_block(cluster: &Cluster, node: usize) {
+    let run_start = cluster.largest_run(node).read(0, BLOCK as u64).unwrap();
+    let pool = cluster.dir(node).join("store/pool");
+    let block = fs::read(&pool).unwrap().chunks(BLOCK).position(|block| block == run_start);
+    let offset = (block.expect("the run is in the pool") * BLOCK) as u64;
+    File::options().write(true).open(pool).unwrap().write_all_at(b"rot", offset).unwrap();
 }
 
 /// Spoils the last byte of a node's largest run, which is read only at a start. Returns the run's name.

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""A value goes wrong in the primary's memory. At the next checkpoint both backups agree against it, and every node begins to work
+the digest out from its log. That takes up to a minute for the largest checkpoints, which a delay stands for here. Meanwhile the
+primary goes on serving the value.
+Should: it serves nothing once it is contradicted, and yet a right primary is not replaced by backups that share a bug in replay.
+Needs gcc, and the right to write /proc/PID/mem.
+usage: wrong_primary_serves_during_audit.py ABREAST [elected]   (exit 1: the bug shows; 2: the scene could not be set)
+With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop."""
+
+from cluster import *
+
+RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
+SOURCE = r"""
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strstr(thread, "auditor")) sleep(60);
+    return syscall(SYS_pread64, fd, buffer, size, offset);
+}
+"""
+
+
+def flip(pid):
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for line in open(f"/proc/{pid}/maps").readlines():
+            span, mode = line.split()[:2]
+            start, end = (int(it, 16) for it in span.split("-"))
+            if mode.startswith("rw") and "/" not in line:
+                memory.seek(start)
+                data, at = memory.read(min(end - start, 256 << 20)), -1
+                while (at := data.find(RIGHT, at + 1)) >= 0:
+                    memory.seek(start + at)
+                    memory.write(WRONG)
+
+
+def main(folder):
+    open(f"{folder}/slow.c", "w").write(SOURCE)
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{folder}/slow.so", f"{folder}/slow.c"], check=True)
+    os.environ["LD_PRELOAD"] = f"{folder}/slow.so"
+    cl, victim = Cluster(sys.argv[1], 27860), len(sys.argv[2:])
+    assert cl.ready() == 0
+    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
+    time.sleep(0.5)
+    flip(cl.p[victim].pid)
+    assert cl.conn(victim)("GET", "balance") == WRONG
+    if victim:
+        cl.cli("switchover", 0, "--to", "n1")
+    else:
+        assert cl.cli("verify", 0)[0] != 0
+    end = time.time() + 20
+    while WRONG in (answers := [cl.conn(i)("GET", "balance") for i in range(3)]) and time.time() < end:
+        time.sleep(0.1)
+    print("during the audit, the nodes answer", answers)
+    return 1 if WRONG in answers else 0
+
+
+try:
+    with tempfile.TemporaryDirectory() as folder:
+        outcome = main(folder)
+except Exception as error:
+    print("could not set the scene:", repr(error))
+    outcome = 2
+sys.exit(outcome)
