@@ -19,6 +19,8 @@ The reserve counted the packed log. Checkpoints were taken strictly in turn, so 
 
 `a_wipe_passes_checkpoints_that_do_not_fit_the_disk` in `store/tests/failing_engine.rs`, and `the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed` in `cluster/tests/cluster/room.rs`. Both failed without the fix.
 
+On real processes, with most of the reserve lost, 1 or 40 MiB free and 22 checkpoints stuck, `FLUSHALL` freed the store and the nodes verified, after a restart too.
+
 ## Cost
 
 Data that compresses well makes a disk nearly full sooner, until its checkpoint is taken three seconds later. A `verify` or a slice of the scrub that a wipe passes gives no digest on that node. No format has changed.
