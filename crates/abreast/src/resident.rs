@@ -9,13 +9,14 @@
 //! give its free pages back. Further below, the pressure slowly fades.
 //!
 //! Writers can outrun that. So closer still to the bound they wait, and so does replay, while the
-//! controller hurries. They wait only while the pressure can rise, and so never for ever.
+//! controller hurries. But what fills the node may not be cache, and a backup that waits for 2 s
+//! refuses reads. So the waits are rationed, and if they are not enough, the bound gives way.
 //!
 //! A purge is a last resort. It breaks up huge pages, and what it gives back has to be
 //! [touched again](crate::allocator), which on a large node at full load slows requests for seconds.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use abreast_budget::Budget;
@@ -30,35 +31,34 @@ const POLL: Duration = Duration::from_millis(10);
 const RISE: f64 = 0.0005;
 /// It falls more slowly, so that a load which needs a smaller cache is seldom purged.
 const FALL: f64 = RISE / 20.0;
-/// While writers wait, it rises in each poll by at least the share of `--memory` that this is.
+/// At the bound, it rises in each poll by at least the share of `--memory` that this is.
 const HURRIED_RISE_BYTES: u64 = 4 << 20;
 /// If a purge was not enough, eviction needs about this long to free more.
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
-/// While writers wait, purges may take one part in this many of the time.
+/// At the bound, purges may take one part in this many of the time.
 const HURRIED_PURGE_SHARE: u32 = 4;
 /// Writers wait this far below the bound, since what they have already written is yet to be copied.
 const MARGIN: u64 = 64 << 20;
+/// Writers wait for at most this long at a time, and beyond that for one part in so many of the time.
+const LONGEST_WAIT: Duration = Duration::from_millis(750);
+const WAIT_SHARE: u32 = 3;
 
 /// Starts the controller for a `node` that may use `memory` bytes, and its clients their `budget`.
 pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io::Result<()> {
+    // A purge of a large heap can take longer than writers may wait, so it has a thread of its own.
+    let (purger, levels) = mpsc::sync_channel(0);
+    std::thread::Builder::new().name("purge".into()).spawn(move || purge(&levels))?;
     let control = move || {
-        let mut controller = Controller { memory, pressure: 0.0 };
-        let (mut last_purge, mut purge_took) = (Instant::now(), Duration::ZERO);
+        let (mut controller, mut polled) = (Controller::new(memory), Instant::now());
         while let Some(resident) = machine::resident_memory() {
             let had_pressure = controller.pressure > 0.0;
-            let level = controller.poll(resident, budget.used() as u64);
+            let elapsed = std::mem::replace(&mut polled, Instant::now()).elapsed();
+            let level = controller.poll(resident, budget.used() as u64, elapsed);
             if had_pressure || level != Level::Below {
-                node.note_memory_pressure(controller.pressure, level == Level::Full);
+                node.note_memory_pressure(controller.pressure, controller.holds_writers);
             }
-            let interval = match level {
-                Level::Below => Duration::MAX,
-                Level::Near => PURGE_INTERVAL,
-                Level::Full => purge_took * (HURRIED_PURGE_SHARE - 1),
-            };
-            if last_purge.elapsed() > interval {
-                let began = Instant::now();
-                allocator::purge();
-                (last_purge, purge_took) = (Instant::now(), began.elapsed());
+            if level != Level::Below {
+                _ = purger.try_send(level);
             }
             std::thread::sleep(POLL);
         }
@@ -67,23 +67,43 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
+fn purge(levels: &mpsc::Receiver<Level>) {
+    let (mut last, mut took) = (Instant::now(), Duration::ZERO);
+    for level in levels {
+        let is_hurried = level == Level::Full;
+        let interval = if is_hurried { took * (HURRIED_PURGE_SHARE - 1) } else { PURGE_INTERVAL };
+        if last.elapsed() > interval {
+            let began = Instant::now();
+            allocator::purge();
+            (last, took) = (Instant::now(), began.elapsed());
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Level {
     Below,
     /// The cache shrinks, and nobody waits.
     Near,
-    /// Writers wait while the cache shrinks.
+    /// The cache shrinks in a hurry, and writers wait for as long as they may.
     Full,
 }
 
 struct Controller {
     memory: u64,
     pressure: f64,
+    holds_writers: bool,
+    /// How much longer writers have waited of late than their share of the time.
+    waited: Duration,
 }
 
 impl Controller {
+    fn new(memory: u64) -> Self {
+        Self { memory, pressure: 0.0, holds_writers: false, waited: Duration::ZERO }
+    }
+
     /// What `clients` hold comes on top of the bound. It costs cache, but makes no writer wait.
-    fn poll(&mut self, resident: u64, clients: u64) -> Level {
+    fn poll(&mut self, resident: u64, clients: u64, elapsed: Duration) -> Level {
         let memory = self.memory;
         let full = memory + memory / 10 + (200 << 20) - MARGIN;
         let (level, change) = if resident.saturating_sub(clients) > full && self.pressure < 1.0 {
@@ -94,6 +114,12 @@ impl Controller {
             (Level::Below, -FALL)
         };
         self.pressure = (self.pressure + change).clamp(0.0, 1.0);
+        self.waited = if self.holds_writers {
+            (self.waited + elapsed).min(LONGEST_WAIT * 2)
+        } else {
+            self.waited.saturating_sub(elapsed / (WAIT_SHARE - 1))
+        };
+        self.holds_writers = level == Level::Full && self.waited < LONGEST_WAIT;
         level
     }
 }
@@ -104,10 +130,10 @@ mod tests {
 
     /// The pressure on a node of 1 GiB after each spell, of so many seconds at so many mebibytes.
     fn pressures<const N: usize>(spells: [(u64, u64); N]) -> [f64; N] {
-        let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
+        let mut controller = Controller::new(1 << 30);
         spells.map(|(seconds, resident_mib)| {
             for _ in 0..seconds * 1000 / POLL.as_millis() as u64 {
-                controller.poll(resident_mib << 20, 0);
+                controller.poll(resident_mib << 20, 0, POLL);
             }
             controller.pressure
         })
@@ -123,12 +149,13 @@ mod tests {
     /// add 500 MiB a second, and the process gets back half of what the cache gives up.
     #[test]
     fn writers_cannot_outrun_it() {
-        let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
+        let mut controller = Controller::new(1 << 30);
         let (mut grown_mib, step_mib) = (0.0, 500.0 * POLL.as_secs_f64());
         for _ in 0..10_000 {
             let resident_mib = 1200.0 + grown_mib - controller.pressure * 270.0;
             assert!(resident_mib < 1326.0);
-            if controller.poll((resident_mib as u64) << 20, 0) != Level::Full {
+            controller.poll((resident_mib as u64) << 20, 0, POLL);
+            if !controller.holds_writers {
                 grown_mib = f64::min(grown_mib + step_mib, 300.0);
             }
         }
@@ -138,11 +165,29 @@ mod tests {
     #[test]
     fn writers_wait_only_while_the_cache_can_shrink_and_never_for_clients() {
         let waits = |clients| {
-            let mut controller = Controller { memory: 1 << 30, pressure: 0.0 };
-            let polls = (0..6000).filter(|_| controller.poll(1500 << 20, clients) == Level::Full);
+            let mut controller = Controller::new(1 << 30);
+            let polls = (0..6000).filter(|_| {
+                controller.poll(1500 << 20, clients, POLL);
+                controller.holds_writers
+            });
             POLL * polls.count() as u32
         };
         assert!(waits(0) < Duration::from_secs(3));
         assert_eq!(waits(300 << 20), Duration::ZERO);
+    }
+
+    /// Something that is not cache keeps a backup at its bound. It can replay twice as fast as its
+    /// log comes, and refuses reads if it is 2 s behind. Polls come late on a busy machine.
+    #[test]
+    fn a_backup_that_stays_at_its_bound_stays_fresh() {
+        for (gib, poll) in [(1, POLL), (8, POLL), (171, POLL), (8, POLL * 10)] {
+            let (mut controller, mut lag) = (Controller::new(gib << 30), Duration::ZERO);
+            for _ in 0..6000 {
+                controller.poll(gib << 31, 0, poll);
+                lag = if controller.holds_writers { lag + poll } else { lag.saturating_sub(poll) };
+                assert!(lag < Duration::from_secs(1), "with {gib} GiB");
+            }
+            assert_eq!(controller.pressure, 1.0);
+        }
     }
 }
