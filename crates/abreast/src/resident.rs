@@ -26,8 +26,7 @@ use crate::{allocator, machine};
 
 /// Writers can add several mebibytes in this time.
 const POLL: Duration = Duration::from_millis(10);
-/// How much the pressure rises in one poll. Eviction keeps up with that, whereas after a jump
-/// nothing could be cached.
+/// How much the pressure rises in one poll. The cache follows as fast as it can be evicted.
 const RISE: f64 = 0.0005;
 /// It falls more slowly, so that a load which needs a smaller cache is seldom purged.
 const FALL: f64 = RISE / 20.0;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, Budget};
 use abreast_engine::InMemory;
-use abreast_log::{Batch, Mark, Point, Record, Write};
+use abreast_log::{Batch, Epoch, Mark, Point, Record, Sequencer, Write};
 use abreast_store::{Options, Pace, Store, Versioned};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{Direction, HEADER, Interrupted, View};
@@ -201,4 +201,42 @@ fn a_store_is_congested_while_its_process_may_take_no_more_memory() {
         store.note_full_memory(is_full);
         assert_eq!(store.is_congested(), is_full);
     }
+}
+
+/// On a large node the pressure can rise by gibibytes a second. Writes and replay would wait for
+/// as long as eviction took to catch up with that.
+#[test]
+fn pressure_takes_the_room_away_no_faster_than_eviction_follows() {
+    let (engine, options) =
+        (InMemory::new(SimDisk::new(1).vfs()), Options::with_public_secret(256 << 20));
+    let store = Store::open_with(&engine, "/store".as_ref(), options, |_| {}).unwrap();
+    pin(&store, 100);
+    let usual = store.stats().memory_budget;
+    store.note_memory_pressure(1.0);
+    eventually(&store, || store.wants_checkpoint());
+    assert!(store.stats().memory_budget > usual / 2, "{:?}", store.stats());
+    apply(&store, Point::Checkpoint, []);
+    eventually(&store, || store.stats().memory_budget <= usual / 4 + (1 << 20));
+}
+
+/// As when its backups are slow to acknowledge. Nothing is published, so no generation can go.
+#[test]
+fn wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one() {
+    let (store, keys) = (cold([]), numbers());
+    apply(&store, Point::Plain, keys.iter().map(|key| put(key, b"member", b"")));
+    let sequencer = Sequencer::new(store.readable(), Epoch(1));
+    let wipe = || {
+        let mut scope = store.scope();
+        scope.add_everything();
+        let mut transaction = store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+        transaction.clear_all();
+        transaction.commit().unwrap();
+        sequencer.seal(Point::Plain);
+        store.stats().memory_bytes
+    };
+    let sizes = [(); 50].map(|()| wipe());
+    assert!(sizes[49] < sizes[0] * 2, "{sizes:?}");
+    sequencer.close();
+    store.roll_back();
+    assert!(keys.iter().all(|key| get(&store, key, b"member")));
 }

@@ -231,6 +231,21 @@ impl Shard {
 
     /// Deletes everything written before `position`.
     pub(crate) fn wipe(&mut self, position: Position, context: Context<'_>) {
+        self.wipe_unless(position, context, |_| false);
+    }
+
+    /// The same, for a primary. No earlier write is still to come, so a collection that is known to
+    /// have no members needs no new generation. They would pile up for as long as commits are slow.
+    pub(crate) fn wipe_in_order(&mut self, position: Position, context: Context<'_>) {
+        self.wipe_unless(position, context, |it| it.at(position).pages.are_known_empty());
+    }
+
+    fn wipe_unless(
+        &mut self,
+        position: Position,
+        context: Context<'_>,
+        is_spared: impl Fn(&Collection) -> bool,
+    ) {
         let prefix = context.prefix;
         // A wipe is a few bytes of log and an entry in every shard, so those that no reader can
         // tell from the next are dropped now. Very many might come before a checkpoint does.
@@ -243,7 +258,9 @@ impl Shard {
         self.deleted_newest = self.deleted_newest.max(position);
         self.wipes.insert(self.wipes.partition_point(|wipe| *wipe < position), position);
         for number in self.collections.numbers() {
-            self.collections.write(number, |collection| collection.clear(position, context));
+            if !self.collections.slot(number).as_ref().is_some_and(&is_spared) {
+                self.collections.write(number, |collection| collection.clear(position, context));
+            }
         }
     }
 
