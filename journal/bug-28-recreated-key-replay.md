@@ -28,3 +28,7 @@ In `replay/tests/replay/backlog.rs`: `a_key_that_is_deleted_and_made_again`, `th
 ## Cost
 
 As for B27. No format or protocol has changed.
+
+## Attack
+
+The runs of [B27's](bug-27-hot-member-replay.md#attack) had a key that was deleted and made again, a `*STORE` destination and a change of type, and the model had clears in every order. Nothing was found.

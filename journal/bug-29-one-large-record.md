@@ -38,3 +38,8 @@ Pages that are filled in bulk are full, so the next write to one divides it. Tha
 
 One key's record is still installed by one worker, at about 0.1 µs for each new member and 0.2 for each deleted one on that machine.
 A backup that is several times slower still can take over 2 s for the largest records, and then refuses reads until it is done.
+
+## Attack
+
+In [the comparison with a model](bug-27-hot-member-replay.md#attack), a bulk was 7 members and a worker took 97 writes at a time, so both were common, also on partly cached collections and in batches of several pieces.
+Nothing was found. The time of a very large record was not measured again.

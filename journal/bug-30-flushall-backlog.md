@@ -28,3 +28,12 @@ Wipes are replayed one at a time, by one worker, at about the primary's pace. Ea
 ## What remains
 
 A wipe still visits every collection in memory, and each slow reader or waiting checkpoint keeps one generation of each.
+
+## Attack
+
+The backups' part held in [B27's runs](bug-27-hot-member-replay.md#attack), one of which had a `FLUSHALL` in every 300 rounds and 32 replay threads. In the model, wipes met claims and batches of several pieces.
+
+The primary had the same bug. With its only backup stopped, 200 `FLUSHALL`s from 200 connections took it from 274 to 800 MiB, where its bound is 763: nothing was published, so every wipe's generations stayed.
+A primary installs in order, so its wipe now passes over a collection that has no rows and is known to have none in the engine. It then peaked at 341 MiB.
+Replay still may not, since an earlier write may be yet to come. The digests do not differ, as a wipe's own clears were never in them.
+`wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one` (`store/tests/bound.rs`) failed without that, and the model agreed for over 100 seeds with frequent wipes.

@@ -29,3 +29,8 @@ The scripts' nodes now peak at 188, 190 and 142 MiB.
 
 While the table is past its bound, a request that needs the disk takes a thread, and an `EXEC` whose watched key could not be cached may fail though the key has not changed.
 The evictor reads the rows of written pages, which it used to skip. With and without that, in two pairs of overloaded `viral` runs on a busy machine, the rates were within 1%. Nothing else was measured. No format or protocol changed.
+
+## Attack
+
+An independent review found no hole. [The comparison with a model](bug-27-hot-member-replay.md#attack) thinned pages under slow readers, clears and roll-backs, and refused one fill in five.
+Nodes of 128 MiB took 600,000 tiny writes to 300,000 hashes, and read a quarter of those whole. They peaked at 225 MiB, where the bound is 341, and `verify` passed.

@@ -28,3 +28,7 @@ A primary that is short of memory takes smaller checkpoints, and so every node w
 ## What remains
 
 A backup with much less `--memory` than its primary holds what the primary puts between two checkpoints, whether that fits or not.
+
+## Attack
+
+In [B52's run](bug-52-reads-fill-memory.md#attack) of tiny writes and whole reads, no write was refused, and no batch of them took over 0.2 s. Nothing else was tried.

@@ -24,9 +24,23 @@ The script, and `writers_cannot_outrun_it` in `crates/abreast/src/resident.rs`, 
 ## Cost
 
 A node of 1 GiB now gives up cache and purges from 1,252 MiB, where it did from 1,294. In one pair of runs with two writers, their rate was about the same, and their slowest batch took 0.07 s for 0.02.
-If something that is not cache keeps a node at the bound, writes or replay wait until the cache is at its least: by calculation about 3 s on a node of 1 GiB, and 20 to 30 s on one of 8 GiB or more.
-That was not measured, nor was any node above 1 GiB.
+If something that is not cache keeps a node at the bound, writes or replay wait for [a third of the time](#attack) until the pressure is at its most, which takes up to 20 s.
 
 ## What remains
 
 The controller is feedback, so one allocation of more than the margin, as for a record of 64 MiB, can still pass the bound for a moment.
+
+## Attack
+
+The fix was worse than the bug where something other than cache filled a node. A preloaded library had one node of two map and touch more than its bound.
+With `--memory 8GiB`, the cluster took no write for 20 s, whichever node that was, and such a backup refused reads for 19 s.
+
+- **Waits are now rationed:** 0.75 s at a time, and beyond that a third of the time. The same backup then refused no read, and the longest time with no write was 0.4 s.
+  To make up for it, the pressure rises twice as fast at the bound on small nodes: without that, `writers_cannot_outrun_it` failed. Purges have a thread of their own, so that a long one cannot prolong a wait.
+  The test is `a_backup_that_stays_at_its_bound_stays_fresh`.
+- **A second wait was older than the fix.** The pressure takes a twentieth of the cache a second, which on a large node is more than can be evicted, and writers wait for eviction.
+  A backup of 32 GiB with 9 GiB in its table was shown a false resident size. Writes stopped for 4 s, and it refused reads for 2. The room now shrinks only as fast as eviction follows.
+  The test is `pressure_takes_the_room_away_no_faster_than_eviction_follows` (`store/tests/bound.rs`).
+
+Both tests failed without their parts. With 2 and 12 writers and values of up to 1 MB, nodes of 1 and 3 GiB stayed within their bounds.
+Writers that outrun the freeing of memory for longer than their ration now take a node past its bound. That was not seen.

@@ -21,3 +21,8 @@ The last reference to a store may now be dropped by any thread, so its shards ar
 ## Cost
 
 A client that reads nothing for 10 s after its primary has stepped down loses the replies that it had not taken. Each change of role wakes all connections once. Not measured.
+
+## Attack
+
+A backup was rebuilt four times, each time with seven new connections left open: one that held an `ABREAST BACKUP`, one that had sent `ABREAST VERIFY`, one in `MULTI` with a watch, one in a long `AT`,
+one that read no replies, a subscriber, and one in the middle of a request. It had 46 to 68 MiB after each, so none kept a store. Nothing was found.

@@ -27,3 +27,7 @@ Above 174 GiB, clients' threads may be the first to touch memory, which slows so
 ## What remains
 
 No node has really been filled beyond 27 GiB, and the ten minutes on two nodes that first showed the crash were not run again.
+
+## Attack
+
+With `CFLAGS=-O2`, the allocator was compiled with that and with both of the project's settings. The script passes. Nothing was found, and no large node was filled.

@@ -31,7 +31,7 @@ const RISE: f64 = 0.0005;
 /// It falls more slowly, so that a load which needs a smaller cache is seldom purged.
 const FALL: f64 = RISE / 20.0;
 /// At the bound, it rises in each poll by at least the share of `--memory` that this is.
-const HURRIED_RISE_BYTES: u64 = 4 << 20;
+const HURRIED_RISE_BYTES: u64 = 8 << 20;
 /// If a purge was not enough, eviction needs about this long to free more.
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
 /// At the bound, purges may take one part in this many of the time.
