@@ -244,7 +244,9 @@ fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
     // A rebuild may put another in its place meanwhile.
     let store = || Arc::clone(&shared.driver.lock().store);
     let deadline = clock::now() + CHECKPOINT_LIMIT;
-    while store().checkpointed().position < position {
+    // The old one goes on replaying until then, and is not worth a backup.
+    let is_replaced = || shared.driver.lock().machine.is_being_rebuilt();
+    while is_replaced() || store().checkpointed().position < position {
         if clock::now() > deadline || !shared.is_running() {
             return Err(BackupError::NoCheckpoint);
         }

@@ -9,11 +9,11 @@ use abreast_log::Position;
 use abreast_replication::{Input, MemberStatus, Name, Report, Status, StoreHealth};
 use abreast_vfs::Vfs;
 
-use crate::clock;
 use crate::digests::Jury;
 use crate::peers::{Note, Remarks};
 use crate::room::Room;
 use crate::shared::Shared;
+use crate::{clock, intake, transfer};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,8 +43,12 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     trim(shared, &status, held)
 }
 
-fn watch_room(shared: &Shared) -> io::Result<()> {
+fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
     Room::measure(shared)?;
+    // Deletions cannot reach a node that takes no log, except in a copy.
+    if intake::should_leave_log_to_others(shared) && transfer::receive::would_fit(shared) {
+        shared.handle(Input::CopyWouldFit);
+    }
     let driver = shared.driver.lock();
     driver
         .leadership

@@ -49,8 +49,10 @@ pub(crate) struct Driver {
     checkpointing: Option<(u64, Time)>,
     /// There may have been a pause since [`slow_disk`](crate::slow_disk) last looked.
     pub(crate) has_woken: bool,
-    /// The one stream to each peer.
+    /// The one stream of the log to each peer.
     streams: HashMap<Name, Stream>,
+    /// The same for checkpoints.
+    transfers: HashMap<Name, (StreamId, Worker)>,
     /// The streams have something to send, once the lock is free.
     has_news: bool,
     routes: Routes,
@@ -60,12 +62,11 @@ pub(crate) struct Driver {
     stopped: bool,
 }
 
-/// The log or a checkpoint, on its way to a peer.
+/// The log, on its way to a peer.
 struct Stream {
     id: StreamId,
     worker: Worker,
-    /// None for a checkpoint.
-    outflow: Option<Arc<Outflow>>,
+    outflow: Arc<Outflow>,
 }
 
 impl Driver {
@@ -87,6 +88,7 @@ impl Driver {
             checkpointing: None,
             has_woken: false,
             streams: HashMap::new(),
+            transfers: HashMap::new(),
             has_news: false,
             routes: Routes::default(),
             coordinator,
@@ -122,14 +124,17 @@ impl Driver {
                 let route = self.routes.add(clock::now(), to);
                 let worker =
                     shipping::start(shared, contact, stream, after, route, outflow.clone());
-                self.streams.insert(to, Stream { id: stream, worker, outflow: Some(outflow) });
+                self.streams.insert(to, Stream { id: stream, worker, outflow });
             }
             Output::SendCheckpoint { to, stream } => {
                 let worker =
                     transfer::send::start(shared, self.peers.contact(to), stream, &self.store);
-                self.streams.insert(to, Stream { id: stream, worker, outflow: None });
+                self.transfers.insert(to, (stream, worker));
             }
-            Output::StopShipping { stream, .. } => self.streams.retain(|_, s| s.id != stream),
+            Output::StopShipping { stream, .. } => {
+                self.streams.retain(|_, s| s.id != stream);
+                self.transfers.retain(|_, (id, _)| *id != stream);
+            }
             Output::Cut(position) => {
                 tracing::info!(%position, "cutting the log");
                 shared.tail.cut(position);
@@ -163,9 +168,9 @@ impl Driver {
 
     fn send(&mut self, to: Name, envelope: Envelope) {
         match self.streams.get(&to).filter(|_| envelope.is_commit()) {
-            Some(Stream { outflow: Some(outflow), .. }) => outflow.enclose(envelope),
+            Some(stream) => stream.outflow.enclose(envelope),
             // A node that waits for a checkpoint has no use for it.
-            Some(Stream { outflow: None, .. }) => {}
+            None if envelope.is_commit() && self.transfers.contains_key(&to) => {}
             None => self.peers.send(to, Note::Protocol(envelope)),
         }
     }
@@ -175,7 +180,7 @@ impl Driver {
         if !std::mem::take(&mut self.has_news) {
             return Vec::new();
         }
-        self.streams.values().filter_map(|stream| stream.outflow.clone()).collect()
+        self.streams.values().map(|stream| Arc::clone(&stream.outflow)).collect()
     }
 
     /// Adds a batch that the state machine knows of to the log. The caller sees to the flush.
@@ -311,7 +316,8 @@ impl Driver {
     pub(crate) fn stop(&mut self, shared: &Shared) -> Vec<Worker> {
         self.stop_serving(shared);
         let streams = self.streams.drain().map(|(_, stream)| stream.worker);
-        streams.chain(self.peers.disconnect()).collect()
+        let transfers = self.transfers.drain().map(|(_, (_, worker))| worker);
+        streams.chain(transfers).chain(self.peers.disconnect()).collect()
     }
 
     fn store_pace(&mut self, timing: Timing) -> StorePace {

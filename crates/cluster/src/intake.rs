@@ -48,7 +48,7 @@ async fn save_batches(
 
 /// A backup that is out of room keeps its reserve while two others can go on taking writes. If they
 /// cannot, only deletions come, and it needs those.
-fn should_leave_log_to_others(shared: &Shared) -> bool {
+pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
     let is_out = shared.room.lock().is_out();
     is_out && shared.driver.lock().others_rooms().filter(|room| !room.is_short()).count() >= 2
 }

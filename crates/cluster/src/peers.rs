@@ -52,6 +52,8 @@ pub(crate) struct Remarks {
     pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
     pub(crate) snag: Option<Snag>,
+    /// See [`abreast_store::Store::disk_bytes`].
+    pub(crate) store_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
     pub(crate) digests_underway: BTreeMap<Position, u64>,
 }

@@ -326,8 +326,10 @@ pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verificatio
             let member = members.iter().find(|m| m.name == wait.name && m.reachable);
             let bulletin =
                 shared.outlets.digests.lock().of(wait.name, shared.name).map(Bulletin::latest);
-            let report = (member.and_then(|member| member.report))
-                .map(|Report { readable, rebuilding, .. }| Replayed { readable, rebuilding });
+            let report = (member.and_then(|member| member.report)).map(|it| Replayed {
+                readable: it.readable,
+                rebuilding: it.rebuilding || it.copying,
+            });
             let steps = steps_towards(shared, wait.name, point.position);
             *outcome = wait.look(point, report, &bulletin.unwrap_or_default(), steps);
         }

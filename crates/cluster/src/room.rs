@@ -100,6 +100,12 @@ impl Room {
         (self.owed + 2 * self.margin() + bytes).saturating_sub(self.available + self.kept)
     }
 
+    /// Whether a store of `new` bytes fits beside the reserve, and the node would not be short once
+    /// one of `old` bytes was gone.
+    pub(crate) fn could_swap(self, old: u64, new: u64) -> bool {
+        self.owed + self.for_deletions() + new <= self.available && self.lacks(new) <= old
+    }
+
     pub(crate) fn is_short(self) -> bool {
         self.lacks(0) > 0
     }
@@ -171,6 +177,12 @@ mod tests {
             assert!(room.available >= room.owed + room.margin() / 2, "{context}");
             assert!(room.allowance() > 1, "{context}");
         }
+    }
+
+    #[test]
+    fn a_smaller_store_must_fit_beside_the_old_one_and_end_the_shortage() {
+        assert!(room(64_000).could_swap(100_000, 3488) && !room(64_000).could_swap(100_000, 3489));
+        assert!(room(64_000).could_swap(5192, 1000) && !room(64_000).could_swap(5191, 1000));
     }
 
     #[test]

@@ -117,6 +117,7 @@ impl Remarks {
         Self {
             room,
             snag,
+            store_bytes: Some(store.disk_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
@@ -217,7 +218,7 @@ fn describe(
         clock_skew_ms: shared.clock.skew_ms(Some(name).filter(|name| *name != shared.name)),
         holdup: remarks.holdup.filter(|_| reachable),
         congested: remarks.congested && reachable,
-        rebuilding: report.is_some_and(|r| r.rebuilding),
+        rebuilding: report.is_some_and(|r| r.rebuilding || r.copying),
         store: report.map(|r| r.store).unwrap_or_default(),
         digests: seen.primary.map_or(DigestCheck::Unknown, check),
         scrub: bulletin.map(|bulletin| bulletin.scrub).unwrap_or_default(),

@@ -133,6 +133,9 @@ pub enum Input {
     Store(StoreHealth),
     /// How the store's checkpoints are getting on. Give it before each `Tick`.
     StorePace(StorePace),
+    /// The disk has no room for more log, but it has for a copy of the primary's store, and would
+    /// have enough with that in the place of its own. Give it again for as long as that is so.
+    CopyWouldFit,
     /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
     DiskFailed,
 }
@@ -178,7 +181,7 @@ pub enum Output {
     /// Open a stream and send every batch after `after`, synced or not, and those still to come.
     /// The receiver is ready, and gives each to [`Node::accept_batch`](crate::Node::accept_batch).
     Ship {
-        /// The receiver. Any earlier stream to it has been stopped.
+        /// The receiver. Any earlier stream of the log to it has been stopped.
         to: Name,
         /// To be sent first.
         stream: StreamId,
@@ -187,9 +190,9 @@ pub enum Output {
     },
     /// Open a stream, send the latest checkpoint (the empty store, if there is none) with its mark,
     /// and wait to hear. The receiver puts it beside its own data, makes it durable and then calls
-    /// [`Node::accept_checkpoint`](crate::Node::accept_checkpoint). The log follows by a new stream.
+    /// [`Node::accept_checkpoint`](crate::Node::accept_checkpoint). The log has a stream of its own.
     SendCheckpoint {
-        /// The receiver. Any earlier stream to it has been stopped.
+        /// The receiver. It no longer wants any earlier checkpoint.
         to: Name,
         /// To be sent first.
         stream: StreamId,
@@ -255,7 +258,7 @@ pub enum Output {
 /// from the checkpoint and give [`Input::Installed`]. If that fails, give [`Input::DiskFailed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Install {
-    /// The log holds the checkpoint's mark, and stays as it is.
+    /// The log holds the checkpoint's mark, and stays as it is. Batches may be accepted meanwhile.
     KeepLog,
     /// After the store, replace the log by an empty one that continues from the mark.
     ResetLog,

@@ -56,6 +56,8 @@ pub(crate) enum Message {
     Ping { stream: StreamId, clock: Time, confirms: Time },
     /// The follower is ready for the stream, and durably holds the source's log this far.
     Ack { stream: StreamId, durable: Position },
+    /// Asks the primary of this epoch for its checkpoint, beside the log, or still wants it.
+    Copy(StreamId, Epoch),
 
     /// Answers `Follow`, with the end of the source's log and its clock.
     Accept { stream: StreamId, plan: Plan, end: Position, clock: Time },
@@ -81,7 +83,7 @@ pub(crate) struct Request {
 pub(crate) enum Want {
     /// The leader's log.
     Log,
-    /// The primary's checkpoint, because the follower's store is wrong.
+    /// The primary's checkpoint, in the place of the log, because the follower has no store.
     Rebuild,
     /// The log that the source reported to end here, if it still has it.
     Best(LogId),

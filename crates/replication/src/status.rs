@@ -106,8 +106,10 @@ pub struct Report {
     pub store: StoreHealth,
     /// What its log stands on.
     pub footing: Footing,
-    /// It is taking a checkpoint from another node.
+    /// It is taking a checkpoint from another node in the place of the log, or is installing one.
     pub rebuilding: bool,
+    /// It is taking one beside the log.
+    pub copying: bool,
     /// A primary may hold a lease on its word, so its promise does not count yet.
     pub bound: bool,
     /// It believes that nobody leads.

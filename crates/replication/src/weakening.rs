@@ -71,12 +71,14 @@ pub enum Weakening {
     SkipTrialSwap,
     /// Hold the next election as soon as one has failed.
     ElectWithoutPause,
+    /// Take no log while a wrong store is replaced.
+    LeaveLogForCopy,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 32] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -108,5 +110,6 @@ impl Weakening {
         Self::ResumeResigned,
         Self::SkipTrialSwap,
         Self::ElectWithoutPause,
+        Self::LeaveLogForCopy,
     ];
 }

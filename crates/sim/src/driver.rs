@@ -38,6 +38,8 @@ pub(crate) struct Process {
     unanswered: VecDeque<Record>,
     /// The first is under way.
     pub(crate) disk_jobs: VecDeque<DiskJob>,
+    /// A checkpoint that is taking the store's place while the log goes on.
+    pub(crate) installing: Option<State>,
 }
 
 impl Process {
@@ -68,6 +70,7 @@ pub(crate) enum Step {
     Seal,
     Close,
     DiskDone,
+    Installed,
     Remember(Seen),
     Replay,
     Read(Expectation),
@@ -114,6 +117,7 @@ impl World {
             unsealed: Vec::new(),
             unanswered: VecDeque::new(),
             disk_jobs: VecDeque::new(),
+            installing: None,
         });
         let (run, end) = (machine.run, machine.disk.end().position);
         self.sync(index, end);
@@ -153,6 +157,10 @@ impl World {
                 self.tell(machine, Input::Closed);
             }
             Step::DiskDone => self.finish_disk_job(machine),
+            Step::Installed => {
+                let state = process.installing.take().expect("an install was under way");
+                self.install(machine, state, Install::KeepLog);
+            }
             Step::Remember(seen) => self.machines[machine].disk.seen = seen,
             Step::Replay => {
                 process.replay_due = false;
@@ -290,7 +298,12 @@ impl World {
         if let Some(install) = self.process(machine).node.accept_checkpoint(clock, stream, state.id)
         {
             trace!(self, "{} installs {:?}, {install:?}", self.machines[machine].name, state.id);
-            self.queue_disk_job(machine, DiskJob::Install(state, install));
+            if install == Install::KeepLog {
+                self.process(machine).installing = Some(state);
+                self.within(self.settings.transfer, self.for_process(machine, Step::Installed));
+            } else {
+                self.queue_disk_job(machine, DiskJob::Install(state, install));
+            }
         } else {
             self.refuse_stream(stream);
         }
@@ -399,7 +412,9 @@ impl World {
             return;
         }
         let (disk, process) = (&mut machine.disk, machine.process.as_mut().expect("it runs"));
-        if process.disk_jobs.iter().any(|job| matches!(job, DiskJob::Install(..))) {
+        if process.installing.is_some()
+            || process.disk_jobs.iter().any(|job| matches!(job, DiskJob::Install(..)))
+        {
             return;
         }
         let mut checkpoint = disk.checkpoint;

@@ -41,6 +41,10 @@ pub enum Fault {
     FailSync(usize),
     /// Log and checkpoints do not reach the machine for this long, though control messages do.
     HoldStreams(usize, Duration),
+    /// The same for checkpoints alone, as when it has no room for one.
+    HoldCopies(usize, Duration),
+    /// It has no room for more log, and would have with a copy of the primary's store.
+    OfferCopy(usize),
     /// Its connections break, though it runs.
     BreakConnections(usize),
     /// The store goes wrong, and a digest shows it.
@@ -158,6 +162,10 @@ impl World {
             Fault::HoldStreams(machine, span) => {
                 self.machines[machine].streams_held_until = self.now + span;
             }
+            Fault::HoldCopies(machine, span) => {
+                self.machines[machine].copies_held_until = self.now + span;
+            }
+            Fault::OfferCopy(machine) => self.give(machine, Input::CopyWouldFit),
             Fault::BreakConnections(machine) => {
                 self.break_streams(machine);
                 self.close_connections(machine);
@@ -205,6 +213,9 @@ impl World {
             Some(&DiskJob::Cut(after)) => machine.disk.cut(after),
             Some(&DiskJob::Install(state, _)) => machine.disk.checkpoint = state,
             _ => {}
+        }
+        if let Some(state) = process.installing.filter(|_| self.rng.random()) {
+            machine.disk.checkpoint = state;
         }
     }
 

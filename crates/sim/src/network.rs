@@ -149,7 +149,11 @@ impl World {
 
     pub(crate) fn deliver_stream(&mut self, index: usize) {
         let Stream { id, from: (from, _), to: (to, run), .. } = self.network.streams[index];
-        if !self.network.passes(from, to) || self.now < self.machines[to].streams_held_until {
+        let is_copy =
+            matches!(self.network.streams[index].in_flight.front(), Some(Step::Checkpoint(..)));
+        let is_held = self.now < self.machines[to].streams_held_until
+            || is_copy && self.now < self.machines[to].copies_held_until;
+        if !self.network.passes(from, to) || is_held {
             return self.within(ms(300), Event::Stream(index));
         }
         if self.machines[to].run != run {

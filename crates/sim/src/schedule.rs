@@ -241,6 +241,10 @@ impl World {
                 victim = self.machines.len();
                 self.inject(Fault::Twin(machine));
             }
+            // A quarter of them, again without a draw.
+            Kind::Corrupt if span.as_micros().is_multiple_of(4) => {
+                self.for_a_while(Fault::OfferCopy(machine), span, Fault::OfferCopy(machine))
+            }
             Kind::Corrupt => {
                 self.for_a_while(Fault::Corrupt(machine), span, Fault::Condemn(machine))
             }

@@ -41,6 +41,7 @@ pub(crate) struct Machine {
     pub(crate) frozen_since: Option<Duration>,
     pub(crate) disk_stuck_until: Duration,
     pub(crate) streams_held_until: Duration,
+    pub(crate) copies_held_until: Duration,
     pub(crate) defect: Option<Defect>,
     /// The highest position that a client has seen here.
     pub(crate) shown: Position,
@@ -177,6 +178,7 @@ impl World {
             frozen_since: None,
             disk_stuck_until: Duration::ZERO,
             streams_held_until: Duration::ZERO,
+            copies_held_until: Duration::ZERO,
             defect: None,
             shown: Position::ZERO,
         });

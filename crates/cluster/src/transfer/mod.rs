@@ -42,6 +42,8 @@ enum Part {
 enum Receipt {
     Done,
     Damaged,
+    /// The receiver's own log no longer reaches back to this round's checkpoint.
+    Outdated,
 }
 
 /// What keeps a node's rebuild from ending.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
-use abreast_replication::{Footing, Input, Install, StreamId};
+use abreast_replication::{Footing, Input, Install, StoreHealth, StreamId};
 use abreast_vfs::Open;
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
@@ -77,7 +77,7 @@ fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>
 async fn wait_for_room(shared: &Shared) {
     let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() else { return };
     let deadline = clock::now() + ROOM_WAIT;
-    while shared.room.lock().lacks(bytes) > 0 && clock::now() < deadline {
+    while !has_room(shared, bytes) && !would_fit(shared) && clock::now() < deadline {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -100,7 +100,10 @@ async fn take_rounds(
                 vfs.remove_file(&path)?;
             }
             (Part::Begin(position, bytes), _) => {
-                check_offer(shared, position, bytes, held)?;
+                if rounds == 0 && is_too_old(shared, position) {
+                    return Err(io::Error::other("it is older than this node's log"));
+                }
+                check_room(shared, bytes, held)?;
                 *shared.snag.lock() = (rounds >= USUAL_ROUNDS).then_some(Snag::Outrun(rounds));
                 link.sender.send(&Receipt::Done).await?;
             }
@@ -116,7 +119,11 @@ async fn take_rounds(
                     return Err(io::Error::other("its files are damaged"));
                 }
                 whole = Some(mark);
-                link.sender.send(&Receipt::Done).await?;
+                // The log has gone on meanwhile, and there may have been no room to keep it all.
+                let is_outdated = is_too_old(shared, mark.position);
+                link.sender
+                    .send(if is_outdated { &Receipt::Outdated } else { &Receipt::Done })
+                    .await?;
             }
             (Part::Install, whole) => return whole.ok_or(io::Error::other("it ended too soon")),
         }
@@ -124,12 +131,37 @@ async fn take_rounds(
     }
 }
 
-/// Fails if it would be in vain to take `bytes` more for a checkpoint at `position`.
-fn check_offer(shared: &Shared, position: Position, bytes: u64, held: u64) -> io::Result<()> {
-    if shared.driver.lock().machine.is_too_old(position) {
-        return Err(io::Error::other("it is older than this node's log"));
-    }
-    if Room::measure(shared)?.lacks(bytes) > 0 {
+fn is_too_old(shared: &Shared, position: Position) -> bool {
+    shared.driver.lock().machine.is_too_old(position)
+}
+
+/// Whether there is room for `bytes` of a copy. A sound store is deleted once it has been replaced,
+/// so the copy may borrow the margins until then. Any other is kept.
+fn has_room(shared: &Shared, bytes: u64) -> bool {
+    let room = *shared.room.lock();
+    let (store, status) = {
+        let driver = shared.driver.lock();
+        (Arc::clone(&driver.store), driver.machine.status())
+    };
+    let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
+    let is_sound =
+        own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole));
+    room.lacks(bytes) == 0 || is_sound && room.could_swap(store.disk_bytes(), bytes)
+}
+
+/// Whether there is room for a copy of the primary's store, by what that last said of its size.
+pub(crate) fn would_fit(shared: &Shared) -> bool {
+    let bytes = {
+        let driver = shared.driver.lock();
+        driver.machine.primary().and_then(|name| driver.peers.remarks(name).store_bytes)
+    };
+    bytes.is_some_and(|bytes| has_room(shared, bytes))
+}
+
+/// Fails if there is no room for `bytes` more, beside those that are `held`.
+fn check_room(shared: &Shared, bytes: u64, held: u64) -> io::Result<()> {
+    Room::measure(shared)?;
+    if !has_room(shared, bytes) {
         *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
         return Err(io::Error::other("there is no room for it"));
     }
@@ -244,7 +276,11 @@ fn install(
     }
     shared.drive(|driver| {
         shared.replayer.start(&shared.launcher, &store);
-        (driver.store, driver.end) = (store, writer.end());
+        driver.store = store;
+        // A log that is kept may have batches that are yet to be written.
+        if plan == Install::ResetLog {
+            driver.end = writer.end();
+        }
         driver.machine.handle(clock::now(), Input::Installed);
     });
     drop((writer, swapping));

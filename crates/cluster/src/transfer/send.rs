@@ -79,9 +79,18 @@ async fn send(
     let mut held = BTreeMap::new();
     loop {
         let mark = send_round(shared, &mut link, store, &mut held).await?;
-        if let Receipt::Damaged = link.receiver.receive().await? {
-            store.look_for_damage().map_err(|error| report(shared, error))?;
-            return Err(io::Error::other("the receiver found it damaged"));
+        match link.receiver.receive().await? {
+            Receipt::Done => {}
+            Receipt::Damaged => {
+                store.look_for_damage().map_err(|error| report(shared, error))?;
+                return Err(io::Error::other("the receiver found it damaged"));
+            }
+            Receipt::Outdated => {
+                while store.checkpointed() == mark {
+                    tokio::time::sleep(MENDING_PAUSE).await;
+                }
+                continue;
+            }
         }
         // The log has to last until the receiver has caught up with it.
         let log = &shared.tail.log;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_store::Pace;
+use abreast_view::View;
 
 use crate::harness::{Cluster, PLENTY, eventually, get, name, noise, put, unsuspecting};
 
@@ -134,6 +135,65 @@ fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long(
         cluster.node(backup).service()
     });
     (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));
+    cluster.check();
+}
+
+#[test]
+fn backups_that_have_no_room_for_their_copies_go_on_saving_writes() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let mut cluster = Cluster::start_with(Tuning { timing, ..unsuspecting() }, None);
+    write_noise(&cluster, 16_000);
+    put_in_checkpoint(&cluster, b"ballast", b"");
+    cluster.check();
+    let primary = cluster.primary().0;
+    let backups = || (0..4).filter(move |index| *index != primary);
+    for backup in backups() {
+        cluster.set_free_bytes(backup, 8 << 20);
+        cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+        wait_for_trouble(&cluster, primary, &format!("{} needs a new copy", name(backup)));
+    }
+    cluster.write(100);
+    assert!(backups().all(|backup| !cluster.dir(backup).join("kept").exists()));
+    backups().for_each(|backup| cluster.set_free_bytes(backup, PLENTY));
+    eventually(|| {
+        cluster.write(100);
+        backups().all(|backup| cluster.dir(backup).join("kept").exists()).then_some(())
+    });
+    cluster.check();
+}
+
+#[test]
+fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let tuning = Tuning { timing, max_log_bytes: 64 << 20, ..unsuspecting() };
+    let cluster = Cluster::start_with(tuning, None);
+    write_noise(&cluster, 6000);
+    cluster.check();
+    let (service, full) = (cluster.primary().1, cluster.backup());
+    let store = Arc::clone(&cluster.node(full).service().unwrap().store);
+    let written = service.store.readable().position;
+    eventually(|| {
+        put(&service, b"tick", b"");
+        (store.checkpointed().position >= written).then_some(())
+    });
+    drop(store);
+    // It owes about a mebibyte, so half of its margin is left.
+    cluster.set_free_bytes(full, 3 << 19);
+    eventually(|| {
+        let position = put(&service, b"tick", b"")?;
+        (cluster.node(full).status().members[full].durable.0 + 100 < position.0).then_some(())
+    });
+
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    scope.add_everything();
+    let mut wipe = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    wipe.clear_all();
+    let wiped = wipe.commit().unwrap();
+    eventually(|| {
+        put(&service, b"tick", b"");
+        (cluster.node(full).status().members[full].durable >= wiped).then_some(())
+    });
+    cluster.set_free_bytes(full, PLENTY);
     cluster.check();
 }
 
@@ -275,10 +335,6 @@ fn half_a_copy_is_deleted_once_its_sender_is_replaced() {
     let copy = eventually(|| {
         let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
         scratches.next().map(|scratch| scratch.path()).filter(|copy| copy.join(&run).exists())
-    });
-    eventually(|| {
-        let status = cluster.node(primary).status();
-        (!status.member(&name(backup))?.in_sync_set).then_some(())
     });
     // The link is held up, so the receiver does not see it close.
     cluster.kill(primary);

@@ -51,7 +51,7 @@ impl Node {
     /// How far the log may be trimmed without sending a peer that is catching up back to a
     /// checkpoint. Only a disk that is running out of room is a reason to go beyond it.
     pub fn trim_limit(&self) -> Position {
-        if matches!(self.log.work, Work::Installing(..)) || self.is_being_rebuilt() {
+        if self.is_being_rebuilt() {
             // The store that is coming may be older than the one that is going.
             return self.log.history.start().position;
         }
@@ -177,6 +177,7 @@ impl Node {
     pub(super) fn stop_feeds(&mut self) {
         for index in 0..self.peers.len() {
             self.stop_feed(index);
+            self.stop_copy_feed(index);
             self.peers[index].counts = false;
         }
     }
@@ -186,6 +187,11 @@ impl Node {
         if let Some(index) = self.peers.iter().position(carries) {
             self.stop_feed(index);
             self.send(self.peers[index].name, Message::Refuse(stream));
+        } else if let Some(index) = self.peers.iter().position(|peer| peer.copy.carries(stream)) {
+            self.stop_copy_feed(index);
+            self.send(self.peers[index].name, Message::Refuse(stream));
+        } else if self.is_copying(stream) {
+            self.copy = None;
         } else if self.follow.as_ref().is_some_and(|follow| follow.stream == stream) {
             self.lose_source();
         }

@@ -76,18 +76,24 @@ impl Node {
         mark: LogId,
     ) -> Option<Install> {
         self.set_time(now);
-        let follow = self.follow.as_ref().filter(|follow| follow.stream == stream)?;
-        let too_old = self.is_too_old(mark.position);
-        if follow.plan != Some(Plan::Checkpoint) || self.log.work != Work::Idle || too_old {
-            self.lose_source();
+        if !self.is_following(stream) {
+            return None;
+        }
+        let is_awaited = self.is_copying(stream) || self.awaits_checkpoint();
+        if !is_awaited || self.log.work != Work::Idle || self.is_too_old(mark.position) {
+            self.on_stream_failed(stream);
             return None;
         }
         let keep = self.proven_history().is_some_and(|history| history.contains(mark))
             && mark.position <= self.log.durable;
         let install = if keep { Install::KeepLog } else { Install::ResetLog };
         if !keep && mark.position < self.guarded().position {
-            self.lose_source();
+            self.on_stream_failed(stream);
             return None;
+        }
+        // Only a stream that is under way goes on meanwhile. A new one might begin with a cut.
+        if self.copy.take().is_some() && !(keep && self.matched().is_some()) {
+            self.follow = None;
         }
         self.log.work = Work::Installing(mark, install);
         self.trusted = false;
@@ -103,24 +109,32 @@ impl Node {
 
     /// Whether this node still wants what comes on `stream`. Once it does not, it never will.
     pub fn is_following(&self, stream: StreamId) -> bool {
-        self.follow.as_ref().is_some_and(|follow| follow.stream == stream)
+        self.is_copying(stream)
+            || self.follow.as_ref().is_some_and(|follow| follow.stream == stream)
     }
 
-    pub(super) fn is_being_rebuilt(&self) -> bool {
-        self.follow.as_ref().is_some_and(|follow| follow.want == Want::Rebuild)
+    /// Whether a checkpoint has been asked for to replace the store, or is being installed.
+    pub fn is_being_rebuilt(&self) -> bool {
+        matches!(self.log.work, Work::Installing(..))
+            || self.copy.is_some()
+            || self.follow.as_ref().is_some_and(|follow| follow.want == Want::Rebuild)
     }
 
     pub(super) fn on_progress(&mut self, stream: StreamId) {
         if let Some(follow) = self.follow.as_mut().filter(|follow| follow.stream == stream) {
             follow.progressed = self.now;
             self.progress.starved = Time::ZERO;
+        } else if let Some(copy) = self.copy.as_mut().filter(|copy| copy.stream == stream) {
+            copy.progressed = self.now;
         }
     }
 
     pub(super) fn on_installed(&mut self) {
         self.log.installed();
         (self.store, self.footing) = (StoreHealth::Sound, Footing::Whole);
+        // A late answer on the old stream might let reads go back.
         self.follow = None;
+        self.stop_serving();
     }
 
     /// What this node's log stands on.
@@ -145,7 +159,8 @@ impl Node {
     /// The stream, if this log is a prefix of its source's.
     fn matched(&self) -> Option<&Follow> {
         let follow = self.follow.as_ref()?;
-        (matches!(follow.plan, Some(Plan::Log(_))) && self.log.work == Work::Idle).then_some(follow)
+        let is_open = matches!(self.log.work, Work::Idle | Work::Installing(_, Install::KeepLog));
+        (matches!(follow.plan, Some(Plan::Log(_))) && is_open).then_some(follow)
     }
 
     pub(super) fn awaits_checkpoint(&self) -> bool {
@@ -216,9 +231,10 @@ impl Node {
             {
                 self.begin_following(leader.name, Want::Log);
             }
-        // A wrong store's log is good, and a new leader may need it to take office. So it follows
+        // A lost store's log is good, and a new leader may need it to take office. So it follows
         // first, and asks for a checkpoint only once the primary serves.
         } else if self.store == StoreHealth::Wrong
+            && !self.copies_beside_log()
             && self.now >= self.rebuild_at
             && self.matched().is_some()
             && let Some(primary) = self.serving_source()

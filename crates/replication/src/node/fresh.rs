@@ -12,6 +12,7 @@ use std::time::Duration;
 use abreast_log::Position;
 
 use super::Node;
+use super::log::Work;
 use crate::{Output, StoreHealth, Time};
 
 #[derive(Debug, Default)]
@@ -40,7 +41,8 @@ impl Node {
         if self.has_lease() && latest.is_none_or(|at| !self.is_within(self.timing.heartbeat, at)) {
             self.freshness.expect(self.now, self.log.committed);
         }
-        if !self.trusted || self.store != StoreHealth::Sound {
+        let is_installing = matches!(self.log.work, Work::Installing(..));
+        if !self.trusted || self.store != StoreHealth::Sound || is_installing {
             return;
         }
         let Freshness { as_of, expected } = &mut self.freshness;

@@ -103,7 +103,7 @@ impl Node {
             self.outbox.push_back(Output::StopLeading);
         }
         self.state = State::Backup;
-        self.follow = None;
+        (self.follow, self.copy) = (None, None);
         self.stop_feeds();
     }
 

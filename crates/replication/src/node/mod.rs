@@ -16,10 +16,12 @@
 //! | `progress` | giving way to a node that would do better |
 //! | `sync_set` | which backups count, and changing that |
 //! | `feed`, `follow` | the two ends of a stream; trust |
+//! | `copy` | a new store, which travels beside the log |
 //! | `fresh` | when reads may be served |
 //! | `operate` | commands and status |
 
 mod coordinator;
+mod copy;
 mod elect;
 mod evidence;
 mod feed;
@@ -38,6 +40,7 @@ use std::collections::VecDeque;
 use abreast_log::{Epoch, EpochId, Position};
 
 use self::coordinator::Coordinator;
+use self::copy::Copying;
 use self::elect::{Candidate, Watch};
 use self::evidence::Evidence;
 use self::follow::Follow;
@@ -87,8 +90,9 @@ pub struct Node {
     follow: Option<Follow>,
     /// No new stream is asked for before this, so that one that keeps failing does not spin.
     follow_at: Time,
-    /// The same for a checkpoint to replace a wrong store.
+    /// The same for a checkpoint to replace the store.
     rebuild_at: Time,
+    copy: Option<Copying>,
     operation: Option<Operation>,
     acceptance: Option<Acceptance>,
     /// When this process last learned of a peer's start, or itself woke from a long pause.
@@ -160,6 +164,7 @@ impl Node {
             follow: None,
             follow_at: now,
             rebuild_at: now,
+            copy: None,
             operation: None,
             acceptance: None,
             stirred: now,
@@ -216,6 +221,7 @@ impl Node {
             Input::Readable(position) => self.log.readable = position,
             Input::Store(health) => self.on_store_judged(health),
             Input::StorePace(pace) => self.progress.store = pace,
+            Input::CopyWouldFit => self.begin_copy(),
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
         if !routine || self.is_changing_hands() {
@@ -239,6 +245,7 @@ impl Node {
             self.advance_leader();
             self.advance_progress();
             self.advance_follow();
+            self.advance_copies();
             self.advance_freshness();
             self.advance_operation();
             self.announce();

@@ -2,6 +2,7 @@
 
 use abreast_log::Position;
 
+use super::copy::CopyFeed;
 use super::feed::Feed;
 use super::log::Work;
 use super::{Node, Phase, State};
@@ -24,6 +25,7 @@ pub(super) struct Peer {
     pub(super) asked_for: Option<StreamId>,
     /// The stream to it.
     pub(super) feed: Option<Feed>,
+    pub(super) copy: CopyFeed,
     /// When it last asked for a stream or pinged on one.
     pub(super) pinged: Time,
     /// It needs the log after this. Outlives `feed`, so that a broken stream costs no checkpoint.
@@ -43,6 +45,7 @@ impl Peer {
             report_number: 0,
             asked_for: None,
             feed: None,
+            copy: CopyFeed::default(),
             pinged: Time::ZERO,
             needs: Position::MAX,
             counts: false,
@@ -94,7 +97,9 @@ impl Node {
             let Peer { name, incarnation, .. } = self.peers[index];
             if self.config.member(name).is_none_or(|member| member.incarnation != incarnation) {
                 self.stop_feed(index);
+                self.stop_copy_feed(index);
                 self.follow.take_if(|follow| follow.source == name);
+                self.copy.take_if(|copy| copy.source == name);
                 self.peers.remove(index);
             }
         }
@@ -163,6 +168,7 @@ impl Node {
                 self.on_ping(index, stream, clock, confirms);
             }
             Message::Ack { stream, durable } => self.on_ack(index, stream, durable),
+            Message::Copy(stream, epoch) => self.on_copy(index, stream, epoch),
             Message::Accept { stream, plan, end, clock } => {
                 self.on_accept(stream, plan, end, clock)
             }
@@ -211,6 +217,7 @@ impl Node {
             store: self.store,
             footing: self.footing,
             rebuilding: matches!(self.log.work, Work::Installing(..)) || self.awaits_checkpoint(),
+            copying: self.copy.is_some(),
             bound: self.is_bound(),
             leaderless: self.is_leaderless(),
             durable: self.log.durable_id(),
