@@ -51,3 +51,6 @@ What remains: service can stop for those 3 s, and the node with that clock serve
 
 The search for `IgnoreLease` is as strict: the seed is only where it starts, and from the old 459 it arrives at 1086. The checker's one clock has the old margins, and a step back gives no key more time.
 By reading, a stall between the readings of the two clocks raises no alarm, and a pause during a handover leaves no freshness behind.
+
+A second review only read these mends, and found nothing. A handover on a void lease closes the log first, and takes effect only by a swap at the coordinator, which a deposed primary loses.
+`room::a_new_primary_on_a_nearly_full_disk_refuses_writes_from_the_start` now fills the primary's disk last, so that it does not hand over by itself. It asserts what it did.

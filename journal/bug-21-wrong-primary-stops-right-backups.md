@@ -46,3 +46,7 @@ With the log gone from every node, the primary is still the reference for what i
 on each side, no node can know which is right, and to stop both sides would stop the right one.
 
 `rotten_memory` is stricter than it was. `when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it` still has three suspect backups and rebuilds the primary, and now also checks that no other node is rebuilt.
+
+A second review found that this could stop every node. With the log gone, the backups that differed from the primary were stopped. If it was then restarted and elected again,
+it took what it had run for replayed, and those same backups outvoted it. Nodes that have been stopped no longer count towards the two.
+`backups_that_have_been_stopped_do_not_outvote_a_primary_that_is_elected_again` failed before that. It was not staged on processes.

@@ -42,3 +42,8 @@ and does nothing to a store that has been replaced meanwhile. That was found by 
 
 The first script required `status` to show two of three nodes stopped for one wrong primary, which is B21, so no right store could set its scene.
 The new one fails on a240445, and is stricter: it watches from the node's start, and now also requires the right value from every node in the end.
+
+A second review removed a wrong member, ran `trust`, and added it again with its old folder. It served its value, since a ruling named only the members that were absent.
+A ruling now names those that were judged, and passes over every other store that is older than it.
+`a_store_that_was_no_member_during_trust_is_compared_when_it_is_added_again` (cluster) failed before that. A `trust` that finds all members up and in agreement records nothing.
+Trusting one node, then one that it had passed over, and restarting all, leaves no right node stopped, which is now a cluster test too.

@@ -262,8 +262,8 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     judged.retain(|&(name, health)| {
         name == trusted || health != StoreHealth::Suspect || !is_doubted(name)
     });
-    let mut names: Vec<_> = status.members.iter().map(|member| member.name).collect();
-    names.retain(|name| judged.iter().all(|(other, _)| other != name));
+    let (present, names): (Vec<_>, Vec<_>) = (status.members.iter().map(|member| member.name))
+        .partition(|name| judged.iter().any(|(other, _)| other == name));
     let has_absentees = !names.is_empty();
     // The digests that differed may be forgotten by now, but not which side served and which did not.
     let is_on_its_side = |&(name, health): &(Name, StoreHealth)| {
@@ -277,7 +277,7 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         let lineages = right.iter().map(|&(name, _)| lineage(name).ok_or_else(|| unheard(name)));
         Verdict::trusting(lineages.collect::<Result<Vec<_>, _>>()?)
     };
-    let ruling = shared.outlets.digests.lock().last_ruling().next(names.clone(), clock::wall_ms());
+    let ruling = shared.outlets.digests.lock().last_ruling().next(present, clock::wall_ms());
     // Without the coordinator, the absentees learn of the ruling from those that are told it.
     if has_absentees && !status.troubles.contains(&Trouble::NoCoordinator) {
         _ = command(shared, Command::Doubt { names }).await;

@@ -128,13 +128,16 @@ impl Digests {
 
     /// How many nodes have the primary's digest, unless this one has it too. A primary has no better
     /// claim than others to what it only replayed, so there two that agree count against it alone.
+    /// Those that have been stopped do not: it may have run those writes before it was elected again.
     fn witnesses_against(&self, entry: Entry, jury: &Jury) -> usize {
         if jury.primary == Some(jury.me) && entry.after < self.ran_after {
             let originals = self.bulletins(jury).filter(|it| it.is_original_at(entry.at));
-            let digests: Vec<_> = originals.filter_map(|it| it.changes.find(entry.at)).collect();
-            let is_outvoted =
-                |first| first != entry.digest && digests.iter().all(|it| *it == first);
-            return if digests.len() >= 2 && is_outvoted(digests[0]) { digests.len() } else { 0 };
+            let votes: Vec<_> = originals
+                .filter_map(|it| Some((it.changes.find(entry.at)?, it.is_witness)))
+                .collect();
+            let witnesses = votes.iter().filter(|(_, is_witness)| *is_witness).count();
+            let is_outvoted = |first| first != entry.digest && votes.iter().all(|it| it.0 == first);
+            return if witnesses >= 2 && is_outvoted(votes[0].0) { witnesses } else { 0 };
         }
         let primary = self.primary(jury).and_then(|it| it.changes.find(entry.at));
         let Some(primary) = primary.filter(|digest| *digest != entry.digest) else { return 0 };

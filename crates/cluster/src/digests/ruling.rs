@@ -1,7 +1,8 @@
 //! Whom `abreast trust` has passed over, as the nodes tell each other.
 //!
-//! The coordinator has that too, as doubts. But it may be down at the time, or lose its value. A
-//! member that hears of a later ruling than its own, which names it, puts itself in doubt.
+//! The coordinator has that too, as doubts. But it may be down at the time, or lose its value, and
+//! it knows nothing of a store that was no member then. A member that hears of a later ruling than
+//! its own, which has not judged it, puts itself in doubt.
 
 use abreast_log::Position;
 use abreast_replication::Name;
@@ -13,13 +14,13 @@ use super::Digests;
 pub(crate) struct Ruling {
     /// A later ruling has a higher one, and takes the place of all before it.
     number: u64,
-    passed_over: Vec<Name>,
+    judged: Vec<Name>,
 }
 
 impl Ruling {
     /// The time of day orders it after any that its maker has not heard of.
-    pub(crate) fn next(&self, passed_over: Vec<Name>, now_ms: u64) -> Self {
-        Self { number: now_ms.max(self.number + 1), passed_over }
+    pub(crate) fn next(&self, judged: Vec<Name>, now_ms: u64) -> Self {
+        Self { number: now_ms.max(self.number + 1), judged }
     }
 }
 
@@ -34,7 +35,7 @@ impl Digests {
     pub(crate) fn is_passed_over(&self, name: Name) -> bool {
         let own = self.others.get(&name).map_or(&self.case.ruling, |other| &other.ruling);
         let last = self.last_ruling();
-        last.number > own.number && last.passed_over.contains(&name)
+        last.number > own.number && !last.judged.contains(&name)
     }
 
     /// This store has been judged under `ruling`, or since.

@@ -267,7 +267,7 @@ fn saved_digests_do_not_overturn_an_operator() {
 fn a_member_learns_from_the_others_that_it_was_passed_over() {
     let mut nodes = Nodes::new();
     nodes.checkpoint(5, [1; 4]);
-    let ruling = Ruling::default().next(vec![name(3)], 0);
+    let ruling = Ruling::default().next((0..3).map(name).collect(), 0);
     nodes.digests[1].abide_by(ruling.clone());
     nodes.restart(1);
     assert_eq!(nodes.settle(), [Sound, Sound, Sound, Suspect]);
@@ -357,4 +357,14 @@ fn a_backup_that_is_far_behind_is_compared_with_what_it_heard_earlier() {
     ahead.begin(Lineage::default(), Coverage::default(), Case::default(), &[]);
     digests.heard(primary, ahead.own.latest(), me);
     assert_eq!(digests.check(me, primary, me), DigestCheck::Unknown);
+}
+
+#[test]
+fn backups_that_have_been_stopped_do_not_outvote_a_primary_that_is_elected_again() {
+    let mut nodes = Nodes::new();
+    nodes.checkpoint(5, [1, 2, 2, 2]);
+    assert_eq!(nodes.settle(), [Sound, Suspect, Suspect, Suspect]);
+    (0..4).for_each(|index| nodes.restart(index));
+    nodes.digests[0].elected(Position(9));
+    assert_eq!(nodes.settle(), [Sound, Suspect, Suspect, Suspect]);
 }

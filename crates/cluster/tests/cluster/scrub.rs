@@ -321,3 +321,42 @@ fn the_scrub_keeps_its_place_across_elections_and_restarts() {
     await_matched(&cluster, 2);
     assert_eq!(own_status(&cluster, 2).scrub.last_pass, Some(last_pass));
 }
+
+#[test]
+fn a_store_that_was_no_member_during_trust_is_compared_when_it_is_added_again() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 3);
+    cluster.kill(3);
+    eventually(|| cluster.runtime.block_on(cluster.node(0).remove_member(name(3))).ok());
+    // So that `trust` has something to record.
+    cluster.kill(2);
+    cluster.settle();
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+
+    let added = cluster.node(0).add_member(name(3), cluster.addresses[3].clone());
+    cluster.runtime.block_on(added).unwrap();
+    (2..4).for_each(|index| cluster.launch(index));
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, false, false, true]);
+}
+
+#[test]
+fn trusting_one_node_and_then_one_that_it_passed_over_leaves_no_right_node_stopped() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    (2..4).for_each(|index| cluster.kill(index));
+    cluster.settle();
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    (0..2).for_each(|index| cluster.kill(index));
+    (2..4).for_each(|index| cluster.launch(index));
+    eventually(|| cluster.runtime.block_on(cluster.node(2).trust(name(2))).ok());
+    (2..4).for_each(|index| cluster.kill(index));
+    (0..4).for_each(|index| cluster.launch(index));
+    await_suspects(&cluster, &[]);
+    cluster.write(100);
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false; 4]);
+}
