@@ -22,3 +22,9 @@ The script had a write 2.4 s after the kill, with the coordinator away for 2.3 s
 ## Cost
 
 If the coordinator has just failed and the fittest node cannot reach it, a failover takes up to 2 s longer.
+
+## Attack
+
+The fixed mark left a hole. A leader that was the furthest when it was elected, and whose replay then stood still, kept the role for ever and took no write.
+It now also passes the role on 2 s after another node has replayed its first record. That node has only one more record to replay, so the role does not go to and fro.
+`a_new_leader_whose_replay_stands_still_passes_the_role_on` failed before. In 20,000 random runs (seeds from 100,000) a laggard gave way 165 times, and every promise held.

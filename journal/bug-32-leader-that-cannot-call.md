@@ -30,5 +30,21 @@ Reports have five new fields, in version 7 of the peer protocol. If it is all th
 
 ## What remains
 
-If the primary dies, and the newest writes may be only on a backup that cannot open connections, the cluster waits until that is mended: only the sender opens a stream.
-A primary with one stream that still works stays, and the backups that it cannot call refuse reads. `status` says so in both cases.
+[B91](bug-91-not-heard-after-restart.md). A checkpoint is sent only on a connection that its sender opens.
+
+## Attack
+
+No lost write or second writer was found. In 20,000 random runs a leader cut its first record 182 times, and a log was passed over 1,067 times.
+A watermark or a dissent names only a committed record, which a leader that never asked to take office has not made.
+A rebuild's copy now travels beside the log, and neither starves a backup nor hides that it is starved. Both of these are by reading. But:
+
+- If the primary died, and only a backup that could not call had the newest writes, the cluster waited for ever. And a primary with one working stream left the other
+  backups refusing reads. `tests/bugs/only_copy_cannot_call.py` showed both, as `backup` and `primary`. Now a sender whose call fails asks to be called back
+  (`cluster/src/callback.rs`), and both recover in under a second. That also covers backups that all refuse calls, as long as they can make them.
+  A primary that can call nobody then hands over by an ordinary switchover. At first two failing calls were enough, but the role then went to and fro between two sound nodes.
+  The tests are in `crates/cluster/tests/cluster/callback.rs`.
+  The state machine does not know who called, so the simulator's `CannotCall` now stands for a stream that neither end can open.
+- An idle primary gave way needlessly if one backup had long got nothing, and the other paused: only a new commit lifted the blame.
+  `an_idle_primary_is_not_blamed_for_one_backup_that_gets_nothing` failed before.
+
+Version 7 of the peer protocol gains a note and a kind of call. A stream that cannot be opened at all is given up a second later than it was.

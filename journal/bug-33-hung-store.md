@@ -23,4 +23,12 @@ Not measured. The driver reads two more counters in each tick.
 
 ## What remains
 
-The role moves only once writes are held back. A store that is merely slow, or whose reads hang while its checkpoints go on, keeps the role.
+The role moves only once writes are held back. A store that is merely slow keeps the role, and slows writes down. So does one with a few hung reads among many that end.
+
+## Attack
+
+With the primary's reads hung, `tests/bugs/primary_with_failing_store_stays.py reads` had no write for 40 s, and `status` named no trouble.
+The engine now counts the reads that begin and end, and a second in which some are under way and none ends counts like a checkpoint that holds back writes.
+`a_primary_whose_reads_hang_gives_way` in `crates/cluster/tests/cluster/bad_disks.rs` tests it. Each read of the pool costs two more atomic additions; not measured.
+
+With each write to the store taking 0.8 s (`slow`), writes went on at about 50 of 40 KB a second, with no gap of a second. That was left.

@@ -24,3 +24,7 @@ Not measured.
 ## What remains
 
 Stalls that cost less than about a fifth of the time, beyond their first half second, do not move the role.
+
+## Attack
+
+The rule held in the simulator with a backup dead as well, and 911 times in 20,000 random runs. With the coordinator also out of reach it did not: see [B35](bug-35-stuck-without-coordinator.md).

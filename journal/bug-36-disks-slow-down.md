@@ -21,3 +21,8 @@ A first test, of the size of each sync, passed without the fix and was replaced.
 ## Cost
 
 Not measured. A disk now saves at most about 2 MiB of log in the time of one sync: 200 MiB a second if that is 10 ms, and half of what it could.
+
+## Attack
+
+By reading only. A group ends at a batch, so one record of many mebibytes is still synced whole, and can make a slow disk seem stuck.
+The backups sync it at about the same time, which keeps the role in place. Nothing was changed.

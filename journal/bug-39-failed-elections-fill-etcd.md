@@ -20,3 +20,8 @@ After five failures `status` says so, and names the node with the best log. `dep
 ## Cost
 
 After a long run of failures whose cause passes without a start, the next election may be 5 s away.
+
+## Attack
+
+On real nodes that could not elect (`tests/bugs/only_copy_cannot_call.py backup`, before [that was mended](bug-32-leader-that-cannot-call.md)), the epoch rose by 20 in 30 s,
+and `status` named the right node. Nothing was changed.

@@ -23,3 +23,9 @@ In `crates/sim/tests/defects.rs`: `a_switchover_stops_no_writes_while_the_coordi
 ## Cost
 
 One more swap for each switchover, before writes stop.
+
+## Attack
+
+The fix held. The random runs hardly reach it: in 20,000 a primary went on 15 times, and their late swaps land within 1.5 s, before the 1.8 s are over.
+So `a_swap_that_lands_after_the_primary_has_gone_on_fences_it` now has the swap land after 3 s, while the primary takes writes again and cannot reach the coordinator,
+and also cuts it off from its backups at that moment. There was no second writer and no lost write.

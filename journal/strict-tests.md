@@ -175,3 +175,23 @@ But its short run is limited by time, so the rounds with a hog leave it fewer ho
 
 The load judges as before unless it is given `--retry`. With that, only a write that certainly did not run is sent again, for up to 10 s, and it is still timed from when it was due; an uncertain write is still a miss.
 Two things bear on comparing its figures. Its report does not say whether `--retry` was given. And it now finds a new primary by `INFO`, not by `SENTINEL`, so a failover's pause can be shorter for that reason alone.
+
+## The seeds at which the searches for mutations begin
+
+Each test in `crates/sim/tests/seeds.rs` searches 100,000 seeds for one that breaks a promise under a mutation, from a seed that once did. Several of those starts were moved after `a240445`,
+since any change to the rules changes what a seed does. A reader who moved none compared them. A move is harmless if the new seed lies within the old search, and shows the mutation.
+
+| mutation | old start | new start |
+| --- | --- | --- |
+| `TrustRestarted` | 17 | 112 |
+| `ElectLongest` | 6,858 | 78,962 |
+| `ElectWithTwoMissing` | 50 | 148 |
+| `PromiseFromDisk` | 3,217 | 25,440 |
+| `TrustAtCommitted` | 468 | 10,050 |
+| `CountOutsiders` | 231 | 4,836 |
+| `ShrinkEarly` | 220 | 2,914 |
+| `IgnoreLease` | 459 | 1,086 |
+| `VouchWithoutLease` | 0 | 23 |
+
+All nine lie within their old searches, so none was restored. Each showed its mutation at that very seed, but for `ShrinkEarly`, which now does at 3,776, also within the old search.
+`CountLeaving` and `LeadWithoutBestLog` have not moved. Few seeds show `ElectLongest`, so a change to the rules can make its search take minutes. `IgnorePause` is new. The search now uses eight threads, but covers as many seeds and still finds the lowest. The 5,000 seeds without a mutation are the same.

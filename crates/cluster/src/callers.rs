@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::link::{PeerTls, Purpose, put_off};
 use crate::shared::Shared;
 use crate::worker::{Worker, block_on};
-use crate::{intake, peers, relay, requests, transfer};
+use crate::{callback, intake, peers, relay, requests, transfer};
 
 /// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
 const MAX_CALLERS: usize = 256;
@@ -149,6 +149,7 @@ async fn answer(
             Purpose::Log => intake::receive(shared, from, link).await,
             Purpose::Checkpoint => transfer::receive::take(shared, link).await,
             Purpose::Relay => relay::hub::serve(shared, link).await,
+            Purpose::Callback => callback::answer(shared, from, link).await,
             Purpose::Request => requests::answer(shared, link).await,
         }
     };

@@ -47,6 +47,8 @@ pub(crate) struct Driver {
     fresh: Option<Time>,
     /// [`Store::checkpoint_progress`], and since when it has been that.
     checkpointing: Option<(u64, Time)>,
+    /// The same for [`Store::read_progress`].
+    reading: [Option<(u64, Time)>; 2],
     /// There may have been a pause since [`slow_disk`](crate::slow_disk) last looked.
     pub(crate) has_woken: bool,
     /// The one stream of the log to each peer.
@@ -86,6 +88,7 @@ impl Driver {
             commander: None,
             fresh: None,
             checkpointing: None,
+            reading: [None; 2],
             has_woken: false,
             streams: HashMap::new(),
             transfers: HashMap::new(),
@@ -321,11 +324,16 @@ impl Driver {
     }
 
     fn store_pace(&mut self, timing: Timing) -> StorePace {
-        let (now, last) = (clock::now(), self.checkpointing);
-        let with_time =
-            |progress| last.filter(|last| last.0 == progress).unwrap_or((progress, now));
-        self.checkpointing = self.store.checkpoint_progress().map(with_time);
-        if self.checkpointing.is_none_or(|(_, since)| now < since + timing.disk / 2) {
+        let now = clock::now();
+        let stands_still = |last: &mut Option<(u64, Time)>, progress: Option<u64>| {
+            *last = progress.map(|it| last.filter(|last| last.0 == it).unwrap_or((it, now)));
+            last.is_some_and(|(_, since)| now >= since + timing.disk / 2)
+        };
+        let is_still = stands_still(&mut self.checkpointing, self.store.checkpoint_progress());
+        let reads = self.reading.iter_mut().zip(self.store.read_progress());
+        if reads.fold(false, |hangs, (last, progress)| stands_still(last, progress) || hangs) {
+            StorePace::Blocking
+        } else if !is_still {
             StorePace::Moving
         } else if self.store.is_congested() || self.store.pressure() >= BLOCKING_PRESSURE {
             StorePace::Blocking

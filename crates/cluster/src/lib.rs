@@ -17,7 +17,7 @@
 //! | thread | module | does |
 //! | --- | --- | --- |
 //! | sealer | `writing`, `leadership` | closes batches on the primary, packs them with the help of the packers, and writes them |
-//! | one for each call made | `peers`, `shipping`, `transfer::send` | sends messages, the log, checkpoints |
+//! | one for each call made | `peers`, `shipping`, `transfer::send`, `callback` | sends messages, the log, checkpoints; fetches the log from a node that cannot call |
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `admission`, `coordination` | time, backpressure and the coordinator; it never waits for a disk |
@@ -34,6 +34,7 @@
 mod admission;
 mod auditing;
 mod backup;
+mod callback;
 mod callers;
 mod chores;
 mod clock;

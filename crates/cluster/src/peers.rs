@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use abreast_log::Position;
 use abreast_replay::Holdup;
-use abreast_replication::{Config, Envelope, Input, Name};
+use abreast_replication::{Config, Envelope, Input, Name, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::clock::Reading;
+use crate::callback::{self, Callbacks};
+use crate::clock::{self, Reading};
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose, was_put_off};
 use crate::room::Room;
@@ -40,6 +41,8 @@ pub(crate) enum Note {
     /// The first on a connection. It may keep the peer from serving, so no lease or freshness
     /// must come before it.
     Digests(Bulletin),
+    /// The sender has log for this node, and cannot call it.
+    CallBack,
 }
 
 /// What a node tells the others that no rule of replication depends on.
@@ -68,7 +71,14 @@ pub(crate) struct Contact {
 
 impl Contact {
     pub(crate) async fn call(&self, shared: &Shared, purpose: Purpose) -> io::Result<Link> {
-        shared.identity.call(self.name, &self.address, purpose).await
+        let outcome = shared.identity.call(self.name, &self.address, purpose).await;
+        // Only these are made again if they fail.
+        if matches!(purpose, Purpose::Control | Purpose::Log)
+            && let Some(peer) = shared.driver.lock().peers.0.get_mut(&self.name)
+        {
+            peer.has_call_failed = outcome.is_err();
+        }
+        outcome
     }
 }
 
@@ -76,6 +86,10 @@ impl Contact {
 struct Peer {
     contact: Contact,
     remarks: Remarks,
+    /// When those came.
+    heard: Time,
+    has_call_failed: bool,
+    callbacks: Callbacks,
     outbox: mpsc::Sender<Note>,
     worker: Worker,
 }
@@ -96,7 +110,8 @@ impl Peers {
                 let to = contact.clone();
                 let worker =
                     shared.spawn("control-out", async |s| keep_sending(s, to, notes).await);
-                Peer { contact, remarks: Remarks::default(), outbox, worker }
+                let (remarks, heard, has_call_failed, callbacks) = Default::default();
+                Peer { contact, remarks, heard, has_call_failed, callbacks, outbox, worker }
             });
         }
     }
@@ -106,8 +121,22 @@ impl Peers {
         self.0.get(&name).map_or_else(unknown, |peer| peer.contact.clone())
     }
 
+    pub(crate) fn contacts(&self) -> Vec<Contact> {
+        self.0.values().map(|peer| peer.contact.clone()).collect()
+    }
+
     pub(crate) fn remarks(&self, name: Name) -> Remarks {
         self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn callbacks(&mut self, name: Name) -> Option<&mut Callbacks> {
+        self.0.get_mut(&name).map(|peer| &mut peer.callbacks)
+    }
+
+    /// Whether this node hears several peers that it cannot call, so that the fault may be its own.
+    pub(crate) fn are_calls_failing(&self, silence: Duration) -> bool {
+        let is_one_way = |peer: &&Peer| peer.has_call_failed && clock::now() < peer.heard + silence;
+        self.0.values().filter(is_one_way).count() >= 2
     }
 
     pub(crate) fn send(&self, to: Name, note: Note) {
@@ -121,7 +150,7 @@ impl Peers {
     }
 
     pub(crate) fn disconnect(&mut self) -> impl Iterator<Item = Worker> {
-        self.0.drain().map(|(_, peer)| peer.worker)
+        self.0.drain().flat_map(|(_, peer)| peer.callbacks.intake.into_iter().chain([peer.worker]))
     }
 }
 
@@ -176,9 +205,10 @@ pub(crate) async fn receive_notes(
         shared.clock.hear(from, reading);
         match note {
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
+            Note::CallBack => callback::call(shared, from),
             Note::Bulletin { remarks, digests } => {
                 if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {
-                    peer.remarks = remarks;
+                    (peer.remarks, peer.heard) = (remarks, clock::now());
                     shared.outlets.digests.lock().heard(from, digests, shared.name);
                 }
             }

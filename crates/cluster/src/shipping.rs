@@ -8,7 +8,8 @@ use abreast_log::{DiskError, Position};
 use abreast_replication::{Input, StreamId};
 use tokio::sync::watch;
 
-use crate::link::{Link, Purpose, Receiver};
+use crate::callback;
+use crate::link::{Link, Receiver};
 use crate::outflow::{Line, Outflow};
 use crate::peers::Contact;
 use crate::relay::routes::Route;
@@ -27,7 +28,7 @@ pub(crate) fn start(
     let generation = shared.tail.generation();
     shared.spawn("shipper", async move |shared| {
         let ship = async {
-            let Link { mut sender, receiver } = to.call(shared, Purpose::Log).await?;
+            let (Link { mut sender, receiver }, _loan) = callback::connect(shared, &to).await?;
             sender.send(&(stream, after)).await?;
             let line = Line::new(sender, after, generation);
             tokio::select! {

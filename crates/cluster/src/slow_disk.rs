@@ -1,5 +1,6 @@
 //! A primary whose disk is slow, and not stuck, hands over. So does one whose disk is nearly full,
-//! and one whose time of day keeps jumping, since each jump voids its lease.
+//! and one whose time of day keeps jumping, since each jump voids its lease, and one that cannot open
+//! connections, since no node that restarts would hear from it.
 //!
 //! Every write waits for the primary's sync, but only for the quickest backup's. So the same disk
 //! that slows the whole cluster under its primary costs nothing under a backup. The remedy is an
@@ -17,6 +18,7 @@ use abreast_vfs::{BLOCK, Open};
 
 use crate::clock;
 use crate::driver::Driver;
+use crate::link::Purpose;
 use crate::requests::{self, Request};
 use crate::shared::Shared;
 use crate::sync_times::SyncTimes;
@@ -34,6 +36,8 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(60);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 /// Long enough to use up the burst that a throttled disk allows.
 const PROBE_TIME: Duration = Duration::from_millis(300);
+/// A peer that has said nothing for this long may simply be gone.
+const HEARD_LATELY: Duration = Duration::from_secs(1);
 /// The pause after any attempt to hand over.
 const PAUSE: Duration = Duration::from_secs(5);
 
@@ -135,7 +139,7 @@ impl Watch {
 }
 
 pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
-    let (mut watch, mut jumps) = (Watch::default(), Watch::default());
+    let [mut watch, mut jumps, mut calls]: [Watch; 3] = Default::default();
     loop {
         tokio::time::sleep(INTERVAL).await;
         if jumps.persists(clock::now(), std::mem::take(&mut shared.driver.lock().has_woken))
@@ -144,6 +148,17 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
             tracing::warn!(%to, "this node's time of day keeps jumping; handing over");
             if hand_over(shared, to).await {
                 jumps.note_handover(clock::now());
+            }
+        }
+        let are_calls_failing = shared.driver.lock().peers.are_calls_failing(HEARD_LATELY);
+        if calls.persists(clock::now(), are_calls_failing)
+            && any_successor(shared).is_some()
+            && !can_call_anybody(shared).await
+            && let Some(to) = any_successor(shared)
+        {
+            tracing::warn!(%to, "this node cannot open connections; handing over");
+            if hand_over(shared, to).await {
+                calls.note_handover(clock::now());
             }
         }
         if let Some(to) = roomier_primary(shared) {
@@ -168,6 +183,17 @@ async fn hand_over_to_quicker(shared: &Arc<Shared>, syncs: &Syncs) -> bool {
         if requests::ask(shared, to, Request::ProbeDisk(syncs.own / RATIO)).await.is_ok() {
             tracing::warn!(%to, ?syncs, "this disk is far slower than a backup's; handing over");
             return hand_over(shared, to).await;
+        }
+    }
+    false
+}
+
+/// If it can, the fault is with those that it cannot call, and a successor would do no better.
+async fn can_call_anybody(shared: &Shared) -> bool {
+    let contacts = shared.driver.lock().peers.contacts();
+    for contact in contacts {
+        if contact.call(shared, Purpose::Request).await.is_ok() {
+            return true;
         }
     }
     false

@@ -148,7 +148,8 @@ pub enum StorePace {
     Moving,
     /// One has got no further for half of [`Timing::disk`].
     Still,
-    /// The same, and the store holds back most writes until it does.
+    /// The same, and the store holds back most writes until it does. Or its reads of the disk have
+    /// got no further for that long, which holds back every write that needs one.
     Blocking,
 }
 

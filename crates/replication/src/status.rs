@@ -66,8 +66,10 @@ pub enum Ailment {
     /// Its log's syncs hang again and again.
     #[error("its disk keeps hanging: replace it")]
     Log,
-    /// Its checkpoints stand still.
-    #[error("its checkpoints are not being written: see to the disk of its store")]
+    /// Its checkpoints stand still, or the reads of its store do.
+    #[error(
+        "its checkpoints are not being written, or its reads hang: see to the disk of its store"
+    )]
     Store,
     /// It leads or has lately led, and no follower got anything from it.
     #[error("its log has not been reaching the others: see whether it can open connections")]
@@ -98,7 +100,7 @@ pub struct Report {
     pub steady: bool,
     /// Its leader has had more for it for seconds, and nothing has come.
     pub starved: bool,
-    /// The coordinator answered its last request.
+    /// The coordinator answered its last request, and has not lately kept refusing its swaps.
     pub coordinated: bool,
     /// It has this epoch, and asks that process to take the next.
     pub successor: Option<Incarnation>,

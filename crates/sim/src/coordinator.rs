@@ -17,6 +17,8 @@ pub(crate) struct Coordinator {
     pub(crate) watermark: LogId,
     pub(crate) down: bool,
     pub(crate) full: bool,
+    /// Swaps time out, and land so much later.
+    pub(crate) delay: Option<Duration>,
     /// An earlier copy of both.
     snapshot: (Config, LogId),
     pub(crate) has_gone_back: bool,
@@ -24,8 +26,16 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub(crate) fn new(config: Config) -> Self {
-        let (watermark, down, full, has_gone_back) = Default::default();
-        Self { snapshot: (config.clone(), watermark), config, watermark, down, full, has_gone_back }
+        let (watermark, down, full, delay, has_gone_back) = Default::default();
+        Self {
+            snapshot: (config.clone(), watermark),
+            config,
+            watermark,
+            down,
+            full,
+            delay,
+            has_gone_back,
+        }
     }
 
     pub(crate) fn take_snapshot(&mut self) {
@@ -66,6 +76,10 @@ impl World {
             self.ambush_backups(next);
         }
         let cut_off = self.is_cut_off(machine);
+        if let Some(delay) = self.coordinator.delay.filter(|_| swap.is_some() && !cut_off) {
+            self.after(ms(1000), self.for_process(machine, Step::Input(Input::CoordinatorFailed)));
+            return self.after(delay, Event::Coordinator { waiting: None, swap });
+        }
         let times_out = self.schedule.is_some() && self.rng.random_bool(self.settings.timeouts);
         if !cut_off && !times_out {
             let waiting = Some((machine, self.machines[machine].run));

@@ -65,6 +65,8 @@ pub enum Fault {
     CoordinatorDown(bool),
     /// Whether it answers reads and refuses changes, as etcd does at its quota.
     CoordinatorFull(bool),
+    /// From now on swaps time out and land after this long, or no longer do.
+    DelaySwaps(Option<Duration>),
     /// The machine has this defect from now on, or none.
     Impair(usize, Option<Defect>),
     /// Copies what the coordinator holds.
@@ -181,6 +183,7 @@ impl World {
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::DelaySwaps(delay) => self.coordinator.delay = delay,
             Fault::CoordinatorFull(full) => self.coordinator.full = full,
             Fault::Impair(machine, defect) => {
                 self.machines[machine].defect = defect;

@@ -227,3 +227,103 @@ fn a_primary_goes_on_if_the_coordinator_fills_up_during_a_handover() {
         recovers_within(world, 2500)
     });
 }
+
+/// It was the furthest when it was elected, so only what the others do afterwards shows it up.
+#[test]
+fn a_new_leader_whose_replay_stands_still_passes_the_role_on() {
+    for members in [3, 4] {
+        needs(GIVING_WAY, members, |world| {
+            world.idle = true;
+            world.run_for(ms(500))?;
+            inject(world, [Impair(1, Some(FarBehind)), Kill(0)]);
+            world.run_until(|world| world.config().leader == Some(name_of(1)))?;
+            world.idle = false;
+            recovers_within(world, 3000)?;
+            expect(world.config().epoch == Epoch(3), "one more election is enough")
+        });
+    }
+}
+
+#[test]
+fn a_primary_that_cannot_reach_the_coordinator_has_its_successor_raise_the_epoch() {
+    story(4, |world| {
+        let to = Some(name_of(2));
+        inject(world, [HideCoordinator(1), Command(0, Command::Switchover { to })]);
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome, Some(Ok(())));
+        assert_eq!((world.primary(), world.counts.uncertain_writes), (Some(2), 0));
+        recovers_within(world, 0)
+    });
+}
+
+#[test]
+fn a_switchover_stops_no_writes_while_the_coordinator_is_down() {
+    story(4, |world| {
+        inject(world, [CoordinatorDown(true), Command(0, Command::Switchover { to: None })]);
+        world.run_for(ms(15_000))?;
+        assert_eq!(world.outcome, Some(Err(CommandError::Unfinished)));
+        expect(world.counts.primaries == 1 && world.primary() == Some(0), "writes were stopped")
+    });
+}
+
+#[test]
+fn an_idle_primary_is_not_blamed_for_one_backup_that_gets_nothing() {
+    story(3, |world| {
+        world.inject(HoldStreams(2, ms(600_000)));
+        world.run_for(ms(4000))?;
+        world.idle = true;
+        world.run_for(ms(500))?;
+        world.inject(Pause(1));
+        world.run_for(ms(1500))?;
+        world.inject(Resume(1));
+        world.run_for(ms(10_000))?;
+        expect(world.config().epoch == Epoch(1), "the role has moved")
+    });
+}
+
+#[test]
+fn a_primary_that_gets_nowhere_gives_way_though_a_backup_has_died() {
+    let faults = [
+        (Impair(0, Some(HungStore)), 0),
+        (Impair(0, Some(FitfulDisk)), 0),
+        (StickDisk(0, ms(600_000)), 0),
+        (Impair(0, Some(HungStore)), 1),
+        (Impair(0, Some(FitfulDisk)), 1),
+        (Impair(0, Some(CannotCall)), 0),
+    ];
+    for (fault, hidden) in faults {
+        needs(GIVING_WAY, 4, |world| {
+            inject(world, [fault.clone(), HideCoordinator(hidden)]);
+            if matches!(fault, Impair(_, Some(CannotCall))) {
+                world.inject(BreakConnections(0));
+            }
+            world.inject(Kill(3));
+            recovers_within(world, 12_000)
+        });
+    }
+}
+
+/// The primary learns of it only from a backup that it still reaches, or not at all.
+#[test]
+fn a_swap_that_lands_after_the_primary_has_gone_on_fences_it() {
+    for (members, is_cut_off) in [(3, false), (3, true), (4, false), (4, true)] {
+        let tell = |world: &mut World| {
+            let version = world.config().version;
+            world.inject(Command(0, Command::Switchover { to: Some(name_of(1)) }));
+            while world.config().version == version {
+                world.run_for(Duration::from_micros(1))?;
+            }
+            world.inject(DelaySwaps(Some(ms(3000))));
+            world.run_for(ms(2500))?;
+            assert_eq!((world.primary(), world.counts.primaries), (Some(0), 2));
+            inject(world, [DelaySwaps(None), HideCoordinator(1)]);
+            world.run_until(|world| world.config().epoch == Epoch(2))?;
+            if is_cut_off {
+                world.inject(Isolate(0b1));
+            }
+            recovers_within(world, 2500)?;
+            expect(world.primary() != Some(0), "the old primary has stayed")
+        };
+        story(members, tell);
+    }
+}

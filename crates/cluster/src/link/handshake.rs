@@ -64,6 +64,8 @@ pub(crate) enum Purpose {
     Request,
     /// The caller fetches batches that its primary has announced.
     Relay,
+    /// As [`Log`](Self::Log), but the caller receives, since the sender could not call.
+    Callback,
 }
 
 impl Purpose {
@@ -71,7 +73,7 @@ impl Purpose {
     fn patience(self) -> Duration {
         Duration::from_secs(match self {
             Self::Control => 2,
-            Self::Log | Self::Request | Self::Relay => 5,
+            Self::Log | Self::Request | Self::Relay | Self::Callback => 5,
             Self::Checkpoint => 60,
         })
     }

@@ -25,6 +25,8 @@ struct Syncs {
     /// They wait while this is locked for writing.
     gate: RwLock<()>,
     count: AtomicUsize,
+    /// The file's reads wait while this is locked for writing.
+    read_gate: RwLock<()>,
     /// They wait while this is set, if more than so many bytes have been written.
     limit: Mutex<Option<usize>>,
     written: AtomicUsize,
@@ -34,6 +36,7 @@ struct Syncs {
 struct Disk {
     log: Arc<Syncs>,
     probe: Arc<Syncs>,
+    pool: Arc<Syncs>,
 }
 
 #[derive(Debug)]
@@ -56,6 +59,7 @@ impl Vfs for Disk {
         let syncs = match path.parent().is_some_and(|dir| dir.ends_with("log")) {
             true => Arc::clone(&self.log),
             false if path.ends_with("probe") => Arc::clone(&self.probe),
+            false if path.ends_with("pool") => Arc::clone(&self.pool),
             false => return Ok(file),
         };
         Ok(Box::new(Watched { file, syncs }))
@@ -99,8 +103,12 @@ impl File for Watched {
         Ok(())
     }
 
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        drop(self.syncs.read_gate.read());
+        self.file.read_exact_at(buffer, offset)
+    }
+
     pass_on! { Self::file;
-        read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<()>;
         try_read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<bool>;
         size() -> io::Result<u64>;
         set_len(size: u64) -> io::Result<()>;
@@ -118,6 +126,7 @@ fn start(timing: Timing) -> (Cluster, [Arc<Disk>; 4]) {
     for (index, disk) in disks.iter().enumerate() {
         let mut options = cluster.options(index);
         options.storage.vfs = disk.clone();
+        options.storage.engine = Arc::new(abreast_engine::Lsm::new(disk.clone()));
         cluster.launch_with(index, options);
     }
     cluster.settle();
@@ -178,6 +187,21 @@ fn a_primary_whose_checkpoints_stand_still_gives_way() {
     let other = cluster.node((primary + 1) % 4);
     eventually(|| other.status().primary.filter(|successor| *successor != name(primary)));
     drop(holder);
+    cluster.write(100);
+    cluster.check();
+}
+
+#[test]
+fn a_primary_whose_reads_hang_gives_way() {
+    let (mut cluster, disks) = start(Timing::default());
+    cluster.write(1000);
+    cluster.check();
+    let (primary, service) = cluster.primary();
+    thread::scope(|scope| {
+        let _closed = disks[primary].pool.read_gate.write();
+        scope.spawn(|| service.store.look_for_damage());
+        eventually(|| service.has_ended().then_some(()));
+    });
     cluster.write(100);
     cluster.check();
 }

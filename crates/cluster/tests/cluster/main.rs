@@ -1,6 +1,7 @@
 //! Short stories of a whole cluster. Each ends by checking that nothing acknowledged is missing.
 
 mod bad_disks;
+mod callback;
 mod foreign;
 mod harness;
 mod room;

@@ -26,7 +26,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
@@ -62,6 +62,31 @@ pub(super) struct Pool {
     /// Held during a sync.
     has_sync_failed: Mutex<bool>,
     writeback: Throttle,
+    waiting_reads: Tally,
+    /// Those that should not wait for the disk. On a file system that has failed, they may.
+    quick_reads: Tally,
+}
+
+/// How many calls have begun and ended. Every reader writes to it, so it shares no cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Tally {
+    begun: AtomicU64,
+    ended: AtomicU64,
+}
+
+impl Tally {
+    fn count<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.begun.fetch_add(1, Relaxed);
+        let outcome = call();
+        self.ended.fetch_add(1, Relaxed);
+        outcome
+    }
+
+    fn progress(&self) -> Option<u64> {
+        let ended = self.ended.load(Relaxed);
+        (self.begun.load(Relaxed) > ended).then_some(ended)
+    }
 }
 
 /// Every extent below `end` is in one of these sets, or has an owner.
@@ -108,7 +133,14 @@ impl Pool {
             dropped: Mutex::default(),
             has_sync_failed: false.into(),
             writeback: Throttle::default(),
+            waiting_reads: Tally::default(),
+            quick_reads: Tally::default(),
         }))
+    }
+
+    /// See [`Engine::read_progress`](crate::Engine::read_progress).
+    pub(super) fn read_progress(&self) -> [Option<u64>; 2] {
+        [self.waiting_reads.progress(), self.quick_reads.progress()]
     }
 
     /// The file of a run that the manifest places in `ranges`.
@@ -307,8 +339,14 @@ impl RunFile {
             let (file, place, len) = self.locate(offset + done as u64, buffer.len() - done);
             let piece = &mut buffer[done..done + len];
             let was_read = match on_miss {
-                OnMiss::Wait => file.read_exact_at(piece, place).map(|()| true),
-                OnMiss::GiveUp | OnMiss::Prefetch => file.try_read_exact_at(piece, place),
+                OnMiss::Wait => self
+                    .pool
+                    .waiting_reads
+                    .count(|| file.read_exact_at(piece, place))
+                    .map(|()| true),
+                OnMiss::GiveUp | OnMiss::Prefetch => {
+                    self.pool.quick_reads.count(|| file.try_read_exact_at(piece, place))
+                }
             };
             let was_read = was_read.map_err(|error| match error.kind() {
                 ErrorKind::UnexpectedEof => Error::corrupt("a file ends too soon"),

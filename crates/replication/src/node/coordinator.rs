@@ -18,6 +18,8 @@ pub(super) struct Coordinator {
     pub(super) failing: bool,
     /// When a request last failed.
     pub(super) failed_at: Option<Time>,
+    /// Since when every request has.
+    pub(super) failing_since: Option<Time>,
     /// How many swaps have failed since the config last changed, and when the last did.
     refused: (u32, Time),
     /// The version that this process's last swap made.
@@ -79,6 +81,8 @@ impl Node {
     fn take_request(&mut self, failed: bool) -> Request {
         let pause = if failed { self.timing.heartbeat * 2 } else { self.timing.poll };
         self.coordinator.failing = failed;
+        self.coordinator.failing_since =
+            failed.then(|| self.coordinator.failing_since.unwrap_or(self.now));
         self.coordinator.read_at = self.now + pause;
         self.coordinator.request.take().expect("each request gets one answer")
     }

@@ -33,9 +33,11 @@ pub(super) struct Watch {
     bound: Option<(Epoch, Time)>,
     /// Since when enough nodes have agreed that nobody leads.
     agreed: Option<Time>,
-    /// When the epoch was adopted, and the most that a fit node had replayed by then.
+    /// When the epoch was adopted.
     pub(super) entered: Time,
-    pub(super) ahead: Position,
+    /// The most that a fit node had replayed by then. Once the leader has got that far: the record
+    /// that it must replay before it serves, and when another node had.
+    pub(super) ahead: (Position, Time),
     /// The epochs in a row that have ended without a primary, since a member last started.
     pub(super) failures: u32,
 }
@@ -100,12 +102,16 @@ impl Node {
         self.watch.heard = self.now;
         self.watch.agreed = None;
         self.watch.entered = self.now;
-        let fit = self.live_reports().into_iter().filter(|(_, report)| is_fit(report));
-        self.watch.ahead = fit.map(|(_, report)| report.readable).max().unwrap_or_default();
+        self.watch.ahead = (self.most_replayed(), self.now);
         self.acceptance = None;
         if self.config.leader == Some(self.name) && self.store == StoreHealth::Sound {
             self.state = State::Candidate(Candidate { best: None });
         }
+    }
+
+    pub(super) fn most_replayed(&self) -> Position {
+        let fit = self.live_reports().into_iter().filter(|(_, report)| is_fit(report));
+        fit.map(|(_, report)| report.readable).max().unwrap_or_default()
     }
 
     /// Tries to give the next epoch to `leader`.

@@ -26,7 +26,7 @@ pub(super) struct Leader {
     /// Since when it has been ready to take office.
     pub(super) ready: Option<Time>,
     /// The record with which its sequencer last opened: `first`, unless a handover has failed.
-    opened: Position,
+    pub(super) opened: Position,
     /// It has stopped taking writes, to hand over to this node, at this time.
     handover: Option<(Name, Time)>,
     /// Since when it has been trying to give the next epoch away.

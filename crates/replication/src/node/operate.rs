@@ -139,14 +139,19 @@ impl Node {
             _ => {}
         }
         let is_ready = |&(readable, name): &(Position, Name)| name == to && readable >= replayed;
+        // By now the successor would have noticed too, if the coordinator were down.
+        let is_long = |since: Time| !self.is_within(self.timing.patience / 2, since);
+        let is_left_to_successor = self.coordinator.failing_since.is_some_and(is_long)
+            && self.peer(to).and_then(|peer| peer.report).is_some_and(|it| it.coordinated);
         if (self.has_lease() || self.is_waking())
             && self.log.work == Work::Appending
-            && self.coordinator.can_swap()
+            && (self.coordinator.can_swap() || is_left_to_successor)
             && self.successors().iter().any(is_ready)
         {
             // Writes must not stop only to find that the coordinator is down, or full.
             let has_swapped = |it: &Operation| self.coordinator.swapped > it.version;
             if self.operation.as_ref().is_some_and(has_swapped)
+                || is_left_to_successor
                 || self.is_weakened(Weakening::SkipTrialSwap)
             {
                 self.begin_handover(to);

@@ -212,7 +212,7 @@ impl Node {
             ailment: self.ailment(),
             steady: self.is_steady(),
             starved: self.is_starved(),
-            coordinated: !self.coordinator.failing,
+            coordinated: !self.coordinator.failing && !self.are_swaps_refused(),
             successor: self.progress.successor,
             store: self.store,
             footing: self.footing,

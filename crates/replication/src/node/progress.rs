@@ -102,6 +102,7 @@ impl Node {
         self.count_lost_time();
         if self.leader().is_some() {
             self.judge_streams();
+            self.judge_replay();
         }
         self.retract();
         let chosen = self.handover_successor().or_else(|| self.better_leader());
@@ -149,7 +150,19 @@ impl Node {
             self.progress.muted = Some((self.now, self.log.committed));
             self.give_up_before_office();
         } else {
-            self.progress.muted.take_if(|(_, committed)| self.log.committed > *committed);
+            // An idle leader commits nothing more, and owes nothing either.
+            let (now, end) = (self.log.committed, self.log.end().position);
+            self.progress.muted.take_if(|(_, then)| now > *then || now == end);
+        }
+    }
+
+    /// A leader that has caught up with where the others were may still fall behind them afterwards.
+    fn judge_replay(&mut self) {
+        let Some(opened) = self.leader().map(|leader| leader.opened) else { return };
+        if (self.watch.ahead.0..opened).contains(&self.log.readable)
+            && self.most_replayed() >= opened
+        {
+            self.watch.ahead = (opened, self.now);
         }
     }
 
@@ -194,27 +207,32 @@ impl Node {
             return None;
         }
         let does_better = |report: &Report| is_stopped || report.steady;
-        let healthy = self.peers.iter().filter(|peer| self.is_healthy(peer));
+        let mut voices = self.live_reports();
+        voices.retain(|(name, _)| self.peer(*name).is_some_and(|peer| self.is_healthy(peer)));
         // The successor needs a backup other than this node.
-        if healthy.filter(|peer| peer.report.as_ref().is_some_and(does_better)).count() < 2 {
+        if voices.iter().filter(|(_, report)| does_better(report)).count() < 2 {
             return None;
         }
-        let able = self.successors().into_iter().filter_map(|(readable, name)| {
-            let report = self.peer(name)?.report.filter(|it| it.coordinated && does_better(it))?;
-            Some((report.ailment.is_none(), readable, name))
+        let able = voices.iter().filter(|(name, it)| {
+            self.config.sync_set.contains(name) && is_fit(it) && it.coordinated && does_better(it)
         });
-        let (.., successor) = able.max()?;
+        let (.., successor) =
+            able.map(|(name, it)| (it.ailment.is_none(), it.readable, *name)).max()?;
+        // Without the coordinator it cannot drop a backup that is gone. But it can make up the
+        // quorum itself, if it can send its log.
+        voices.extend((!is_stopped).then(|| (self.name, self.report())));
+        self.quorum(&voices).ok()?;
         // Disks that share a fault neither stall nor recover at quite the same moment.
         let since = *self.progress.outdone.insert(outdone.unwrap_or(self.now));
         (!is_stopped || !self.is_within(self.timing.disk / 2, since)).then_some(successor)
     }
 
-    /// A node that was further when this epoch began than its leader has got by now, seconds later.
+    /// A node that was further, seconds ago, than this leader has got by now.
     fn node_far_ahead(&self) -> Option<Name> {
-        let ahead = self.watch.ahead;
+        let (ahead, since) = self.watch.ahead;
         if self.log.readable >= ahead
             || self.leader().is_some_and(|leader| leader.lease != Time::ZERO)
-            || self.is_within(self.timing.disk, self.watch.entered)
+            || self.is_within(self.timing.disk, since)
             || self.watch.failures >= MAX_FAILURES_TO_PASS_ON
             || self.config.loss_since(self.config.floor.epoch).is_some()
         {
