@@ -152,7 +152,12 @@ fn backups_that_have_no_room_for_their_copies_go_on_saving_writes() {
         cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
         wait_for_trouble(&cluster, primary, &format!("{} needs a new copy", name(backup)));
     }
-    cluster.write(100);
+    // This outlasts their next requests for a copy, which then wait for room.
+    for _ in 0..40 {
+        cluster.write(10);
+        assert!(cluster.node(primary).status().members.iter().all(|member| member.in_sync_set));
+        std::thread::sleep(Duration::from_millis(100));
+    }
     assert!(backups().all(|backup| !cluster.dir(backup).join("kept").exists()));
     backups().for_each(|backup| cluster.set_free_bytes(backup, PLENTY));
     eventually(|| {
