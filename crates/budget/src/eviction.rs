@@ -4,10 +4,11 @@
 //! acts, such as half a request, a queued block or unread replies. A request that is running, or
 //! is waiting for the node, will free its memory in any case.
 //!
-//! A client is *overdue* if it has kept more than its share for ten seconds, or has stalled for three
-//! while it occupies the reserve. One in the shared pool stops nobody, since the queue moves without
-//! it. While any client has waited for a second, the overdue are evicted one at a time, the largest
-//! first. Each client judges itself, so no thread touches another's connection.
+//! A client is *overdue* if it has occupied the reserve for ten seconds, or has stalled there for
+//! three. One in the shared pool stops nobody, since the queue moves without it, so it is overdue only
+//! if it has stalled for ten with more than its share. While any client has waited for a second, the
+//! overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
+//! touches another's connection.
 //!
 //! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
 //! So a turn also ends in eviction if it has held up others for twenty seconds.
@@ -23,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// leaves each alone for over a second. Soon after an eviction it gets only [`PATIENCE`], since the
 /// queue may be full of its like.
 const LONGEST_STALL: Duration = Duration::from_secs(3);
-/// How long a holder may keep more than its share if it is not stalled.
+/// How long a holder may occupy the reserve if it is not stalled, or stall in the shared pool.
 const LONGEST_TURN: Duration = Duration::from_secs(10);
 /// How long any turn may hold up others. They would be refused soon after.
 const LONGEST_HOLDUP: Duration = Duration::from_secs(20);
@@ -74,6 +75,7 @@ pub struct Tenure {
 
 #[derive(Debug)]
 struct Excess {
+    /// When it was last seen outside the reserve, or else when the excess began.
     since: Instant,
     last_progress: Instant,
     /// The bytes that the client has sent and read since `last_progress`.
@@ -137,7 +139,12 @@ impl Tenure {
         };
         let has_stalled =
             stalled_for >= LONGEST_STALL || stalled_for >= PATIENCE && follows_eviction();
-        let is_overdue = occupies_reserve && has_stalled || now >= excess.since + LONGEST_TURN;
+        let is_overdue = if occupies_reserve {
+            has_stalled || now >= excess.since + LONGEST_TURN
+        } else {
+            excess.since = now;
+            stalled_for >= LONGEST_TURN
+        };
         if !is_overdue {
             self.unlist();
             return stay;

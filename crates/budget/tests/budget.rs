@@ -176,6 +176,25 @@ fn a_client_that_pauses_briefly_or_outside_the_reserve_is_not_taken_for_idle() {
 }
 
 #[test]
+fn a_client_that_reads_steadily_is_not_evicted_for_its_time_outside_the_reserve() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut steady = Reviewed::new(&BUDGET, 7 * MIB);
+    let _rest: Vec<_> = (0..8).map(|_| holder(&BUDGET, MIB)).collect();
+    let start = Instant::now();
+    let evicted_at = |steady: &mut Reviewed, seconds: std::ops::Range<u64>| {
+        let _others = [32, 40].map(|size| ask(&BUDGET, size * MIB));
+        seconds.into_iter().find(|second| {
+            steady.1.note_traffic(MIB);
+            steady.is_evicted(start, 1000 * second)
+        })
+    };
+    assert_eq!(evicted_at(&mut steady, 0..61), None);
+    assert_eq!(steady.0.try_set(20 * MIB), Ok(()));
+    steady.0.leave_queue();
+    assert_eq!(evicted_at(&mut steady, 61..100), Some(70));
+}
+
+#[test]
 fn no_turn_holds_up_others_until_they_are_refused() {
     static BUDGET: Budget = Budget::new(64 * MIB);
     let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), Tenure::new(&BUDGET));

@@ -225,7 +225,7 @@ impl Course {
                 return Ok(0);
             }
             read = receive, if listening || skipping => {
-                traffic = read?;
+                traffic = read.or_else(end_beneath_tls)?;
                 self.input_ended = traffic == 0;
                 session.overruns = skipping && !self.input_ended;
                 self.visitor.note_read();
@@ -283,6 +283,13 @@ impl Course {
 
 async fn finish_errand(pause: &mut Pause) -> admin::Answer {
     if let Pause::Errand(errand) = pause { errand.await } else { pending().await }
+}
+
+/// Some clients close their sending side without saying so in TLS. That is the end of the input like
+/// any other, since a request that it cuts short is never run.
+#[cold]
+fn end_beneath_tls(error: io::Error) -> io::Result<usize> {
+    if error.kind() == io::ErrorKind::UnexpectedEof { Ok(0) } else { Err(error) }
 }
 
 /// Reads some input and drops it, so that the client can get as far as its replies.

@@ -99,6 +99,32 @@ fn a_cluster_with_tls_everywhere_replicates_rebuilds_and_hands_over() {
     assert!(complaint.contains("certificate"), "{complaint}");
 }
 
+/// As with Python's `ssl`, whose `shutdown` is that of TCP and says nothing in TLS.
+#[test]
+fn a_client_that_closes_its_sending_side_beneath_tls_has_all_its_requests_run() {
+    let mut cluster = guarded(2);
+    let ours = Certificates::new(cluster.dir(), "ours", "127.0.0.1");
+    cluster.options.extend(ours.options().into_iter().chain(["--tls".into()]));
+    (0..2).for_each(|node| cluster.start_node(node));
+    let mut nodes = (0..2).map(|node| cluster.ports.client(node)).cycle();
+    let primary = eventually("a write is saved", || {
+        let set = |node| ours.exchange(node, "AUTH sesame-d\r\nSET a 1\r\nQUIT\r\n");
+        nodes.next().filter(|&node| set(node).is_ok_and(|said| said == "+OK\r\n".repeat(3)))
+    });
+    let connector = abreast_security::connector(ours.authority.as_ref()).unwrap();
+    let exchange = async {
+        let socket = tokio::net::TcpStream::connect(primary).await?;
+        let mut stream = connector.connect(primary.ip().into(), socket).await?;
+        stream.write_all(b"AUTH sesame-d\r\nAT 1000000000 500 GET a\r\nECHO end\r\n").await?;
+        stream.flush().await?;
+        stream.get_mut().0.shutdown().await?;
+        let mut said = String::new();
+        stream.read_to_string(&mut said).await.map(|_| said)
+    };
+    let said = tokio::runtime::Runtime::new().unwrap().block_on(exchange).unwrap();
+    assert!(said.ends_with("\r\nend\r\n"), "{said}");
+}
+
 #[test]
 fn peers_refuse_a_certificate_for_another_host() {
     let mut cluster = guarded(2);

@@ -1,10 +1,11 @@
 //! A cluster of real processes on this machine, run only through the command line.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -79,7 +80,7 @@ impl Cluster {
         if setup.coordinator == Coordinator::Etcd {
             cluster.add(etcd_command(&cluster.disk(cluster.etcd()), etcd)?);
             cluster.start(cluster.etcd())?;
-            wait_for("etcd to listen", || std::net::TcpStream::connect(etcd).ok())?;
+            wait_for("etcd to serve", || is_healthy(etcd).unwrap_or(false).then_some(()))?;
         }
         cluster.abreast(&[
             "init",
@@ -240,6 +241,14 @@ impl Cluster {
         ensure!(output.status.success(), "abreast {} failed: {text}", arguments.join(" "));
         Ok(text)
     }
+}
+
+/// etcd listens some time before it has elected itself, and so before it answers.
+fn is_healthy(etcd: SocketAddr) -> io::Result<bool> {
+    let mut socket = TcpStream::connect(etcd)?;
+    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    socket.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
+    Ok(io::read_to_string(socket)?.contains(r#""health":"true""#))
 }
 
 fn etcd_command(folder: &Path, client: SocketAddr) -> Result<Command> {
