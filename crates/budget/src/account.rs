@@ -176,6 +176,11 @@ impl Account {
         self.holds_reserve() || self.holding.ticket.is_some_and(is_first)
     }
 
+    /// Whether the queue waits for it, given that it [occupies the reserve](Self::occupies_reserve).
+    pub(crate) fn stops_the_queue(&self) -> bool {
+        self.is_queued() || self.budget.queue.lock().wanted_in_turn() > self.budget.reserve.free()
+    }
+
     /// For how long it has used its turn while others waited, and none of them was served.
     pub(crate) fn has_held_up_for(&self, now: Instant) -> Duration {
         match self.holding.ticket {

@@ -4,11 +4,12 @@
 //! acts, such as half a request, a queued block or unread replies. A request that is running, or
 //! is waiting for the node, will free its memory in any case.
 //!
-//! A client is *overdue* if it has occupied the reserve for ten seconds, or has stalled there for
-//! three. One in the shared pool stops nobody, since the queue moves without it, so it is overdue only
-//! if it has stalled for ten with more than its share. While any client has waited for a second, the
-//! overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
-//! touches another's connection.
+//! A client is *in the way* if it has the turn at the reserve, or holds some of that while whoever has
+//! the turn finds no room. It is then *overdue* after ten seconds, or if it has stalled for three. Any
+//! other holder stops nobody, since the queue moves without it, so it is overdue only if it has
+//! stalled for ten with more than its share. While any client has waited for a second, the overdue are
+//! evicted one at a time, the largest first. Each client judges itself, so no thread touches another's
+//! connection.
 //!
 //! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
 //! So a turn also ends in eviction if it has held up others for twenty seconds.
@@ -20,11 +21,11 @@ use crate::{Account, Budget, FREE_BYTES};
 
 /// How long a client waits for memory before another is evicted.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long a client may stall in the reserve. An application with hundreds of busy connections
+/// How long a client may stall in others' way. An application with hundreds of busy connections
 /// leaves each alone for over a second. Soon after an eviction it gets only [`PATIENCE`], since the
 /// queue may be full of its like.
 const LONGEST_STALL: Duration = Duration::from_secs(3);
-/// How long a holder may occupy the reserve if it is not stalled, or stall in the shared pool.
+/// How long a holder may be in the way if it is not stalled, or stall if it is not in the way.
 const LONGEST_TURN: Duration = Duration::from_secs(10);
 /// How long any turn may hold up others. They would be refused soon after.
 const LONGEST_HOLDUP: Duration = Duration::from_secs(20);
@@ -75,7 +76,7 @@ pub struct Tenure {
 
 #[derive(Debug)]
 struct Excess {
-    /// When it was last seen outside the reserve, or else when the excess began.
+    /// When it was last seen in nobody's way, or else when the excess began.
     since: Instant,
     last_progress: Instant,
     /// The bytes that the client has sent and read since `last_progress`.
@@ -139,7 +140,7 @@ impl Tenure {
         };
         let has_stalled =
             stalled_for >= LONGEST_STALL || stalled_for >= PATIENCE && follows_eviction();
-        let is_overdue = if occupies_reserve {
+        let is_overdue = if occupies_reserve && account.stops_the_queue() {
             has_stalled || now >= excess.since + LONGEST_TURN
         } else {
             excess.since = now;

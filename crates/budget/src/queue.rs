@@ -101,6 +101,13 @@ impl Queue {
         (waiter.wanted, waiter.is_short) = (waiter.wanted.max(wanted), true);
     }
 
+    /// The most that anybody whose turn it is has been refused, and still waits for.
+    pub(crate) fn wanted_in_turn(&self) -> usize {
+        let first = self.waiters.range(FIRST_ORDINARY..).take(1);
+        let in_turn = self.waiters.range(..FIRST_ORDINARY).chain(first).map(|(_, waiter)| waiter);
+        in_turn.filter(|waiter| waiter.is_short).map(|waiter| waiter.wanted).max().unwrap_or(0)
+    }
+
     /// When the longest of the present waits began.
     pub(crate) fn short_since(&self) -> Option<Instant> {
         self.waiters.values().filter(|waiter| waiter.is_short).filter_map(|w| w.since).min()

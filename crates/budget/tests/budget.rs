@@ -182,7 +182,7 @@ fn a_client_that_reads_steadily_is_not_evicted_for_its_time_outside_the_reserve(
     let _rest: Vec<_> = (0..8).map(|_| holder(&BUDGET, MIB)).collect();
     let start = Instant::now();
     let evicted_at = |steady: &mut Reviewed, seconds: std::ops::Range<u64>| {
-        let _others = [32, 40].map(|size| ask(&BUDGET, size * MIB));
+        let _others = [(); 2].map(|()| ask(&BUDGET, 40 * MIB));
         seconds.into_iter().find(|second| {
             steady.1.note_traffic(MIB);
             steady.is_evicted(start, 1000 * second)
@@ -192,6 +192,14 @@ fn a_client_that_reads_steadily_is_not_evicted_for_its_time_outside_the_reserve(
     assert_eq!(steady.0.try_set(20 * MIB), Ok(()));
     steady.0.leave_queue();
     assert_eq!(evicted_at(&mut steady, 61..100), Some(70));
+}
+
+#[test]
+fn a_holder_of_the_reserve_that_has_left_room_for_the_next_is_in_nobodys_way() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut paused = Reviewed::new(&BUDGET, 20 * MIB);
+    let (_others, start) = ([(); 2].map(|()| ask(&BUDGET, 20 * MIB)), Instant::now());
+    assert_eq!((0..20).find(|second| paused.is_evicted(start, 1000 * second)), Some(10));
 }
 
 #[test]
