@@ -185,8 +185,7 @@ impl Account {
     pub(crate) fn has_held_up_for(&self, now: Instant) -> Duration {
         match self.holding.ticket {
             Some(ticket) if self.holds_reserve() && !self.is_short(ticket) => {
-                let queue = self.budget.queue.lock();
-                queue.short_since().map_or(Duration::ZERO, |since| queue.standstill(since, now))
+                self.budget.queue.lock().stands_for(now)
             }
             _ => Duration::ZERO,
         }

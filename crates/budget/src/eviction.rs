@@ -7,9 +7,10 @@
 //! A client is *in the way* if it has the turn at the reserve, or holds some of that while whoever has
 //! the turn finds no room. It is then *overdue* after ten seconds, or if it has stalled for three. Any
 //! other holder stops nobody, since the queue moves without it, so it is overdue only if it has
-//! stalled for ten with more than its share. While any client has waited for a second, the overdue are
-//! evicted one at a time, the largest first. Each client judges itself, so no thread touches another's
-//! connection.
+//! stalled for ten with more than its share, and the queue stands still all the same: the kernel's
+//! buffers can hide a slow reader's progress for that long. While any client has waited for a second,
+//! the overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
+//! touches another's connection.
 //!
 //! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
 //! So a turn also ends in eviction if it has held up others for twenty seconds.
@@ -144,7 +145,7 @@ impl Tenure {
             has_stalled || now >= excess.since + LONGEST_TURN
         } else {
             excess.since = now;
-            stalled_for >= LONGEST_TURN
+            stalled_for >= LONGEST_TURN && self.budget.queue.lock().stands_for(now) >= PATIENCE
         };
         if !is_overdue {
             self.unlist();

@@ -91,6 +91,11 @@ impl Queue {
         now - self.last_served.map_or(since, |served| served.max(since))
     }
 
+    /// For how long some have waited, and none of them has been served.
+    pub(crate) fn stands_for(&self, now: Instant) -> Duration {
+        self.short_since().map_or(Duration::ZERO, |since| self.standstill(since, now))
+    }
+
     pub(crate) fn waiter(&mut self, ticket: Ticket) -> &mut Waiter {
         self.waiters.get_mut(&ticket).expect("a ticket is in the queue until it is given up")
     }

@@ -203,6 +203,19 @@ fn a_holder_of_the_reserve_that_has_left_room_for_the_next_is_in_nobodys_way() {
 }
 
 #[test]
+fn a_holder_in_nobodys_way_stays_while_the_queue_moves() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut paused = Reviewed::new(&BUDGET, 20 * MIB);
+    assert!(!paused.is_evicted(Instant::now() - Duration::from_secs(20), 0));
+    let [first, (mut second, _), _third] = [(); 3].map(|()| ask(&BUDGET, 20 * MIB));
+    std::thread::sleep(Duration::from_secs(1));
+    drop(first);
+    let before = Instant::now();
+    assert!(!second.must_wait() && second.try_set(20 * MIB).is_ok());
+    assert!(!paused.is_evicted(before, 900) && paused.is_evicted(Instant::now(), 1000));
+}
+
+#[test]
 fn no_turn_holds_up_others_until_they_are_refused() {
     static BUDGET: Budget = Budget::new(64 * MIB);
     let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), Tenure::new(&BUDGET));

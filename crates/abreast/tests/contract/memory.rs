@@ -252,8 +252,9 @@ fn a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other() {
     std::thread::scope(|scope| {
         let swap = scope.spawn(|| other.queue_words(&[b"GETSET", &b"video"[..], &video]).receive());
         wait_until("the other client is in the queue", || shortages() > before);
-        (0..COUNT).for_each(|_| assert_eq!(client.receive().code(), ""));
-        assert_eq!(swap.join().unwrap().code(), "");
+        let is_taken = |reply: Value| assert_eq!(reply.code(), "", "{reply}");
+        (0..COUNT).for_each(|_| is_taken(client.receive()));
+        is_taken(swap.join().unwrap());
     });
 }
 
