@@ -35,3 +35,5 @@ An expired key was watched on the primary and on a backup, and then written and 
 One was missed on the primary: `SET … PXAT` with a past deadline only deleted the old header, and so passed for the sweep. It now puts a header
 first. `watch_of_an_expired_key_notices_writes_that_are_gone_again` has that case, which failed before.
 Eviction, a rebuild and a failover were only read: every way in which a header is forgotten leaves a position that is no earlier than its write.
+
+A second reader checked the `put` before the `delete` in `header.rs`: it leaves a deletion in the record as before, and only marks the key as having been written.

@@ -24,3 +24,7 @@ coordinator's leader to the last primary that it saw. The Python package asks an
 ## Cost
 
 With two members away, an election of over 0.9 s gives clients nil where they got the old primary's address.
+
+## Attack
+
+Read for clusters of two to five nodes and for partial cuts, and its script was run again. Nothing was found. No other scene was staged.

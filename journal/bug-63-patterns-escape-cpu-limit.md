@@ -38,3 +38,6 @@ The tests that the fix had changed were as strict as before: each still has a co
 `CONFIG GET` is tried under a limit of 2 ms. The one in `glob.rs` now has the reading of its class of 256 MiB stopped.
 
 The fuzzer's test passes, as do rounds 0 to 75 of its seed, several times as many as it plays.
+
+A second reader checked the new `glob.rs` against the old one, and found no difference in what matches. The tests in `behaviour.rs` and `work.rs` now end their patterns in a star, since the old ones have become cheap,
+and require the same refusals. The fuzzer shortens only a `WAIT` that could never be met.

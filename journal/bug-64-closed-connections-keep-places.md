@@ -26,3 +26,11 @@ One system call a second for each such connection. An operator's command is aban
 
 A client whose close is stuck behind input that the node has no room for, or whose machine vanishes, is found only by TCP's keepalive, after 300 s.
 A request that is running, or reading the disk, finishes first.
+
+## Attack
+
+Twenty clients that half-closed behind 20 MB of `INCR`, `ECHO` and `WAIT` had every request run and answered in order. The descriptor in `hangups.rs` is owned by the task that polls it, with TLS too.
+By reading, an operator's command that is abandoned leaves nothing half done in the connection's own task; `CLIENT KILL` could already end one.
+
+One hole, now mended: a client that closed its sending side beneath TLS, as Python's `ssl` does, was dropped with requests unanswered, since that is an error in TLS. It is now the end of the input.
+`a_client_that_closes_its_sending_side_beneath_tls_has_all_its_requests_run` in `security/tls.rs` fails without that.

@@ -25,3 +25,7 @@ On a node that is so crowded, reads of over 0.5 s that used to be answered late 
 ## What remains
 
 Many reads of just under 0.5 s are served in order, so a write waits for them all. Slow writes do not give way.
+
+## Attack
+
+Read, and its script and test were run again. Only jobs that do not write can be ended, so its `-TRYAGAIN` is true. No second scene was staged.

@@ -21,3 +21,7 @@ a `WAIT` or an operator's command counts as idle, and is evicted if others wait.
 ## Cost
 
 See B67.
+
+## Attack
+
+A `WAIT` for ever in place of the `AT`, with and without 30,000 requests behind it, kept no turn: another client's `GET` of 60 MB took under a second. A hog with a block of 60 MB that sent a small request every 0.3 s was evicted within 4 s. It held.

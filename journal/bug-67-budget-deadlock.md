@@ -33,3 +33,10 @@ that do no harm, and failed `clients_that_do_not_read_hold_up_nobody_and_lose_no
 ## Cost
 
 An idle hog keeps others waiting for 3 s, not 1 s. A client that is in the middle of a pipeline keeps the turn until its large reply is sent. Speed was not measured.
+
+## Attack
+
+Thirty clients that sent `GET`s of 20 to 40 MB and `ECHO`s of 10 to 20 MB in redis-py's pieces, with pauses of up to 50 ms, and twenty that sent more only after their large reply had been made, were all answered. It held.
+
+`large_holders_leave_room…` is stricter than it was in a240445, and is still not as strict as before c4d6eaa. Its 28 large holders stop by themselves. Left to go on, they leave the modest ones only as much as one of them holds, not 8 MiB.
+The modest ones then queue, where they used to be refused, so that costs time and no answers.

@@ -25,3 +25,14 @@ Pipelines that outgrow the shared pool run one at a time. The script takes about
 ## What remains
 
 A pipeline whose turn keeps another client waiting for 20 s is cut short: it gets its replies so far, and `-TRYAGAIN`.
+
+## Attack
+
+The fix had a hole: clients that pipelined reads, and read as fast as they could, were reset. Of 300 threads of one Python process with 300 `GET`s of 100 kB each, 9 and 60 were lost in two runs on a busy machine,
+and up to 12 of 200 with larger values. a240445 lost 1 of 100. They were evicted because somebody had waited for a second in a long queue, although it was moving and they were not in its way:
+some had been over their share for 10 s, and others held a few megabytes of an almost empty reserve and had paused for 1 to 3 s.
+
+Now only a client that stops the queue has those short times. Any other is evicted only if it has stalled for 10 s and the queue stands still. With the whole of that change, two runs of 300 lost nobody.
+Three tests in `crates/budget/tests/budget.rs` show the three parts. The first two were seen to fail without theirs. The cost is that an idle hog in the shared pool stays for as long as the queue moves.
+
+The script took 58 s on a very busy machine, and its clients give up after 100 s.

@@ -23,3 +23,7 @@ None known.
 ## What remains
 
 A client that is still sending 10 s after the switchover, or 2 s after the node has written its last reply, is reset.
+
+## Attack
+
+Read for a way in which reading could resume after input had been dropped, which would splice two requests. There is none: both causes last until the connection ends. Its script and test were run again.

@@ -15,8 +15,13 @@ without running more. Nothing is rolled back. The relay wakes waiting connection
 
 ## Test
 
-`a_write_that_is_logged_as_the_last_backup_goes_is_uncertain` in `crates/abreast/tests/contract/answers.rs`. It fails without the fix. The limit of 30 s has no test.
+`a_write_that_is_logged_as_the_last_backup_goes_is_uncertain` in `crates/abreast/tests/contract/answers.rs`. It fails without the fix.
 
 ## Cost
 
 A write that would have been confirmed after a longer outage is now uncertain. The words after `-UNCERTAIN` have changed. One more reading of the clock for each wait; not measured.
+
+## Attack
+
+The limit of 30 s was staged by hanging the disk of the backup, of the primary and of both. Each time the write, `POSITION` and `WAIT` were `-UNCERTAIN` after 31 s, a read of the write got `-TRYAGAIN`, and the connection closed.
+`tests/bugs/write_held_by_hung_disk.py` now tests it, and fails on a240445.

@@ -20,3 +20,7 @@ The wait ends 2 s after the signal, or 1 s after the node has stopped if that is
 ## Cost
 
 A stop takes 30 ms longer, and up to 2 s if a client does not read.
+
+## Attack
+
+Its script passed 13 times of 13 on a very busy machine, with the stop taking under 0.5 s of its 2 s in the twelve that were timed. No other scene was staged.

@@ -21,3 +21,7 @@ A member that was added later has a folder and ports that `up` does not know, so
 ## Cost
 
 None.
+
+## Attack
+
+Read, and both scripts were run again. Nothing was found. After a removal, the old `--backups` is refused with the present number.

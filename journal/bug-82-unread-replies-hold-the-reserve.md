@@ -30,3 +30,7 @@ None expected, and not measured.
   etcd and the nodes if it fails, and fails at once if a node has exited, as one does whose port is taken.
 
 One more failed once on a very busy machine, and has not been mended: `memory::a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other` got `NOREPLICAS`, so the lease had lapsed. Why is not known.
+
+## Attack
+
+A hundred clients that each pipelined 60 `GET`s of 1 MiB showed evictions that are described under B68. The `NOREPLICAS` above is B93.

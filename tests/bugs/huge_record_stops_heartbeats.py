@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""The primary copies each record into its batch under the lock that its heartbeats need. On a machine that is short of CPU, a record
+of 60 MB takes so long that the lease lapses, and other clients get `-MASTERDOWN` or `-NOREPLICAS` although every node is well.
+Here each copy of over 32 MiB takes 0.7 s.
+Should: a small read on another connection is answered throughout. Needs gcc, for a small LD_PRELOAD.
+usage: huge_record_stops_heartbeats.py ABREAST   (exit 1: the bug shows)"""
+
+from cluster import *
+
+SHIM = r"""
+#include <string.h>
+#include <unistd.h>
+void *memcpy(void *to, const void *from, size_t size) {
+    if (size > 32 << 20) usleep(700000);
+    return memmove(to, from, size);
+}
+"""
+
+
+class Starved(Cluster):
+    def start(s, i):
+        if i == 0:
+            open(f"{s.dir}/shim.c", "w").write(SHIM)
+            subprocess.run(["gcc", "-shared", "-fPIC", "-fno-builtin", "-o", f"{s.dir}/shim.so", f"{s.dir}/shim.c"], check=True)
+        os.environ["LD_PRELOAD"] = f"{s.dir}/shim.so"
+        super().start(i)
+        del os.environ["LD_PRELOAD"]
+
+
+def main():
+    cl = Starved(sys.argv[1], 23280, n=2, memory="384MiB", oom_mib=2500)
+    p, refusals = cl.ready(), set()
+    writer = threading.Thread(target=lambda: cl.conn(p, 60)("SET", "video", b"v" * 60_000_000))
+    reader = cl.conn(p, 60)
+    writer.start()
+    while writer.is_alive():
+        refusals |= {reply for reply in [reader("GET", "caption")] if isinstance(reply, Err)}
+        time.sleep(0.01)
+    print("the reader was told:", refusals or "nothing amiss")
+    return int(bool(refusals))
+
+
+try:
+    code = main()
+except Exception as error:
+    print("could not set the scene:", repr(error))
+    code = 2
+sys.exit(code)
