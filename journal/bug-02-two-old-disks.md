@@ -43,3 +43,6 @@ two apart takes a third durable record before every acknowledgement. In the coor
 - The search for `ElectLongest` begins at seed 6858 again. From there it comes to 22310 by itself, so the changed start was no less strict. Searches now use eight threads.
 
 What remains is [B84](bug-84-writes-after-the-watermark.md).
+
+A second review read the changed tests. The etcd test keeps every earlier check. B4's two tests remove the third node's `seen.json`, which takes evidence away, and their assertions are unchanged.
+`a_third_disk_shows_two_old_ones_…` covers a remade value with that file in place.

@@ -39,3 +39,8 @@ Two ways in were left, and are closed.
 
 Tests: `a_node_of_an_epoch_that_the_value_never_knew_…` in the simulator, which catches `ServeOnOldValue`, and two in `contract/losses.rs`. `tests/bugs/unaware_nodes_serve_old_value.py epoch` showed the second before the change.
 The value gains `start_id`; one without it still opens.
+
+A second review looked for false alarms on real processes. None came from a restore with stale folders beside it, from `accept-loss` and the holders' return, from the recipe for a lost value once or twice after that,
+or from a member that was removed and added again with its own, an empty or an older folder.
+One came, as foreseen above: a node with checkpointed writes that were given up under a240445 stopped the upgraded cluster. `accept-loss` ended that, and the later writes stayed.
+It is left so, since nothing tells that loss from one that nobody accepted. `docs/operations.md` says what to do.

@@ -13,7 +13,7 @@ The reserve counted the packed log. Checkpoints were taken strictly in turn, so 
 - The reserve counts the unsaved records as they were before packing.
 - A checkpoint that has found the disk full takes in all those that wait, up to the last wipe. That set writes nothing from before the wipe, and still gives each checkpoint's digest.
 - While a checkpoint is stuck, the number of those that wait stops neither writes nor replay, so the wipe gets in. Their bytes still do.
-- A wipe that is held up may have nearly all of the reserve, the log's share too. No test covers that.
+- A wipe that is held up may have nearly all of the reserve, the log's share too.
 
 ## Test
 
@@ -29,3 +29,9 @@ Data that compresses well makes a disk nearly full sooner, until its checkpoint 
 
 If the reserve is lost while about three whole checkpoints are unsaved, the bound on memory stops `FLUSHALL` as it does any write, until there is room for one of them. That is from reading the code.
 A `DEL` does not pass a checkpoint that is stuck.
+
+## Attack
+
+The fix held, and its script passed. `a_wipe_that_passes_checkpoints_changes_no_digest_no_read_and_nothing_that_a_crash_leaves` runs random logs with members, clears, `verify` points and two wipes on a disk that is full.
+The digests are those of a store with room, slow readers get their own prefix or none, and a power cut while the set is written leaves a whole prefix.
+`only_a_wipe_gets_the_logs_share_of_the_reserve_and_it_leaves_some` covers the lowered floor. An archive at a point that a wipe passes was not tried.

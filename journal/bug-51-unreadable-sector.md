@@ -43,3 +43,7 @@ If every object can be read, it puts that store back and starts again. In the sc
 
 `stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read` in `cluster/tests/cluster/strain.rs` fails without that. The cost is that such a node reads its old store again and again while there is no primary.
 Bad sectors at the log's end and in a segment's header were only read about in the code: each counts as damage, and never as a torn end.
+
+A second review found that any readable store was taken back. One with writes that `accept-loss` had since given up made the next start set aside the log, with its newer, acknowledged writes.
+The node then counted as having lost data. A store is now taken back only if the log reaches back to it, and has no record of a later epoch up to there (`goes_with`).
+`a_store_with_writes_that_were_given_up_is_not_taken_back_at_the_cost_of_the_log` fails without that. By reading, a suspect or wrong store comes back with its verdict, and a doubt is not cleared while the node has only its log.

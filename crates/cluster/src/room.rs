@@ -153,7 +153,12 @@ impl Room {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use abreast_vfs::sim::SimDisk;
+
     use super::*;
+    use crate::reserve::Reserve;
 
     /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
     /// reserved for deletions.
@@ -183,6 +188,22 @@ mod tests {
     fn a_smaller_store_must_fit_beside_the_old_one_and_end_the_shortage() {
         assert!(room(64_000).could_swap(100_000, 3488) && !room(64_000).could_swap(100_000, 3489));
         assert!(room(64_000).could_swap(5192, 1000) && !room(64_000).could_swap(5191, 1000));
+    }
+
+    #[test]
+    fn only_a_wipe_gets_the_logs_share_of_the_reserve_and_it_leaves_some() {
+        let disk = SimDisk::new(1);
+        let (vfs, dir) = (disk.vfs(), Path::new("/node"));
+        vfs.ensure_dir(dir).unwrap();
+        let (reserve, room) = (Reserve::new(&vfs, dir), Room { segment: 8 << 20, ..room(0) });
+        reserve.follow(room.plan(false, false)).unwrap();
+        // Another program takes whatever is released.
+        disk.set_capacity(0);
+        let held = [false, true].map(|is_wiping| {
+            (0..10).for_each(|_| reserve.follow(room.plan(true, is_wiping)).unwrap());
+            reserve.available().unwrap()
+        });
+        assert_eq!(held, [2 << 20, 128 << 10]);
     }
 
     #[test]

@@ -2,13 +2,14 @@
 //!
 //! Nodes that share their storage can all fail to read a block for a while, and no node can tell that
 //! from a bad sector of its own. Each then sets its store aside and keeps its log, and none can lead.
-//! The store and that log are what the node would have had after any restart, so going back is safe.
+//! The store and that log are what the node would have had after any restart, so going back is safe,
+//! unless the log has since left the store behind, or has been cut and gone another way.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::Position;
+use abreast_log::{History, Mark, Position};
 use abreast_replication::{Footing, StoreHealth};
 
 use crate::Error;
@@ -28,10 +29,10 @@ pub(crate) async fn keep_looking(shared: &Arc<Shared>) {
         let (storage, secret) = (shared.options.storage.clone(), shared.hash_secret);
         let Ok(Some(dir)) = shared.folder.last_damaged_store() else { continue };
         std::thread::spawn(move || {
-            if abreast_store::inspect(&*storage.engine, &dir, &secret).is_ok()
+            if let Ok(found) = abreast_store::inspect(&*storage.engine, &dir, &secret)
                 && let Some(shared) = looker.upgrade()
             {
-                take_back(&shared, &dir).unwrap_or_else(|error| shared.fail(error));
+                take_back(&shared, &dir, found.mark).unwrap_or_else(|error| shared.fail(error));
             }
             _ = done.send(());
         });
@@ -47,10 +48,20 @@ fn is_stranded(shared: &Shared) -> bool {
         && driver.machine.primary().is_none()
 }
 
-fn take_back(shared: &Shared, dir: &Path) -> Result<(), Error> {
+/// Whether a store that ends at `mark` goes with the `log`. One that has writes of an earlier epoch
+/// in the place of the log's does not, and a start would give up the log for it.
+fn goes_with(mark: Mark, log: &History) -> bool {
+    log.epoch_at(mark.position.min(log.end.position)).is_some_and(|epoch| epoch <= mark.epoch)
+}
+
+fn take_back(shared: &Shared, dir: &Path, mark: Mark) -> Result<(), Error> {
     // No copy is installed meanwhile, and no verdict is recorded.
     let _swapping = shared.swapping.lock();
-    if shared.is_running() && is_stranded(shared) && shared.folder.health()? == StoreHealth::Sound {
+    if shared.is_running()
+        && is_stranded(shared)
+        && goes_with(mark, &shared.tail.log.history())
+        && shared.folder.health()? == StoreHealth::Sound
+    {
         shared.folder.take_back_store(dir)?;
         shared.fail(Error::StoreIsBack);
     }

@@ -1,14 +1,15 @@
 //! What a store does when its engine fails.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use abreast_engine::{Backend, Error, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, Position, Record, Write};
 use abreast_store::{Digest, Event, Options, Pace, Store};
-use abreast_vfs::sim::SimDisk;
+use abreast_vfs::sim::{Restart, SimDisk};
 use abreast_view::{HEADER, Interrupted, View};
 use rand::prelude::*;
 
@@ -180,4 +181,128 @@ fn digests_up_to_a_wipe(is_full: bool) -> Vec<Digest> {
 #[test]
 fn a_wipe_passes_checkpoints_that_do_not_fit_the_disk() {
     assert_eq!(digests_up_to_a_wipe(true), digests_up_to_a_wipe(false));
+}
+
+/// Each key's and field's value. There are eight keys, and field 0 stands for the header.
+type State = BTreeMap<(u8, u8), Vec<u8>>;
+
+fn field_of(number: u8) -> Vec<u8> {
+    if number == 0 { HEADER.to_vec() } else { vec![number] }
+}
+
+fn state_of(view: &mut impl View) -> Result<State, Interrupted> {
+    let mut state = State::new();
+    for (key, field) in (0..8).flat_map(|key| (0..8).map(move |field| (key, field))) {
+        let mut value = Vec::new();
+        if view.get(&[key], &field_of(field), &mut value)? {
+            state.insert((key, field), value);
+        }
+    }
+    Ok(state)
+}
+
+fn wait_until(is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// The digests of a random log, with wipes at 100 and 130. If the disk `is_full`, it is so from 40
+/// until the second wipe is held up, and the power is cut, in a copy, before every later operation.
+fn digests_around_wipes(seed: u64, is_full: bool) -> Vec<Digest> {
+    let (plain, crashes) = (SimDisk::new(seed), Arc::new(Mutex::new(None::<Vec<SimDisk>>)));
+    let seen = Arc::clone(&crashes);
+    let disk = plain.observed(move |disk| {
+        let crash = || disk.restart(Restart::PowerLoss { survival: 0.5 });
+        seen.lock().unwrap().iter_mut().for_each(|all| all.push(crash()));
+    });
+    let (store, events) = open(&Lsm::new(disk.vfs()));
+    let (mut rng, mut states) = (StdRng::seed_from_u64(seed), vec![State::new()]);
+    let (mut checkpoints, mut readers) = (0, Vec::new());
+    for number in 1..=160 {
+        let (key, field) = (rng.random_range(0..8), rng.random_range(0..8));
+        let (name, value) = (field_of(field), vec![number as u8; rng.random_range(1..3000)]);
+        let mut state = states[number - 1].clone();
+        let write = match (number, rng.random_range(0..10)) {
+            (100 | 130, _) => {
+                state.clear();
+                Write::ClearAll
+            }
+            (_, 0) => {
+                state.retain(|place, _| place.0 != key || place.1 == 0);
+                Write::ClearMembers { key: &[key] }
+            }
+            (_, kind) => {
+                let value = (kind > 2).then_some(&value[..]);
+                state.remove(&(key, field));
+                state.extend(value.map(|value| ((key, field), value.to_vec())));
+                Write::Object { key: &[key], field: &name, value }
+            }
+        };
+        let point = match rng.random_range(0..10) {
+            _ if number % 10 == 0 => Point::Checkpoint,
+            0 => Point::Verify,
+            1..4 => Point::Checkpoint,
+            _ => Point::Plain,
+        };
+        checkpoints += usize::from(point != Point::Plain);
+        let end = Mark { position: Position(number as u64), ..Mark::default() };
+        let batch = Batch::new([Record::default()], end, point);
+        store.install(batch.header(), &[store.change(end.position, write)]);
+        store.publish(batch.header());
+        states.push(state);
+        match number {
+            _ if !is_full => {}
+            40 => {
+                wait_until(|| store.checkpointed().position == end.position);
+                disk.set_capacity(0);
+            }
+            90 => wait_until(|| store.is_out_of_space()),
+            45 | 95 | 115 => readers.push((number, store.snapshot(Pace::Patient))),
+            99 => assert!(!store.is_wipe_held_up()),
+            150 => wait_until(|| store.is_wipe_held_up()),
+            _ => {}
+        }
+    }
+    // A slow reader gets its own prefix, or is told to start again.
+    let mut check_readers = || {
+        for (at, reader) in &mut readers {
+            assert!(state_of(reader).ok().is_none_or(|found| found == states[*at]), "seed {seed}");
+        }
+    };
+    check_readers();
+    *crashes.lock().unwrap() = is_full.then(Vec::new);
+    disk.set_capacity(1 << 40);
+    let digest = |_| match events.recv_timeout(Duration::from_secs(120)).unwrap() {
+        Event::Checkpointed { digest, .. } => digest,
+        other => panic!("{other:?}"),
+    };
+    wait_until(|| store.checkpointed().position >= Position(130));
+    check_readers();
+    drop(readers);
+    let digests = (0..checkpoints).map(digest).collect();
+    assert!(!store.is_wipe_held_up());
+    wait_until(|| store.digests_underway().is_empty());
+
+    let crashes = crashes.lock().unwrap().take().unwrap_or_default();
+    for crashed in crashes.into_iter().step_by(7).chain([disk.restart(Restart::Kill)]) {
+        let (store, _) = open(&Lsm::new(crashed.vfs()));
+        let at = store.checkpointed().position.0 as usize;
+        let found = state_of(&mut store.snapshot(Pace::Patient)).unwrap();
+        assert!(at >= 40 && found == states[at], "seed {seed} at {at}");
+        store.close();
+    }
+    digests
+}
+
+#[test]
+fn a_wipe_that_passes_checkpoints_changes_no_digest_no_read_and_nothing_that_a_crash_leaves() {
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            let digests = move |is_full| digests_around_wipes(seed, is_full);
+            scope.spawn(move || assert_eq!(digests(true), digests(false), "seed {seed}"));
+        }
+    });
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{BackupError, Service, Timing, Tuning, Unavailable};
-use abreast_log::{Draft, Totals};
+use abreast_log::{Draft, Position, Totals};
 use abreast_store::Pace;
 use abreast_vfs::BLOCK;
 
@@ -125,6 +125,13 @@ fn a_damaged_checkpoint_is_not_installed_and_its_sender_finds_out() {
     assert!(!cluster.dir(backup).join("kept").exists());
 }
 
+/// Spoils a store, or mends it again.
+fn flip(store: &Path) {
+    let first = fs::read(store.join("manifest")).unwrap()[0];
+    let manifest = File::options().write(true).open(store.join("manifest")).unwrap();
+    manifest.write_all_at(&[!first], 0).unwrap();
+}
+
 /// As when storage that the nodes share fails to read a block for a while.
 #[test]
 fn stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read() {
@@ -133,11 +140,6 @@ fn stores_that_every_node_has_set_aside_are_taken_back_once_they_can_be_read() {
     cluster.check();
     let has_trimmed = |index| !cluster.dir(index).join(format!("log/{:020}.log", 1)).exists();
     eventually(|| (0..4).all(has_trimmed).then_some(()));
-    let flip = |store: &Path| {
-        let first = fs::read(store.join("manifest")).unwrap()[0];
-        let manifest = File::options().write(true).open(store.join("manifest")).unwrap();
-        manifest.write_all_at(&[!first], 0).unwrap();
-    };
     (0..4).for_each(|index| cluster.kill(index));
     (0..4).for_each(|index| flip(&cluster.dir(index).join("store")));
     (0..4).for_each(|index| cluster.launch(index));
@@ -174,6 +176,41 @@ fn spoil_a_block(cluster: &Cluster, node: usize) {
     let block = fs::read(&pool).unwrap().chunks(BLOCK).position(|block| block == run_start);
     let offset = (block.expect("the run is in the pool") * BLOCK) as u64;
     File::options().write(true).open(pool).unwrap().write_all_at(b"rot", offset).unwrap();
+}
+
+#[test]
+fn a_store_with_writes_that_were_given_up_is_not_taken_back_at_the_cost_of_the_log() {
+    let mut cluster = Cluster::start();
+    cluster.write(2000);
+    cluster.check();
+    eventually(|| (!cluster.dir(1).join(format!("log/{:020}.log", 1)).exists()).then_some(()));
+    (2..4).for_each(|index| cluster.kill(index));
+    let lost = eventually(|| {
+        let service = cluster.primary().1;
+        let last = (0..200).map(|_| put(&service, b"lost", b"")).max()?;
+        last.filter(|position| cluster.is_saved(&service, *position))
+    });
+    let is_in_store = || Some(cluster.node(1).service()?.store.checkpointed().position >= lost);
+    eventually(|| is_in_store()?.then_some(()));
+    (0..2).for_each(|index| cluster.kill(index));
+    (2..4).for_each(|index| cluster.launch(index));
+    eventually(|| cluster.runtime.block_on(cluster.node(2).accept_loss(Position::ZERO)).ok());
+
+    // It sets that store aside, joins the new history, and then loses the copy that it was sent.
+    flip(&cluster.dir(1).join("store"));
+    cluster.launch(1);
+    let old = fs::read_dir(cluster.dir(1).join("kept")).unwrap().next().unwrap().unwrap().path();
+    cluster.write(1);
+    cluster.check();
+    (1..4).for_each(|index| cluster.kill(index));
+    fs::remove_dir_all(cluster.dir(1).join("store")).unwrap();
+    flip(&old);
+    cluster.launch(1);
+    // Two of its looks.
+    std::thread::sleep(Duration::from_secs(7));
+    cluster.kill(1);
+    cluster.launch(1);
+    assert!(!cluster.dir(1).join("log.damaged").exists() && old.exists());
 }
 
 /// Spoils the last byte of a node's largest run, which is read only at a start. Returns the run's name.
