@@ -34,5 +34,5 @@ The sound records behind such damage are still set aside: [B87](bug-87-records-b
 Damage after the checkpoint, or in a header, cost the sound log before it too. It now ends the log there (`end_at_damage`), with a loss on record, and the files that this costs are kept as they were.
 `damage_after_the_checkpoint_costs_only_the_log_from_there` crashes that at every step. It fails without the change. A start copies up to one segment for it.
 
-A second review, by reading only, found no way for such a log to count as whole. The loss is on record before anything is cut, and goes only once the node is trusted again.
-A crash while an earlier record is being replaced leaves the damage in place, so the next start records it anew.
+A second review found no way for such a log to count as whole. On real processes, with no watermark and no `seen.json`, a cut log beside another, a damaged header or an empty folder stopped the cluster through three power cuts.
+One cut log beside a sound one lost nothing.

@@ -34,4 +34,4 @@ A `DEL` does not pass a checkpoint that is stuck.
 
 The fix held, and its script passed. `a_wipe_that_passes_checkpoints_changes_no_digest_no_read_and_nothing_that_a_crash_leaves` runs random logs with members, clears, `verify` points and two wipes on a disk that is full.
 The digests are those of a store with room, slow readers get their own prefix or none, and a power cut while the set is written leaves a whole prefix.
-`only_a_wipe_gets_the_logs_share_of_the_reserve_and_it_leaves_some` covers the lowered floor. An archive at a point that a wipe passes was not tried.
+`only_a_wipe_gets_the_logs_share_of_the_reserve_and_it_leaves_some` covers the lowered floor. By reading, an archive whose point a wipe has passed marks another.

@@ -26,3 +26,7 @@ The reserve is larger by a sixty-fourth of the data. A node that is short rewrit
 ## What remains
 
 Small deletions are let in at about 1.3 MB of log a second whatever the room. By calculation, merges of under about 30 MB a second would not keep up with that for ever.
+
+## Attack
+
+The script passed again. Nothing else was tried.

@@ -24,3 +24,7 @@ Such a partition may have over 64 runs for a while, which slows its scans. Not m
 ## What remains
 
 Once the reserve is lost, a partition's room comes back only when what is left of it fits.
+
+## Attack
+
+The script passed again. Nothing else was tried.

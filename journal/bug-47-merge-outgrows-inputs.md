@@ -25,3 +25,11 @@ Up to 64 more reads for each input with an older dictionary, and a few more runs
 ## What remains
 
 The trial is a sample. A merge that is due only for the number of its runs, each of another kind, moves the smallest to another dictionary.
+
+## Attack
+
+The fix held, and its script passed. The engine's tests were run with three in four dictionaries kept whatever their growth, which split over 500,000 merges. The comparisons with the model and the crash tests passed, and all merging ended.
+Five tests of damage failed, only because their specimen then has seven runs and they expect six.
+
+Two costs were found by reading, and not staged. The filters' errors between a merge's outputs count as garbage. So on a disk that is short, such a partition may be merged after every checkpoint.
+And a merge of two runs of a few objects each may be due again at once, until the partition gets another run.

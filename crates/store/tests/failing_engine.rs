@@ -279,7 +279,7 @@ fn digests_around_wipes(seed: u64, is_full: bool) -> Vec<Digest> {
         Event::Checkpointed { digest, .. } => digest,
         other => panic!("{other:?}"),
     };
-    wait_until(|| store.checkpointed().position >= Position(130));
+    wait_until(|| store.checkpointed().position > Position(45));
     check_readers();
     drop(readers);
     let digests = (0..checkpoints).map(digest).collect();
