@@ -39,3 +39,5 @@ with 64 and 256 MiB of memory, and with kills, pauses, switchovers and rebuilds.
 
 `damage_that_is_met_only_after_the_start` (contract) took 60.6 s, and waits for 60 s at most. Nothing in it read the damaged blocks, so it waited for the scrub's first minute, as a240445 would: that too had found nothing after 8 s.
 It now reads every key from that node, and also checks each answer. It takes under 2 s. `the_scrub_finds_damage_that_nobody_reads` (cluster) keeps what it covered by chance.
+
+A second review found those two as strict as the old one. The first still requires the repair and the right data. With slices of the least size, the second had found nothing after 20 s, so it is the scrub that it tests.

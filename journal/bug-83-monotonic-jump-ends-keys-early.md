@@ -10,5 +10,25 @@ The cluster clock believes a stride of up to 0.5 s (`MAX_STRIDE`), which it cann
 
 ## Fix
 
-None was tried. A lower limit alone would leave the clock lagging after a real stall, while the lease still holds, and deadlines set then would end early instead.
-Requests would also have to wait for a peer's reading after every such stride, as they do after [a pause](bug-16-paused-machine.md).
+One was tried, and not kept. A lower limit alone would leave the clock lagging after a real stall, while the lease still holds, and deadlines set then would end early instead.
+So the trial lowered `MAX_STRIDE` to 0.2 s, and made every longer stride void the lease and the freshness, as [a pause](bug-16-paused-machine.md) does. The script's lock then lasted 1.00 s, against 0.62 s.
+
+But every stall then needs a new round of heartbeats, within what is left of the lease. Four clients sent `SET … PX` to four nodes that were stopped again and again with `SIGSTOP`,
+the backups for up to 0.15 s. There were two runs of each:
+
+| Stalls of the primary | Refused today | Refused in the trial |
+|---|---|---|
+| 0.2 to 0.3 s | 0 and 0 | 0 and 0 |
+| 0.3 to 0.42 s | 108 and 213, of about 8,500 | 658 and 349, of about 9,700 |
+
+All were `NOREPLICAS`, which any write would get. So a busy machine would pay for a fault that is far rarer.
+
+To believe a stride only if the time of day shows it too would pass the script, and was not tried. Linux derives both clocks from one counter, so a real jump moves both.
+
+## Test
+
+The script is expected to fail.
+
+## What remains
+
+Left to try: the same change, with requests that wait for the new lease beyond the end of the void one. Several jumps of under 0.2 s would still add up.
