@@ -3,7 +3,7 @@
 //! It first runs on a snapshot with no locks. Then it locks its keys, and commits if none has been
 //! written since: *optimistic concurrency control*. If one has, a long job reserves its keys, which
 //! holds back their writers alone, and does the same again. A short job runs again under its locks,
-//! and so does one that needs every key, or whose reservation did not help.
+//! unless the change has made it long. So does one that needs every key, or whose reservation did not help.
 //!
 //! A run is also lost if the log's time passes a deadline that it took to lie ahead. Among thousands
 //! of expiring keys every run would be. So a job that has lost two that way *aims*: it judges deadlines
@@ -27,6 +27,8 @@ mod tests;
 const MOST_RUNS: usize = 8;
 /// A job that runs for no longer than this may do so under its locks.
 const SHORT_RUN: Duration = Duration::from_millis(50);
+/// What a short job may read under its locks, besides twice what it did before: milliseconds' worth.
+const SHORT_RUN_GROWTH: usize = 4 << 20;
 /// How many runs a job loses to deadlines before it aims.
 const AIM_AFTER: u32 = 2;
 /// What an aim allows for, besides the work that has been measured.
@@ -37,6 +39,8 @@ const AIM_SLACK: Duration = Duration::from_millis(10);
 enum Guard {
     Validated,
     Reserved,
+    /// Locked, for as long as it has read less than this many bytes.
+    LockedBriefly(usize),
     Locked,
 }
 
@@ -69,10 +73,14 @@ pub(super) fn transact<J: Job>(
             drop(store.begin(sequencer, scope.clone(), 0, pace)?);
             wait_until_readable(store, sequencer, sequencer.assigned());
         }
-        let mut transaction = match guard {
-            Guard::Locked => store.begin(sequencer, scope.clone(), now_ms(), pace)?,
-            _ => store.rehearse(sequencer, now_ms(), pace)?,
+        let is_locked = matches!(guard, Guard::LockedBriefly(_) | Guard::Locked);
+        let mut transaction = match is_locked {
+            true => store.begin(sequencer, scope.clone(), now_ms(), pace)?,
+            false => store.rehearse(sequencer, now_ms(), pace)?,
         };
+        if let Guard::LockedBriefly(bytes) = guard {
+            transaction.limit_reading(bytes);
+        }
         let allow = |work: Duration| (work + AIM_SLACK) * (outdated + 1) / 2;
         let lead = (outdated >= AIM_AFTER).then(|| allow(running) + allow(committing));
         let (began, aim_ms) = (Instant::now(), lead.map(|it| now_ms() + it.as_millis() as u64));
@@ -90,15 +98,22 @@ pub(super) fn transact<J: Job>(
                 guard = Guard::Locked;
                 continue;
             }
+            Err(Interrupted::TooMuchWork) if matches!(guard, Guard::LockedBriefly(_)) => {
+                guard = Guard::Reserved;
+                continue;
+            }
             ran => ran?,
         };
         running = began.elapsed();
-        if guard != Guard::Locked {
+        let after_conflict = match running > SHORT_RUN {
+            true => Guard::Reserved,
+            false => Guard::LockedBriefly(2 * transaction.bytes_read() + SHORT_RUN_GROWTH),
+        };
+        if !is_locked {
             wait_for(allow(committing));
             let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
             if !transaction.lock_if_unchanged(scope.clone(), keys)? {
-                let may_reserve = guard == Guard::Validated && running > SHORT_RUN;
-                guard = if may_reserve { Guard::Reserved } else { Guard::Locked };
+                guard = if guard == Guard::Validated { after_conflict } else { Guard::Locked };
                 outdated += u32::from(is_outdated);
                 continue;
             }
@@ -107,7 +122,7 @@ pub(super) fn transact<J: Job>(
             // It takes its turn after the other, which will have changed these keys.
             met_reservation = true;
             if guard == Guard::Validated {
-                guard = if running > SHORT_RUN { Guard::Reserved } else { Guard::Locked };
+                guard = after_conflict;
             }
             continue;
         }

@@ -197,6 +197,18 @@ fn a_long_write_that_lost_a_run_holds_back_only_the_writers_of_its_keys() {
     assert_eq!(primary.quick("INCR n"), ":3");
 }
 
+/// As when a client pipelines the write that makes a large key, and then a slow one that reads it.
+#[test]
+fn a_write_that_was_short_only_on_its_snapshot_does_not_run_long_under_its_locks() {
+    let primary = Primary::new();
+    primary.slow("SETRANGE large 20000000 x", &|_| {});
+    let meanwhile = |run| match run {
+        0 => primary.publish(),
+        _ => assert_eq!(primary.quick("EXISTS copy"), ":0"),
+    };
+    assert_eq!(primary.slow("COPY large copy", &meanwhile), ":1");
+}
+
 #[test]
 fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
     let Primary { store, sequencer, .. } = &Primary::new();
