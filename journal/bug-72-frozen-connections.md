@@ -16,3 +16,8 @@ The script required the slow block to hold its lock, which since B73 it does not
 
 ## Cost
 A reader loads one more word of the lock's cache line. Not measured.
+
+## Attack
+The fix held, but the changed script was not as strict: with no lock holder in its scene, it passed on a build with this fix taken out.
+It now makes the slow write lose two runs to `FLUSHALL`, so that it does hold its lock, and gives no verdict otherwise, as at first. The limit is the same, and the block is longer.
+The slowest `PING` took 4.3 s on a240445, 9.5 s with only this fix taken out, and 0.0 s with it.

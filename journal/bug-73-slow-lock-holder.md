@@ -21,6 +21,16 @@ A slow write with no conflict runs once, where it ran twice. One whose reserved 
 Every write reads one more flag. Speed was not measured.
 
 ## What remains
+The first two are [B92](bug-92-slow-write-under-locks.md).
 - A block that writes and needs every key, as with `DBSIZE`, still runs with all shards locked. If it is slow, all data commands wait.
 - The last resort above holds its shards for a whole run. Validating, encoding and installing a large record are always done under the locks.
 - As before, a slow write whose first run outlasts a checkpoint four times gets `TRYAGAIN`.
+
+## Attack
+An independent review ran pairs of blocks, each reading what the other writes, on three nodes while the cache was evicting. What was only read was a string, a member of a hash or sorted set,
+a range of a list, an absent key, a deleted key and a remade one. Some followed the connection's own uncommitted write. No pair formed a cycle, `WATCH` lost no update, and `verify` passed.
+Slow and quick increments of one key through two pauses and a kill of the primary were each applied once.
+
+One way in remained. A write that was short on its snapshot ran again under its locks however long it had become, as when a client pipelines the write that makes a large key, and then a slow one that reads it.
+That run may now read twice as much as the first, and 4 MiB. Then it lets go, and reserves its keys.
+`a_write_that_was_short_only_on_its_snapshot_does_not_run_long_under_its_locks` failed without that.

@@ -21,3 +21,7 @@ Such a write waits for at least half as long again as it ran, a short one with i
 
 ## What remains
 A write whose runs keep taking far longer than the one before still misses. It has eight in all, and then gets `TRYAGAIN`.
+
+## Attack
+An independent review had three clients send blocks of `MGET` over 8,000 keys, `PERSIST` and up to seconds of other work, with a deadline in every millisecond, beside steady writers and a reader on each of three nodes.
+All 191 blocks were answered, the slowest in 9.6 s. No key was gone over 5 ms before its deadline, none came back on any node, and `verify` passed. The steady writers waited 0.25 s at worst, on an overloaded machine. Nothing was changed.

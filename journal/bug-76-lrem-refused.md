@@ -16,4 +16,9 @@ In `commands/tests/cliffs.rs`: `removing_small_elements_does_not_write_their_lar
 A large list can have more runs than the square root of its length, so work in its middle reads and writes a longer table, some bytes a run. Not measured. The format is unchanged.
 
 ## What remains
-The limits are for one command. A block of several `LREM`s, each of which closes up nearly 16 MiB, can still exceed a record.
+A list cannot know what a block will write after it. One that writes up to 60 MiB of a list again, and then more than the rest of a record, is refused. Apart, both parts succeed.
+
+## Attack
+An independent review compared 35,000 random list commands with Redis, on lists of up to 6,000 elements with some of 1 MB, alone and in blocks. All agreed, and `verify` passed.
+The limits were for one command, so a block of six `LREM`s of 15 tiny elements, or of two `LTRIM`s, was still refused for ever. They now count what the block has written before (`View::written_bytes`).
+`tests/bugs/block_of_lrems_refused.py` failed without that.

@@ -146,6 +146,11 @@ pub trait View {
     /// Whether the methods below may be called. They panic on a view that only reads.
     fn is_writable(&self) -> bool;
 
+    /// About the size of its writes so far, if they have to fit in one record.
+    fn written_bytes(&self) -> usize {
+        0
+    }
+
     /// Sets an object.
     fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]);
 

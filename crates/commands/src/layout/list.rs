@@ -125,14 +125,17 @@ impl<'k> List<'k> {
         Rows::collect(|visit| self.walk(view, places, direction, |_, element| visit(element, &[])))
     }
 
-    /// The elements in each of `parts`, unless putting them would take over `most_bytes`. Says which
-    /// place it reached, if so.
+    /// The elements in each of `parts`, unless putting them would take over `most_bytes`, or nearly
+    /// fill the record, with what a block has written before. Says which place it reached, if so.
     fn load_within(
         &self,
         view: &mut dyn View,
         parts: impl IntoIterator<Item = Range<usize>>,
         most_bytes: usize,
     ) -> Outcome<Result<Rows, usize>> {
+        // A packed list is small, and can only be written whole.
+        let written = if self.collection.entry.spilled { view.written_bytes() } else { 0 };
+        let most_bytes = most_bytes.min(MOST_REBUILT_BYTES.saturating_sub(written));
         let (mut bytes, mut reached) = (0, None);
         let rows = Rows::collect(|visit| {
             for places in parts {

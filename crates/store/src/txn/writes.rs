@@ -176,6 +176,11 @@ impl Writes {
         self.keys().iter().map(KeyWrites::least_encoded_bytes).sum()
     }
 
+    /// The memory that they take. Unlike their encoded size, it is known without counting.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+
     /// Fills in `record`.
     pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
         if self.charge.bytes() > FREE_BYTES {
