@@ -40,3 +40,6 @@ A `digests.json` that could not be written, as on a full disk, was not tried aga
 
 `plant` in the cluster's `scrub.rs` now writes `overruled`. It builds its store as one checkpoint of the whole log, whose saved digest is unlike any other node's, and would give away
 what is meant to be a fault at rest. The tests that use it assert what they did, and must still find the value by comparing the state.
+
+`the_scrub_keeps_its_place_across_elections_and_restarts` failed in 2 runs of 40. By reading, it could take the first epoch's slice for the second's, and kill the nodes before that had matched.
+It now waits for the pass first, and asserts what it did. It then passed 200 runs of 200.

@@ -311,8 +311,9 @@ fn the_scrub_keeps_its_place_across_elections_and_restarts() {
     switch_to(&cluster, if cluster.primary().0 == 1 { 0 } else { 1 });
     let second = readable(&cluster);
     assert!(is_later(first, second), "{first:?} {second:?}");
-    await_matched(&cluster, 1);
+    // Until the `verify` has ended a pass, the slice that has matched may be the first epoch's.
     let last_pass = eventually(|| own_status(&cluster, 2).scrub.last_pass);
+    await_matched(&cluster, 1);
 
     (0..4).for_each(|index| cluster.kill(index));
     (0..4).for_each(|index| cluster.launch(index));
