@@ -195,3 +195,10 @@ since any change to the rules changes what a seed does. A reader who moved none 
 
 All nine lie within their old searches, so none was restored. Each showed its mutation at that very seed, but for `ShrinkEarly`, which now does at 3,776, also within the old search.
 `CountLeaving` and `LeadWithoutBestLog` have not moved. Few seeds show `ElectLongest`, so a change to the rules can make its search take minutes. `IgnorePause` is new. The search now uses eight threads, but covers as many seeds and still finds the lowest. The 5,000 seeds without a mutation are the same.
+
+## The last mends after a240445
+
+These came out of attacks on fixes. Each was read by somebody who had not written it, and none was staged again: `531ba64` (B51), `0622b7a` (B73), `19da2b7` (B76),
+`639fa5f` (B21, B22), and the mends of B30 and B55. Nothing was found. It was not checked whether a member that is added empty after a `trust` now waits for a comparison that it does not need.
+
+Two changed tests were read too. B72's script has the same limit on `PING`, with a longer wait behind a real lock. The test of the scrub's place (`96fe292`) makes the same assertions in another order.
