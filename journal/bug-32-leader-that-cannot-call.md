@@ -48,3 +48,8 @@ A rebuild's copy now travels beside the log, and neither starves a backup nor hi
   `an_idle_primary_is_not_blamed_for_one_backup_that_gets_nothing` failed before.
 
 Version 7 of the peer protocol gains a note and a kind of call. A stream that cannot be opened at all is given up a second later than it was.
+
+A second review attacked those mends. With TLS and under load, eight streams were called back for, with no lost write and no growth in threads or sockets.
+By reading, a call back passes the usual handshake, and a stream names its receiver's incarnation, so a stranger or an old process gains nothing. But the handover was a new way to an outage.
+If every node's lookups failed, and two streams broke, the primary gave up its one working stream for a successor that could open none, and no election succeeded.
+Now a peer counts only if it has called since the calls to it began to fail, and since this node's last good call. `only_copy_cannot_call.py all` failed before, and passes.

@@ -33,6 +33,10 @@ and up to 12 of 200 with larger values. a240445 lost 1 of 100. They were evicted
 some had been over their share for 10 s, and others held a few megabytes of an almost empty reserve and had paused for 1 to 3 s.
 
 Now only a client that stops the queue has those short times. Any other is evicted only if it has stalled for 10 s and the queue stands still. With the whole of that change, two runs of 300 lost nobody.
-Three tests in `crates/budget/tests/budget.rs` show the three parts. The first two were seen to fail without theirs. The cost is that an idle hog in the shared pool stays for as long as the queue moves.
+Three tests in `crates/budget/tests/budget.rs` show the three parts. The first two were seen to fail without theirs.
 
 The script took 58 s on a very busy machine, and its clients give up after 100 s.
+
+A second review found that idle hogs then stayed for as long as the queue moved. With the shared pool full of half-sent requests, twenty clients that each took half a second to send 1 MB went one at a time,
+and a `SET` of 100 kB took 7 s, for all the 45 s of the run. Now a holder that has stalled for 30 s is evicted even if the queue moves, once somebody has waited for a second. That `SET` then took at most 0.13 s.
+Hogs that leave every wait under a second still stay. `an_idle_holder_does_not_keep_others_in_a_moving_queue_for_ever` failed before. One more run of the 300 readers lost nobody.

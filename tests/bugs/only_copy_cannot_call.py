@@ -6,8 +6,9 @@
             since the third works, and those two refuse reads for ever.
   restarts: it is the primary, and the backups are restarted one by one. They never hear from it again, since each node
             sends its reports on a connection of its own making. After the last, the cluster waits for it for ever.
+  all:      as `primary`, but every node's lookups fail. The primary must stay, since no successor could open a stream.
 Should: writes and reads resume within seconds, and nothing is lost. Needs gcc, for a small LD_PRELOAD.
-usage: only_copy_cannot_call.py ABREAST [backup|primary|restarts]   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: only_copy_cannot_call.py ABREAST [backup|primary|restarts|all]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -55,7 +56,8 @@ def serves(cl, i, value, wait):
 def main():
     cl = Named(sys.argv[1], 24660, n=4)
     assert cl.ready() == 0
-    open(f"{cl.dir}/no-lookups-{1 if MODE == 'backup' else 0}", "w").close()
+    for i in {"backup": [1], "all": range(4)}.get(MODE, [0]):
+        open(f"{cl.dir}/no-lookups-{i}", "w").close()
     if MODE == "restarts":
         assert cl.conn(0)("SET", "k", "new") == "OK"
         for i in 1, 2, 3:
@@ -72,7 +74,11 @@ def main():
         for i in 2, 3:
             cl.p[i].send_signal(signal.SIGCONT)
     began = time.time()
-    is_right = cl.primary(30) is not None and all(serves(cl, i, b"new", 30) for i in (2, 3))
+    if MODE == "all":
+        time.sleep(12)
+        is_right = cl.primary(10) == 0
+    else:
+        is_right = cl.primary(30) is not None and all(serves(cl, i, b"new", 30) for i in (2, 3))
     print(f"after {time.time() - began:.1f} s:\n{cl.cli('status', 2)[1]}")
     return 0 if is_right else 1
 

@@ -8,8 +8,9 @@
 //! the turn finds no room. It is then *overdue* after ten seconds, or if it has stalled for three. Any
 //! other holder stops nobody, since the queue moves without it, so it is overdue only if it has
 //! stalled for ten with more than its share, and the queue stands still all the same: the kernel's
-//! buffers can hide a slow reader's progress for that long. While any client has waited for a second,
-//! the overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
+//! buffers can hide a slow reader's progress for that long. After thirty it is overdue in any case,
+//! since others would not have to queue without it. While any client has waited for a second, the
+//! overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
 //! touches another's connection.
 //!
 //! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
@@ -28,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_STALL: Duration = Duration::from_secs(3);
 /// How long a holder may be in the way if it is not stalled, or stall if it is not in the way.
 const LONGEST_TURN: Duration = Duration::from_secs(10);
+/// How long a holder may stall while the queue moves.
+const LONGEST_IDLENESS: Duration = Duration::from_secs(30);
 /// How long any turn may hold up others. They would be refused soon after.
 const LONGEST_HOLDUP: Duration = Duration::from_secs(20);
 /// A holder is stalled until it has sent or read one part in this many of what it keeps.
@@ -145,7 +148,8 @@ impl Tenure {
             has_stalled || now >= excess.since + LONGEST_TURN
         } else {
             excess.since = now;
-            stalled_for >= LONGEST_TURN && self.budget.queue.lock().stands_for(now) >= PATIENCE
+            let queue_stands = || self.budget.queue.lock().stands_for(now) >= PATIENCE;
+            stalled_for >= LONGEST_IDLENESS || stalled_for >= LONGEST_TURN && queue_stands()
         };
         if !is_overdue {
             self.unlist();

@@ -216,6 +216,19 @@ fn a_holder_in_nobodys_way_stays_while_the_queue_moves() {
 }
 
 #[test]
+fn an_idle_holder_does_not_keep_others_in_a_moving_queue_for_ever() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let mut idle = Reviewed::new(&BUDGET, 20 * MIB);
+    assert!(!idle.is_evicted(Instant::now() - Duration::from_secs(30), 0));
+    let [first, (mut second, _), _third] = [(); 3].map(|()| ask(&BUDGET, 20 * MIB));
+    std::thread::sleep(Duration::from_secs(1));
+    drop(first);
+    let before = Instant::now();
+    assert!(!second.must_wait() && second.try_set(20 * MIB).is_ok());
+    assert!(idle.is_evicted(before, 0));
+}
+
+#[test]
 fn no_turn_holds_up_others_until_they_are_refused() {
     static BUDGET: Budget = Budget::new(64 * MIB);
     let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), Tenure::new(&BUDGET));

@@ -137,6 +137,7 @@ async fn answer(
 ) -> io::Result<()> {
     let (from, purpose, link) = shared.identity.answer(TcpStream::from_std(stream)?).await?;
     proven.store(true, Ordering::Relaxed);
+    shared.driver.lock().peers.note_call_from(from);
     let (supersede, superseded) = oneshot::channel();
     if purpose != Purpose::Request {
         let mut latest = latest.lock();

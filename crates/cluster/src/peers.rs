@@ -71,12 +71,18 @@ pub(crate) struct Contact {
 
 impl Contact {
     pub(crate) async fn call(&self, shared: &Shared, purpose: Purpose) -> io::Result<Link> {
+        let began = clock::now();
         let outcome = shared.identity.call(self.name, &self.address, purpose).await;
+        let peers = &mut shared.driver.lock().peers.0;
+        if outcome.is_ok() {
+            // If calls fail after this one, the others' may have begun to fail too.
+            peers.values_mut().for_each(|peer| peer.called = None);
+        }
         // Only these are made again if they fail.
         if matches!(purpose, Purpose::Control | Purpose::Log)
-            && let Some(peer) = shared.driver.lock().peers.0.get_mut(&self.name)
+            && let Some(peer) = peers.get_mut(&self.name)
         {
-            peer.has_call_failed = outcome.is_err();
+            peer.failing_since = outcome.is_err().then(|| peer.failing_since.unwrap_or(began));
         }
         outcome
     }
@@ -88,7 +94,10 @@ struct Peer {
     remarks: Remarks,
     /// When those came.
     heard: Time,
-    has_call_failed: bool,
+    /// Since when calls to it have failed.
+    failing_since: Option<Time>,
+    /// When it last called, if this node has made no call since.
+    called: Option<Time>,
     callbacks: Callbacks,
     outbox: mpsc::Sender<Note>,
     worker: Worker,
@@ -110,8 +119,8 @@ impl Peers {
                 let to = contact.clone();
                 let worker =
                     shared.spawn("control-out", async |s| keep_sending(s, to, notes).await);
-                let (remarks, heard, has_call_failed, callbacks) = Default::default();
-                Peer { contact, remarks, heard, has_call_failed, callbacks, outbox, worker }
+                let (remarks, heard, failing_since, called, callbacks) = Default::default();
+                Peer { contact, remarks, heard, failing_since, called, callbacks, outbox, worker }
             });
         }
     }
@@ -133,9 +142,19 @@ impl Peers {
         self.0.get_mut(&name).map(|peer| &mut peer.callbacks)
     }
 
-    /// Whether this node hears several peers that it cannot call, so that the fault may be its own.
+    pub(crate) fn note_call_from(&mut self, name: Name) {
+        if let Some(peer) = self.0.get_mut(&name) {
+            peer.called = Some(clock::now());
+        }
+    }
+
+    /// Whether several peers that this node cannot call can call it, so that the fault may be its own.
+    /// An old connection does not show that: if no node can call, a successor could never take office.
     pub(crate) fn are_calls_failing(&self, silence: Duration) -> bool {
-        let is_one_way = |peer: &&Peer| peer.has_call_failed && clock::now() < peer.heard + silence;
+        let is_one_way = |peer: &&Peer| {
+            peer.failing_since.is_some_and(|since| peer.called >= Some(since))
+                && clock::now() < peer.heard + silence
+        };
         self.0.values().filter(is_one_way).count() >= 2
     }
 
