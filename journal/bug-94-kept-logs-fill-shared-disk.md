@@ -4,8 +4,8 @@ Open.
 
 ## How it showed
 
-The staged check `long_absence` of `tests/promises` has four nodes share 2.5 GiB while one is away, and failed now and then: in 4 runs of 11 on `bba117a`, and in 3 of 8 on `a240445`.
-Some writes were refused as if the disk were nearly full, or the member never got its copy, or both. The data was 20 MiB.
+The staged check `long_absence` of `tests/promises` has four nodes share 2.5 GiB while one is away, and failed now and then: in 5 runs of 11 on `bba117a`, and in 3 of 8 on `a240445`.
+Some writes were refused as if the disk were nearly full, or the member never got its copy. The data was 20 MiB.
 
 On a disk of 2 GiB it shows every time. `a240445` refused 22 and 30 writes of 1,200, and the member was still out after a minute.
 `daf8336`, which has the fixes of B38 and B48, refused 36 and 39, and the member came back in 11 s and 1 s.
