@@ -26,8 +26,28 @@ In the simulator an install that keeps the log now runs beside the syncs, in its
 ## Cost
 
 A node that is being rebuilt saves and replays the log meanwhile, and replays it again into the copy. If its digests go on differing, the nodes go on auditing them until then. Not measured.
-Protocol 7: the message `Copy`, the receipt `Outdated`, and `copying` in reports.
+Protocol 7: the message `Copy`, the receipt `Outdated`, the part `Wait`, and `copying` in reports.
 
 ## What remains
 
-A node that has no store, or that the log no longer reaches, still saves no writes until its copy has arrived. No test makes the receiver ask for another round.
+A node that has no store, or that the log no longer reaches, still saves no writes until its copy has arrived. A receiver with little room for log under heavy writes, and no two other members to stand in for it,
+may not finish its copy until the writes ease. `status` says so. If it trims its log between the last round and the install, the copy starts again.
+
+## Attack
+
+**No confirmed write was lost.** On three processes, one backup was killed and the other rebuilt under load. The primary was killed 0 to 30 ms into the install, and in 6 of 15 rounds the receiver too.
+None of 349,141 acknowledged writes was missing, and `verify` agreed each time. Where the receiver was killed too, nobody served within 4 s, until the old primary was back: two nodes had then just restarted.
+The simulator now has that story, with power cuts at every stage: `writes_that_a_backup_confirms_during_its_rebuild_outlive_the_primary`.
+
+**The fix made some rebuilds endless**, where the receiver has little room for log. Both tests below (cluster, `room::`) were seen to fail first.
+
+- Under load, each copy was older than the receiver's log by the time that it arrived, or even when it was offered. The sender paced itself by its own room, too.
+  Now an old first round is taken all the same, and later ones are not paced. After three rounds, or if a later one has no room, the receiver takes no more log until the install,
+  provided that two other members that need no copy can save writes. Test: `a_rebuild_ends_under_load_though_the_receiver_cannot_keep_the_log_for_so_long`.
+- After `Outdated` the sender waited for its next checkpoint in silence. After 10 s the receiver deleted the whole copy. The sender now says that it is waiting.
+  Test: `an_outdated_copy_is_kept_while_the_primarys_next_checkpoint_is_late`.
+
+**Tests that the fix had changed.**
+
+- A quarter of the simulator's `Corrupt` faults had become `OfferCopy`, which was less strict. They are all back, and `OfferCopy` comes beside half of them, on another machine.
+- The search for `ElectLongest` begins at seed 6858 again. It took 25 s on a busy machine.

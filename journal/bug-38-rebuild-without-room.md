@@ -24,3 +24,7 @@ See B37.
 ## What remains
 
 A node that has lost its store, and has no room for a copy, still leaves the log while it waits. It could trim none of it, which would take the room that it is waiting for.
+
+## Attack
+
+See [B37](bug-37-trust-stops-the-cluster.md#attack). A node that has no room for the first round of its copy still saves the log, however long it waits.

@@ -27,3 +27,8 @@ Protocol 7: `store_bytes` in each node's remarks. Speed was not measured.
 
 Such a backup has about 200 MiB free at most. If more data than that remains after the deletions, or another program has taken that room, it stays out until an operator grows its disk or empties its folder.
 To mend that, it would have to delete its store before it has a replacement. That was not tried: it gives up a copy of saved data.
+
+## Attack
+
+With 300 MB of 800 left, on a disk of 900 MiB, the backup stays out. That is `full_backup_never_sees_deletions.py partly`, which is expected to fail, so B48 stays open. No fix was tried.
+The case with `FLUSHALL` passed. A sound node that takes a copy is in half of the runs of [B37's new story](bug-37-trust-stops-the-cluster.md#attack), and lost no write.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Batch;
-use abreast_replication::{Input, Name, StreamId};
+use abreast_replication::{Input, MemberStatus, Name, StoreHealth, StreamId};
 
 use crate::link::{Link, Sender};
 use crate::relay::inlet::Inlet;
 use crate::shared::Shared;
+use crate::transfer::Snag;
 use crate::{clock, writing};
 
 /// Takes a stream of batches for as long as the state machine wants it.
@@ -31,7 +32,7 @@ async fn save_batches(
     mut sender: Sender,
 ) -> io::Result<Infallible> {
     loop {
-        while should_leave_log_to_others(shared) {
+        while should_leave_log_to_others(shared) || should_let_copy_catch_up(shared) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let batches = next_group(&mut inlet).await?;
@@ -51,6 +52,22 @@ async fn save_batches(
 pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
     let is_out = shared.room.lock().is_out();
     is_out && shared.driver.lock().others_rooms().filter(|room| !room.is_short()).count() >= 2
+}
+
+/// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the
+/// log waits for the copy, while two others that need no copy can go on taking writes.
+fn should_let_copy_catch_up(shared: &Shared) -> bool {
+    if !matches!(*shared.snag.lock(), Some(Snag::Outrun(_))) {
+        return false;
+    }
+    let driver = shared.driver.lock();
+    let stands_in = |member: &&MemberStatus| {
+        (member.name != shared.name && member.in_sync_set && member.reachable)
+            && member.report.is_some_and(|it| it.store != StoreHealth::Wrong && !it.copying)
+            && !driver.peers.remarks(member.name).room.is_short()
+    };
+    driver.machine.is_being_rebuilt()
+        && driver.machine.status().members.iter().filter(stands_in).count() >= 2
 }
 
 /// Waits for one batch, and takes all others that have arrived. What one read returns

@@ -174,6 +174,11 @@ impl World {
         let machine = self.leader().filter(|_| self.rng.random_bool(0.3)).unwrap_or(anyone);
         let span = self.up_to(span);
         self.strike(kind, machine, span);
+        // Beside some others, without a draw that would change the rest of the seed's faults.
+        if matches!(kind, Kind::Corrupt) && span.as_micros().is_multiple_of(2) {
+            let next = (machine + 1) % self.machines.len();
+            self.for_a_while(Fault::OfferCopy(next), span, Fault::OfferCopy(next));
+        }
         if self.rng.random_bool(0.5) {
             let copied = self.rng.random_range(0..self.machines.len());
             self.inject(Fault::CopyDisk(copied));
@@ -240,10 +245,6 @@ impl World {
             Kind::Twin if can_twin => {
                 victim = self.machines.len();
                 self.inject(Fault::Twin(machine));
-            }
-            // A quarter of them, again without a draw.
-            Kind::Corrupt if span.as_micros().is_multiple_of(4) => {
-                self.for_a_while(Fault::OfferCopy(machine), span, Fault::OfferCopy(machine))
             }
             Kind::Corrupt => {
                 self.for_a_while(Fault::Corrupt(machine), span, Fault::Condemn(machine))

@@ -85,3 +85,36 @@ fn a_sound_backup_that_takes_no_log_is_given_a_copy_when_it_asks() {
         world.run_until_whole().unwrap();
     }
 }
+
+/// Machine 1 alone saves the primary's writes while its copy travels and is installed. The faults
+/// come at every stage of that, and the world checks that no acknowledged write is lost.
+#[test]
+fn writes_that_a_backup_confirms_during_its_rebuild_outlive_the_primary() {
+    let mut in_install = 0;
+    for seed in 0..400 {
+        let settings = Settings { members: 3, transfer: ms(1000), ..Settings::default() };
+        let mut world = World::new(seed, settings);
+        world.run_until_whole().and_then(|_| world.run_for(ms(1000))).unwrap();
+        world.inject(HoldStreams(2, ms(4000)));
+        match seed % 2 {
+            0 => condemn(&mut world, 1),
+            _ => world.inject(OfferCopy(1)),
+        }
+        let mut tell = || {
+            world.run_for(ms(seed * 5))?;
+            let own = world.status(1).unwrap().members[1].report.unwrap();
+            in_install += u32::from(own.rebuilding);
+            world.inject(PowerCut(0));
+            if seed % 3 > 0 {
+                world.run_for(ms(seed % 7 * 100))?;
+                world.inject(if seed % 3 == 1 { PowerCut(1) } else { Kill(1) });
+                world.inject(Start(1));
+            }
+            world.run_for(ms(8000))?;
+            world.inject(Start(0));
+            world.run_until_whole().map(drop)
+        };
+        tell().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+    assert!(in_install > 40, "{in_install}");
+}

@@ -47,7 +47,7 @@ fn trusting_a_restarted_node_loses_a_write() {
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Weakening::ElectLongest, Promise::Saved, 78962);
+    breaks(Weakening::ElectLongest, Promise::Saved, 6858);
 }
 
 #[test]

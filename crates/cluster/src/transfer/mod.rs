@@ -6,13 +6,16 @@
 //! [avoids compacting](abreast_store::CopyGuard) the runs that were sent, so a round is about as large
 //! as what was written during the round before. If the link is faster than the writes, the rounds get
 //! shorter, until one ends with the log still there.
+//!
+//! A receiver that takes the log beside the copy must have the log that follows it too. If it has no
+//! room for that, the rounds are no longer paced, and at last it leaves the log to the others.
 
 pub(crate) mod receive;
 pub(crate) mod send;
 
 use std::time::Duration;
 
-use abreast_log::{Mark, Position};
+use abreast_log::Mark;
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +29,10 @@ const USUAL_ROUNDS: u32 = 3;
 enum Part {
     /// A file of an earlier round is to be deleted.
     Obsolete(String),
-    /// A round begins, for the checkpoint at this position, with files of so many bytes.
-    Begin(Position, u64),
+    /// The next round waits for the sender's next checkpoint.
+    Wait,
+    /// A round begins, with files of so many bytes.
+    Begin(u64),
     /// Frames of data follow, until there are `size` bytes.
     File { name: String, size: u64 },
     /// The files now make up this checkpoint.
@@ -37,7 +42,7 @@ enum Part {
 }
 
 /// The receiver's answer to the stream's id and the lineage of the sender's store, which come first,
-/// and to the last three parts. If it does not want the checkpoint, or has no room, it hangs up instead.
+/// and to `Begin`, `End` and `Install`. If it does not want the checkpoint, or has no room, it hangs up.
 #[derive(Debug, Serialize, Deserialize)]
 enum Receipt {
     Done,
@@ -67,7 +72,7 @@ impl Snag {
             ),
             Self::Outrun(rounds) => format!(
                 "the copy for {name} has been out of date {rounds} times running: make room for \
-                 more log on the primary's disk, or write less until it is done"
+                 more log on its disk and the primary's, or write less until it is done"
             ),
             Self::UntrustedSource => format!(
                 "{name} refuses a copy of the primary's data, which is not known to be the data \

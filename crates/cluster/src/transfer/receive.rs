@@ -76,10 +76,19 @@ fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>
 
 async fn wait_for_room(shared: &Shared) {
     let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() else { return };
+    wait_until(|| has_room(shared, bytes) || would_fit(shared)).await;
+}
+
+/// False if that takes too long.
+async fn wait_until(is_roomy: impl Fn() -> bool) -> bool {
     let deadline = clock::now() + ROOM_WAIT;
-    while !has_room(shared, bytes) && !would_fit(shared) && clock::now() < deadline {
+    while clock::now() < deadline {
+        if is_roomy() {
+            return true;
+        }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    false
 }
 
 /// Returns the checkpoint that `dir` holds after the last round.
@@ -89,7 +98,7 @@ async fn take_rounds(
     link: &mut Link,
     dir: &Path,
 ) -> io::Result<Mark> {
-    let (mut rounds, mut held, mut whole) = (0, 0, None);
+    let (mut rounds, mut held, mut whole, mut is_outrun) = (0, 0, None, false);
     let (vfs, mut new) = (shared.folder.vfs(), BTreeSet::new());
     loop {
         // Whatever comes now, but for the order to install, changes the files.
@@ -99,12 +108,18 @@ async fn take_rounds(
                 held -= vfs.size(&path)?;
                 vfs.remove_file(&path)?;
             }
-            (Part::Begin(position, bytes), _) => {
-                if rounds == 0 && is_too_old(shared, position) {
-                    return Err(io::Error::other("it is older than this node's log"));
+            (Part::Wait, _) => {}
+            (Part::Begin(bytes), _) => {
+                Room::measure(shared)?;
+                let fits = has_room(shared, bytes);
+                // The writes that it has taken meanwhile may be what has used up the room.
+                is_outrun |= rounds >= USUAL_ROUNDS || rounds > 0 && !fits;
+                *shared.snag.lock() = is_outrun.then_some(Snag::Outrun(rounds));
+                let room = wait_until(|| has_room(shared, bytes));
+                if !(fits || is_outrun && keep_alive(shared, stream, room).await) {
+                    *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
+                    return Err(io::Error::other("there is no room for it"));
                 }
-                check_room(shared, bytes, held)?;
-                *shared.snag.lock() = (rounds >= USUAL_ROUNDS).then_some(Snag::Outrun(rounds));
                 link.sender.send(&Receipt::Done).await?;
             }
             (Part::File { name, size }, _) => {
@@ -120,7 +135,7 @@ async fn take_rounds(
                 }
                 whole = Some(mark);
                 // The log has gone on meanwhile, and there may have been no room to keep it all.
-                let is_outdated = is_too_old(shared, mark.position);
+                let is_outdated = shared.driver.lock().machine.is_too_old(mark.position);
                 link.sender
                     .send(if is_outdated { &Receipt::Outdated } else { &Receipt::Done })
                     .await?;
@@ -129,10 +144,6 @@ async fn take_rounds(
         }
         shared.handle(Input::StreamProgress(stream));
     }
-}
-
-fn is_too_old(shared: &Shared, position: Position) -> bool {
-    shared.driver.lock().machine.is_too_old(position)
 }
 
 /// Whether there is room for `bytes` of a copy. A sound store is deleted once it has been replaced,
@@ -156,16 +167,6 @@ pub(crate) fn would_fit(shared: &Shared) -> bool {
         driver.machine.primary().and_then(|name| driver.peers.remarks(name).store_bytes)
     };
     bytes.is_some_and(|bytes| has_room(shared, bytes))
-}
-
-/// Fails if there is no room for `bytes` more, beside those that are `held`.
-fn check_room(shared: &Shared, bytes: u64, held: u64) -> io::Result<()> {
-    Room::measure(shared)?;
-    if !has_room(shared, bytes) {
-        *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
-        return Err(io::Error::other("there is no room for it"));
-    }
-    Ok(())
 }
 
 fn plain_file(dir: &Path, name: &str) -> io::Result<PathBuf> {

@@ -76,9 +76,9 @@ async fn send(
     let mut link = to.call(shared, Purpose::Checkpoint).await?;
     link.sender.send(&(stream, lineage, case)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let mut held = BTreeMap::new();
+    let (mut held, mut is_paced) = (BTreeMap::new(), true);
     loop {
-        let mark = send_round(shared, &mut link, store, &mut held).await?;
+        let mark = send_round(shared, &mut link, store, &mut held, is_paced).await?;
         match link.receiver.receive().await? {
             Receipt::Done => {}
             Receipt::Damaged => {
@@ -86,7 +86,10 @@ async fn send(
                 return Err(io::Error::other("the receiver found it damaged"));
             }
             Receipt::Outdated => {
+                // The pace goes by this node's room for log, and the receiver may have less.
+                is_paced = false;
                 while store.checkpointed() == mark {
+                    link.sender.send(&Part::Wait).await?;
                     tokio::time::sleep(MENDING_PAUSE).await;
                 }
                 continue;
@@ -120,6 +123,7 @@ async fn send_round(
     link: &mut Link,
     store: &Store,
     held: &mut BTreeMap<String, CopyGuard>,
+    is_paced: bool,
 ) -> io::Result<Mark> {
     let Export { mark, files } = store.export().map_err(io::Error::other)?;
     let guards = files.iter().map(|file| (file.name.clone(), file.guard_copy()));
@@ -132,9 +136,10 @@ async fn send_round(
     }
     let total = new.iter().map(|file| file.size).sum();
     tracing::info!(position = %mark.position, bytes = total, "a round of the copy begins");
-    link.sender.send(&Part::Begin(mark.position, total)).await?;
+    link.sender.send(&Part::Begin(total)).await?;
     link.receiver.receive::<Receipt>().await?;
-    let (room_for_log, bucket) = (shared.room_for_log(), Bucket::default());
+    let room_for_log = if is_paced { shared.room_for_log() } else { 0 };
+    let bucket = Bucket::default();
     let mut round = Round { store, mark, unsent_bytes: total, room_for_log, bucket };
     for file in new {
         send_file(shared, link, file, &mut round).await?;

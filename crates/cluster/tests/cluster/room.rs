@@ -139,6 +139,68 @@ fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long(
 }
 
 #[test]
+fn a_rebuild_ends_under_load_though_the_receiver_cannot_keep_the_log_for_so_long() {
+    // The primary has room, and so no reason of its own to hurry.
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let tuning = Tuning { timing, rebuild_rate: 96 << 10, ..unsuspecting() };
+    let cluster = Cluster::start_with(tuning, None);
+    write_noise(&cluster, 1000);
+    cluster.check();
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    cluster.set_free_bytes(backup, 24 << 20);
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    eventually(|| {
+        write_noise(&cluster, 1000);
+        std::thread::sleep(Duration::from_millis(50));
+        cluster.dir(backup).join("kept").exists().then_some(())
+    });
+    cluster.set_free_bytes(backup, PLENTY);
+    cluster.check();
+}
+
+#[test]
+fn an_outdated_copy_is_kept_while_the_primarys_next_checkpoint_is_late() {
+    let (poll, patience) = (Duration::from_secs(1), Timing::default().patience);
+    let timing = Timing { poll, patience, disk: patience * 20, ..unsuspecting().timing };
+    let tuning = Tuning { timing, max_log_bytes: 0, ..unsuspecting() };
+    let cluster = Cluster::start_with(tuning, None);
+    cluster.check();
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+    // No checkpoint gets past the shard that this holds. The backup's go on, and it trims its log.
+    let lock = |key: &[u8], pace| {
+        let mut scope = service.store.scope();
+        scope.add(key);
+        service.store.begin(service.sequencer.as_ref().unwrap(), scope, 0, pace).ok()
+    };
+    let holder = lock(b"held", Pace::Patient).unwrap();
+    let key =
+        eventually(|| [b"tick", b"tock"].into_iter().find(|it| lock(*it, Pace::Quick).is_some()));
+    let store = Arc::clone(&cluster.node(backup).service().unwrap().store);
+    let written = (0..100).filter_map(|seed| put(&service, key, &noise(seed, 64 << 10))).max();
+    eventually(|| {
+        put(&service, key, b"");
+        (Some(store.checkpointed().position) >= written).then_some(())
+    });
+    cluster.set_free_bytes(backup, 4 << 20);
+    eventually(|| (cluster.node(backup).status().log_bytes < 5 << 20).then_some(()));
+    drop(store);
+    cluster.set_free_bytes(backup, PLENTY);
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    let copy = eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+        scratches
+            .next()
+            .map(|it| it.path())
+            .filter(|copy| fs::read_dir(copy).is_ok_and(|files| files.count() > 0))
+    });
+    std::thread::sleep(patience + poll * 2);
+    assert!(copy.exists() && !cluster.dir(backup).join("kept").exists());
+    drop(holder);
+    eventually(|| cluster.dir(backup).join("kept").exists().then_some(()));
+    cluster.check();
+}
+
+#[test]
 fn backups_that_have_no_room_for_their_copies_go_on_saving_writes() {
     let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
     let mut cluster = Cluster::start_with(Tuning { timing, ..unsuspecting() }, None);

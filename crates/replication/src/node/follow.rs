@@ -101,7 +101,7 @@ impl Node {
         Some(install)
     }
 
-    /// Whether a checkpoint at `position` would be turned down, so that it need not be sent. A
+    /// Whether a checkpoint at `position` would be turned down, so that a later one is needed. A
     /// rebuild keeps the log, and so needs one that the log reaches back to.
     pub fn is_too_old(&self, position: Position) -> bool {
         self.is_being_rebuilt() && position < self.log.history.start().position

@@ -21,7 +21,8 @@ pub(super) struct Log {
     progressed: Time,
 }
 
-/// What the driver has been told to do with the log. Batches are accepted only while it is idle.
+/// What the driver has been told to do with the log. Batches are accepted only while it is idle,
+/// or during an install that keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Work {
     Idle,
