@@ -84,6 +84,14 @@ The options of the first failing run of seed 10502 were not recorded, so these t
 
 On `9275f9a` the scripts of B2, B17, B29, B35, B42, B54, B68, B70, B71 and B73, which broke rows of the list before, all passed. Those of B75 and B94 failed as expected.
 
+## After the last mends of B32 and B68
+
+`10b40fd` got only short runs, which all passed, and which the list's totals leave out:
+
+- `promise_check.py`, seed 370 (45 s, etcd1, TLS all, sharded, 64 MiB, flush 1, no crowd): 149,631 requests, and the faults cut_one_way, all_apart, primary_without_etcd, isolate and halves.
+- `abreast-check run --seed 9 --seconds 40 --faults one-way,random-cuts,split,storm`: 548,188 operations, 8 faults.
+- The scenes `pipelines` and `large_things`.
+
 ## The failures that were not the program's
 
 1. `promise_check.py --self-test` failed as it was brought in. Its sample of an unreachable `AT` lacked the position that a recorded one has, so `serving` took it for a plain read. The sample was mended.
