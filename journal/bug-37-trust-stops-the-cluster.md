@@ -47,7 +47,11 @@ The simulator now has that story, with power cuts at every stage: `writes_that_a
 - After `Outdated` the sender waited for its next checkpoint in silence. After 10 s the receiver deleted the whole copy. The sender now says that it is waiting.
   Test: `an_outdated_copy_is_kept_while_the_primarys_next_checkpoint_is_late`.
 
+**`abreast backup` of a node that had just been told to rebuild** failed in 3 of 5 tries on real processes, after 11 s, saying that its data was not confirmed. A copy that begins at the backup's own point
+brings no digest of it. The backup now starts again if the store has been replaced, and 10 of 10 succeeded. Test, seen to fail first: `a_backup_is_given_though_the_nodes_new_store_begins_at_its_very_point`.
+
 **Tests that the fix had changed.**
 
+- `half_a_copy_is_deleted_once_its_sender_is_replaced` is as strict: it still fails at its last wait if the receiver does not give up a stream that is no longer wanted.
 - A quarter of the simulator's `Corrupt` faults had become `OfferCopy`, which was less strict. They are all back, and `OfferCopy` comes beside half of them, on another machine.
 - The search for `ElectLongest` begins at seed 6858 again. It took 25 s on a busy machine.

@@ -211,6 +211,12 @@ fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
 /// Holds a checkpoint that has every write acknowledged before the call.
 pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
     for _ in 0..ATTEMPTS {
+        // A store that a rebuild brings has no digest of a point that it did not replay.
+        let first = Arc::downgrade(&shared.driver.lock().store);
+        let is_same_store = || {
+            let driver = shared.driver.lock();
+            first.as_ptr() == Arc::as_ptr(&driver.store) && !driver.machine.is_being_rebuilt()
+        };
         let point = requests::mark_verify_point(shared).await?;
         let exporter = Arc::clone(shared);
         let exporting = tokio::task::spawn_blocking(move || export(&exporter, point.position));
@@ -218,8 +224,11 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
         let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
         let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
         let Export { mark, files } = exported.map_err(io::Error::other)??;
-        if point == mark.into() {
+        if point == mark.into() && is_same_store() {
             let verification = requests::gather_digests(shared, point).await;
+            if !is_same_store() {
+                continue;
+            }
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) = confirm(verification, shared.name, primary)
                 .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))

@@ -439,6 +439,31 @@ fn a_node_that_is_being_rebuilt_gives_a_backup_from_its_new_store() {
     cluster.runtime.block_on(cluster.node(backup).backup()).unwrap();
 }
 
+#[test]
+fn a_backup_is_given_though_the_nodes_new_store_begins_at_its_very_point() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let checkpoint_interval = Duration::from_secs(3600);
+    let cluster =
+        Cluster::start_with(Tuning { timing, checkpoint_interval, ..unsuspecting() }, None);
+    write_noise(&cluster, 100);
+    cluster.check();
+    let ((primary, service), backup) = (cluster.primary(), cluster.backup());
+    // The copy waits for room, and the backup for the copy.
+    cluster.set_free_bytes(backup, SHORT);
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    wait_for_trouble(&cluster, primary, "needs a new copy");
+    // By now it has asked again, and that request waits.
+    std::thread::sleep(timing.poll * 3);
+    let written = put(&service, b"tick", b"").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            eventually(|| (service.store.checkpointed().position > written).then_some(()));
+            cluster.set_free_bytes(backup, PLENTY);
+        });
+        cluster.runtime.block_on(cluster.node(backup).backup()).unwrap();
+    });
+}
+
 /// Writes so many kibibytes that do not compress.
 fn write_noise(cluster: &Cluster, count: u32) {
     for first in (0..count).step_by(100) {
