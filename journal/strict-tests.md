@@ -199,6 +199,6 @@ All nine lie within their old searches, so none was restored. Each showed its mu
 ## The last mends after a240445
 
 These came out of attacks on fixes. Each was read by somebody who had not written it, and none was staged again: `531ba64` (B51), `0622b7a` (B73), `19da2b7` (B76),
-`639fa5f` (B21, B22), and the mends of B30 and B55. Nothing was found. It was not checked whether a member that is added empty after a `trust` now waits for a comparison that it does not need.
+`639fa5f` (B21, B22), `efd7d5c` (B32, B68), `522cfd4` and its sequel (B37), and the mends of B30 and B55. Nothing was found. It was not checked whether a member that is added empty after a `trust` now waits for a comparison that it does not need.
 
 Two changed tests were read too. B72's script has the same limit on `PING`, with a longer wait behind a real lock. The test of the scrub's place (`96fe292`) makes the same assertions in another order.
