@@ -20,6 +20,7 @@ coordinator's leader to the last primary that it saw. The Python package asks an
 
 `two_nodes_that_hear_only_each_other_name_no_primary` in `contract/sentinel.rs`, and
 `test_a_node_that_names_the_wrong_primary_is_not_believed_for_ever` in the Python package. Each fails without its half of the fix.
+The first failed once with the fix too: it killed two nodes before the fourth had joined the sync set, so the other two rightly elected a primary. It now waits for all four, and asserts the same.
 
 ## Cost
 

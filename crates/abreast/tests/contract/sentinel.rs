@@ -45,7 +45,12 @@ fn two_nodes_that_hear_only_each_other_name_no_primary() {
     cluster.wait_acquainted();
     let (old, backups) = (cluster.primary(), cluster.backups());
     let mut sentinel = cluster.connect(backups[0]);
-    cluster.kill(backups[2]);
+    // If only one of the two that go were in the sync set, the others would rightly elect a primary.
+    wait_until("all are in the sync set", || {
+        let status = cluster.admin("status", &["--json"]).success().replace(' ', "");
+        status.matches(r#""in_sync_set":true"#).count() == 4
+    });
+    cluster.pause(backups[2]);
     cluster.kill(old);
     wait_until("it sends clients on", || {
         sentinel.ask("SENTINEL get-master-addr-by-name abreast") == "nil"
