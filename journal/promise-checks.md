@@ -102,3 +102,15 @@ On `9275f9a` the scripts of B2, B17, B29, B35, B42, B54, B68, B70, B71 and B73, 
 5. The scene's folder of a later format had no checksum in its label, and so looked damaged. Every format must keep that field, and the scene now writes it.
 
 `handovers` once reported writes only 10.3 s after a switchover to a frozen node. That is the command's own wait: with a writer beside it, the longest gap was 0.92 s in ten trials on `96fe292`.
+
+## After the last change to rebuilds
+
+Four runs of `promise_check.py`, 90 s each, on the program of `ad993a9`. Every promise held, and each run had a rebuild.
+Seed 901 played `rebuild,damaged_disk,kill_primary,empty_disk,damage_where_the_newest_writes_are`, and 902 `rebuild,damaged_disk,kill_primary,old_disk,replace_member,archive_at_failover`.
+
+| seed | coordinator, TLS, replay, MiB | faults | requests | acknowledged writes | longest gap in writes, ms |
+| --- | --- | --- | --- | --- | --- |
+| 901 | etcd3, none, sharded, 256 | 14 | 232,512 | 67,977 | 525 |
+| 902 | file, peers and HTTP, graph, 64 | 16 | 285,248 | 90,030 | 533 |
+| 903 | etcd3, peers and HTTP, sharded, 64 | 13 | 265,925 | 78,693 | 510 |
+| 904 | the same | 11 | 267,571 | 89,165 | 559 |

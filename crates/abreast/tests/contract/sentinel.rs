@@ -50,6 +50,7 @@ fn two_nodes_that_hear_only_each_other_name_no_primary() {
         let status = cluster.admin("status", &["--json"]).success().replace(' ', "");
         status.matches(r#""in_sync_set":true"#).count() == 4
     });
+    // A backup that hung up would leave it at once.
     cluster.pause(backups[2]);
     cluster.kill(old);
     wait_until("it sends clients on", || {
