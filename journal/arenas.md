@@ -8,9 +8,9 @@ The allocator keeps an arena's records in its first chunk, so no block of [the r
 
 | arenas of | |
 | --- | --- |
-| 1 GiB, the default | 66 faults on client threads in 100 s, in bursts. It doubles to 16 GiB, so by calculation a node would fail as below at about 136 GiB |
+| 1 GiB, the default | 66 faults on client threads in 100 s, in bursts. It doubles to 16 GiB, so a node failed as below at 159 GiB |
 | 16 GiB (`b71f781`, `e71e858`) | 17 faults, singly. **But no such arena was ever made** |
-| **3.875 GiB** (`bc693e5`) | a quarter as many starts of arenas as the default. By calculation a node would fail at about 230 GiB |
+| **3.875 GiB** (`bc693e5`) | a quarter as many starts of arenas as the default. A node failed at 337 GiB ([B57](bug-57-allocator-runs-out-of-arenas.md)) |
 
 ## What failed
 

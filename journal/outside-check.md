@@ -1,7 +1,7 @@
 # Checking histories from outside
 
 **Problem.** Judge a million operations in seconds, on every data type, when each failover leaves
-dozens of writes unanswered. `docs/guarantees.md` has the results.
+dozens of writes unanswered. [earlier-checks.md](earlier-checks.md) has the results.
 
 | option | why not, or why |
 | --- | --- |
@@ -268,7 +268,7 @@ hands over without waiting for its uncommitted writes in 1 run of 13. The added 
 
 Seed 761 failed with "only 0 of a thread's 160 connections opened". The first fault had killed a node while the generator was connecting. It opened each connection once and waited ten seconds for all,
 and a kill of every node closed the rest meanwhile (inferred, and then reproduced with single kills). Making the checker wait longer would have changed the test's timing. So the generator
-now opens again what breaks (`48d65fa`). Somebody else checked that, and ran the seed once more: [it passed](../docs/guarantees.md#what-the-check-has-seen).
+now opens again what breaks (`48d65fa`). Somebody else checked that, and ran the seed once more: [it passed](earlier-checks.md#version-01).
 
 ## The new engine
 
