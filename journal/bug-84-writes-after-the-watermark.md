@@ -7,7 +7,7 @@ A write was acknowledged while the coordinator was down, and both disks were put
 Nothing but those two disks knew of it. This is what remains of B2.
 
 ## Fix
-None. Having every node save what it has heard of the others' disks narrowed it. [B2's journal](bug-02-two-old-disks.md#what-remains) shows why it cannot be closed without a third durable record before each acknowledgement.
+None is possible. Having every node save what it has heard of the others' disks narrowed it. [B2's journal](bug-02-two-old-disks.md#what-remains) shows why it cannot be closed without a third durable record before each acknowledgement.
 
 ## Test
 `tests/bugs/old_disks_lose_writes_after_watermark.py`, which is expected to fail.

@@ -7,7 +7,7 @@ The coordinator was put back, one disk was lost, and the two nodes of the old sy
 None of those nodes had seen a later value. This is what remains of B3.
 
 ## Fix
-None. The coordinator and both disks are just as they would be had the value been current and one disk been lost, and from there the cluster must restart unattended.
+None is possible. The coordinator and both disks are just as they would be had the value been current and one disk been lost, and from there the cluster must restart unattended.
 Waiting for every member would tell the two apart, but would keep a cluster down after a power cut for a member that died long before.
 
 ## Test

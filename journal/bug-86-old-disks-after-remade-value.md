@@ -7,7 +7,7 @@ The coordinator lost its value, two disks were put back, and the third node had 
 The floor and the watermark went with the value. This is what remains of B4.
 
 ## Fix
-None. The third node now notices if it had heard of later states of those disks. If it had not, no record of those writes is left anywhere, and the state is that of a cluster that never took them.
+None is possible. The third node now notices if it had heard of later states of those disks. If it had not, no record of those writes is left anywhere, and the state is that of a cluster that never took them.
 
 ## Test
 `tests/bugs/old_disks_after_remade_value.py`, which is expected to fail.

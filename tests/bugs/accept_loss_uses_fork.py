@@ -2,8 +2,9 @@
 """A folder from a fork of the cluster has the cluster's id. Once the coordinator has forgotten that folder's epoch, as it has
 after its value was made anew, it cannot be told from that of a member that was long away. If the other disks are lost,
 `accept-loss` goes on with it, and serves a value that this cluster never had. `status` says that it could not be checked.
+  unused  No node has run on the new value. Nothing that is left then says which of the two histories was the fork.
 Should: the fork's value is never served.
-usage: accept_loss_uses_fork.py ABREAST   (exit 1: the bug shows)"""
+usage: accept_loss_uses_fork.py ABREAST [unused]   (exit 1: the bug shows)"""
 
 from rewind import *
 
@@ -25,8 +26,9 @@ def shows():
     copy(cl, "n1", "fork")
     for folder in folders:
         copy(cl, f"true-{folder}", folder)
-    remake_value(cl)
-    run_and_save(cl, "true")
+    steps = [lambda: remake_value(cl), lambda: run_and_save(cl, "true")]
+    for step in reversed(steps) if "unused" in sys.argv else steps:
+        step()
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "fork", "n1")
     start(cl, 0, 1)
