@@ -202,3 +202,74 @@ fn damage_in_a_deleted_collection_is_reported_and_is_not_restored() {
     assert_eq!(client.ask(&format!("HEXISTS album {field}")).int(), 0);
     assert_eq!(client.ask("HLEN album").int(), 20_000);
 }
+
+/// Makes the backup one of the same state at a later `position`.
+fn move_to(backup: &Path, position: u64) {
+    let mut listing: serde_json::Value =
+        serde_json::from_slice(&fs::read(backup.join("backup.json")).unwrap()).unwrap();
+    let bytes = fs::read(backup.join("manifest")).unwrap();
+    // After the magic and the checksum come a 1, two bytes of length, and the store's metadata.
+    let (magic, rest) = (&bytes[..8], &bytes[19..]);
+    let (metadata, runs) =
+        rest.split_at(usize::from(bytes[17] & 127) | usize::from(bytes[18]) << 7);
+    let mut metadata: serde_json::Value = serde_json::from_slice(metadata).unwrap();
+    metadata["mark"]["position"] = position.into();
+    metadata["recent"] = serde_json::json!([]);
+    listing["mark"] = metadata["mark"].clone();
+
+    let metadata = format!("{:128}", metadata.to_string());
+    let length = [1, metadata.len() as u8 | 128, (metadata.len() >> 7) as u8];
+    let body = [&length, metadata.as_bytes(), runs].concat();
+    let bytes = [magic, &xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body].concat();
+    let mut files = listing["files"].as_array_mut().unwrap().iter_mut();
+    files.find(|file| file[0] == "manifest").unwrap()[1] = bytes.len().into();
+    fs::write(backup.join("manifest"), bytes).unwrap();
+    fs::write(backup.join("backup.json"), listing.to_string()).unwrap();
+}
+
+/// At 400,000 writes a second, that takes three hours.
+#[test]
+fn positions_outgrow_32_bits() {
+    const ROUNDS: i64 = 200;
+    let shelf = TempDir::new().unwrap();
+    let backup = shelf.path().join("backup");
+    let old = Cluster::start(2);
+    old.connect_primary().ask("SADD remade stale");
+    old.admin("backup", &[text(&backup)]).success();
+    drop(old);
+    move_to(&backup, (1 << 32) - 700);
+
+    let mut new = vacant();
+    restore(&new, &backup).success();
+    new.start_all();
+    let mut client = new.connect_primary();
+    for n in 0..ROUNDS {
+        client.pipeline(&[
+            "INCR count".to_owned(),
+            format!("RPUSH list {n}"),
+            format!("ZADD ranks {n} {n}"),
+            format!("HSET hash {n} {n}"),
+            "DEL remade".to_owned(),
+            format!("SADD remade {n}"),
+            format!("SET fleeting{n} 1 PX 1"),
+        ]);
+    }
+    let position = client.ask("POSITION").int();
+    assert!(position > 1 << 32);
+    let check = |cluster: &Cluster| {
+        cluster.admin("verify", &[]).success();
+        for node in cluster.running() {
+            let mut client = cluster.connect(node);
+            let mut read = |what| client.ask(&format!("AT {position} 9000 {what}")).list()[1].int();
+            let sizes = ["GET count", "LLEN list", "ZCARD ranks", "HLEN hash"].map(&mut read);
+            assert_eq!(sizes, [ROUNDS; 4]);
+            assert_eq!(["SCARD remade", "SISMEMBER remade 0"].map(read), [1, 0]);
+            wait_until("the fleeting keys are gone", || client.ask("DBSIZE").int() == 5);
+        }
+    };
+    check(&new);
+    (0..3).for_each(|node| new.kill(node));
+    fs::remove_dir_all(new.node_dir(0)).unwrap();
+    new.start_all();
+    check(&new);
+}
