@@ -279,8 +279,11 @@ fn digests_around_wipes(seed: u64, is_full: bool) -> Vec<Digest> {
         Event::Checkpointed { digest, .. } => digest,
         other => panic!("{other:?}"),
     };
-    wait_until(|| store.checkpointed().position > Position(45));
-    check_readers();
+    // The first of these passes only the oldest reader for certain, and the second all of them.
+    for passed in [46, 130] {
+        wait_until(|| store.checkpointed().position >= Position(passed));
+        check_readers();
+    }
     drop(readers);
     let digests = (0..checkpoints).map(digest).collect();
     assert!(!store.is_wipe_held_up());
