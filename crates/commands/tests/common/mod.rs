@@ -5,6 +5,7 @@
 
 mod strict;
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::time::UNIX_EPOCH;
 
@@ -158,18 +159,24 @@ impl Local {
             if counter == "strlen" {
                 assert!([0, len].contains(&end_of_pieces(members)), "{key} has strays");
             } else {
-                // Left out are a sorted set's nodes, which have an audit of their own, and a list's table.
+                // A sorted set's nodes have an audit of their own, and a list's table is checked below.
                 let extra = [("zcard", 0x81), ("llen", 0x89)];
                 let objects = members.filter(|(field, _)| !extra.contains(&(counter, field[0])));
-                // A piece of a long member is no stray if that member's value is there.
-                let objects = objects.filter(|(field, _)| {
-                    let value_field =
-                        [&field[..field.len().saturating_sub(4)], &[0xff; 4]].concat();
-                    field.len() < 41 || **field == value_field || !fields.contains_key(&value_field)
-                });
+                let pieces = if counter == "llen" { 0 } else { count_pieces(fields) };
                 assert!(len > 0, "{key} is empty");
                 let is_packed = fields.len() == 1;
-                assert!(is_packed || objects.count() == len * objects_each, "{key} has strays");
+                let expected = len * objects_each + pieces;
+                assert!(is_packed || objects.count() == expected, "{key} has strays");
+            }
+            if counter == "llen" {
+                // The table is read only if the header says that there is one.
+                timeless.call(&["lrange", key, "0", "-1"]);
+                let sizes = fields.iter().map(|(field, value)| field.len() + value.len());
+                assert_eq!(
+                    timeless.wear.bytes_read,
+                    sizes.sum::<usize>(),
+                    "{key} has a stray table"
+                );
             }
             totals.keys += 1;
             let expiry = (deadline(&mut timeless.map, key.as_bytes()).unwrap())
@@ -180,6 +187,24 @@ impl Local {
         assert_eq!(self.map.expiries.len() as i64, totals.expiring);
         assert_eq!(self.map.totals, totals);
     }
+}
+
+/// Checks that the pieces beside each long member's value make up just that member, and counts them.
+fn count_pieces(fields: &BTreeMap<Vec<u8>, Vec<u8>>) -> usize {
+    let pieces_of = |field: &Vec<u8>| {
+        let member_at = match *field.first()? {
+            ..0x80 => 4,
+            0x80 => 6 + usize::from(field[1] - 0x80),
+            _ => return None,
+        };
+        let stem = field.strip_suffix(&[0xff; 4])?;
+        let digest = stem.get(member_at..)?.strip_prefix(&[0xff]).filter(|it| it.len() == 32)?;
+        let piece = |part: u32| fields.get(&[stem, &part.to_be_bytes()].concat());
+        let pieces: Vec<_> = (0..).map_while(piece).map(Vec::as_slice).collect();
+        assert!(blake3::hash(&pieces.concat()) == *digest, "a member has the wrong pieces");
+        Some(pieces.len())
+    };
+    fields.keys().filter_map(pieces_of).sum()
 }
 
 /// Checks that a string's pieces follow one another, and says where the last one ends.
