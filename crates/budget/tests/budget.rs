@@ -150,6 +150,35 @@ fn the_largest_stalled_holder_gives_way_once_another_has_waited_a_second() {
     drop(waiter);
 }
 
+/// Large holders take all that they can, and then stall. An eighth of the budget still goes to modest
+/// ones, none of which is refused or evicted, and the large lose no more than that takes.
+#[test]
+fn large_holders_that_take_all_they_can_give_way_to_modest_ones() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let hold_large = || {
+        let (mut account, answer) = ask(&BUDGET, 2 * MIB);
+        account.pass_turn(0);
+        answer.ok().map(|()| Reviewed(account, Tenure::new(&BUDGET)))
+    };
+    let mut large: Vec<_> = std::iter::from_fn(hold_large).collect();
+    let (start, mut millis, mut modest) = (Instant::now(), 0, Vec::new());
+    while modest.len() < 8 * MIB / FREE_BYTES {
+        let (mut account, mut answer) = ask(&BUDGET, 2 * FREE_BYTES);
+        while answer.is_err() {
+            millis += 100;
+            assert!(account.may_wait() && millis < 4000 + start.elapsed().as_millis() as u64);
+            large.retain_mut(|holder| !holder.is_evicted(start, millis));
+            assert!(
+                !modest.iter_mut().any(|holder: &mut Reviewed| holder.is_evicted(start, millis))
+            );
+            answer = account.try_set(2 * FREE_BYTES);
+        }
+        account.leave_queue();
+        modest.push(Reviewed(account, Tenure::new(&BUDGET)));
+    }
+    assert!(large.len() >= 28);
+}
+
 #[test]
 fn a_busy_holder_has_ten_seconds() {
     static BUDGET: Budget = Budget::new(64 * MIB);
