@@ -1,5 +1,7 @@
 //! What clients are told between two primaries, and by Sentinel above all.
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 use crate::common::{Cluster, Connection, Value, eventually, wait_until};
 
 fn field(description: &Value, name: &str) -> String {
@@ -50,9 +52,14 @@ fn two_nodes_that_hear_only_each_other_name_no_primary() {
         let status = cluster.admin("status", &["--json"]).success().replace(' ', "");
         status.matches(r#""in_sync_set":true"#).count() == 4
     });
-    // A backup that hung up would leave it at once.
+    // Neither can leave it before the other has gone, since the coordinator fails meanwhile.
+    let [folder, file] = ["coordinator", "no-folder"].map(|name| cluster.dir().join(name));
+    std::fs::write(&file, "").unwrap();
+    let exchange = || renameat_with(CWD, &folder, CWD, &file, RenameFlags::EXCHANGE).unwrap();
+    exchange();
     cluster.pause(backups[2]);
     cluster.kill(old);
+    exchange();
     wait_until("it sends clients on", || {
         sentinel.ask("SENTINEL get-master-addr-by-name abreast") == "nil"
     });
