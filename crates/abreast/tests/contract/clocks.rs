@@ -1,7 +1,6 @@
 //! Expiry on nodes whose wall clocks are wrong.
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
@@ -9,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::Value as Json;
 
 use crate::after;
-use crate::common::{Cluster, RaiseOnDrop, Value, eventually, run, wait_until};
+use crate::common::{Cluster, RaiseOnDrop, Value, eventually, wait_until};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -23,9 +22,7 @@ impl Skewed {
     /// Starts a node for each error, which is in seconds.
     fn start(errors: &[i64]) -> Self {
         let mut this = Self(Cluster::create(errors.len()));
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/contract/wrong_clock.c");
-        run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(this.path("shim.so")))
-            .success();
+        crate::build_shim(&["wrong_clock.c", "idle_sweeper.c"], &this.path("shim.so"));
         for (node, error) in errors.iter().enumerate() {
             this.set(node, *error);
             this.start_node(node);
@@ -39,7 +36,9 @@ impl Skewed {
     }
 
     fn start_node(&mut self, node: usize) {
-        let variables = [("LD_PRELOAD", "shim.so"), ("CLOCK_ERROR", &format!("error{node}"))];
+        let error = format!("error{node}");
+        let variables =
+            [("LD_PRELOAD", "shim.so"), ("CLOCK_ERROR", &error), ("IDLE_SWEEPER", "idle")];
         let variables =
             variables.map(|(name, file)| (name.into(), self.path(file).display().to_string()));
         self.0.environment = variables.into();
@@ -314,7 +313,19 @@ fn a_key_expires_while_every_node_is_down() {
 
 #[test]
 fn after_every_clock_was_ahead_a_reset_revives_no_key() {
+    reset_the_clock(false);
+}
+
+#[test]
+fn a_reset_revives_no_key_that_has_yet_to_be_swept() {
+    reset_the_clock(true);
+}
+
+fn reset_the_clock(is_sweeper_idle: bool) {
     let mut cluster = Skewed::start(&[0, 0, 0]);
+    if is_sweeper_idle {
+        std::fs::write(cluster.path("idle"), "").unwrap();
+    }
     let mut primary = cluster.0.connect_primary();
     let keys: Vec<String> = (0..100_000).map(|key| format!("k{key}")).collect();
     for keys in keys.chunks(1000) {
@@ -335,6 +346,8 @@ fn after_every_clock_was_ahead_a_reset_revives_no_key() {
     let check = |cluster: &Skewed| {
         cluster.check_expiry();
         assert!(cluster.on_every_node(&exists).iter().all(|count| *count == 0));
+        let are_stored = || cluster.on_every_node("DBSIZE").iter().all(|count| *count > 100_000);
+        assert!(!is_sweeper_idle || are_stored());
         cluster.on_every_node("TTL week").into_iter().for_each(|ttl| assert_near(ttl, 6 * DAY));
     };
     check(&cluster);

@@ -9,6 +9,7 @@ mod clocks;
 mod cold;
 mod connections;
 mod damage;
+mod failed_node;
 mod full_disk;
 mod hashing;
 mod losses;
@@ -23,7 +24,10 @@ mod transactions;
 mod up;
 mod work;
 
-use common::{Connection, Value, eventually};
+use std::path::Path;
+use std::process::Command;
+
+use common::{Connection, Value, eventually, run};
 use rand::{RngCore, SeedableRng};
 
 /// The unit in which runs take space in a store's pool.
@@ -34,6 +38,14 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     rand::rngs::SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+/// Compiles C files of this folder into a `library` for `LD_PRELOAD`.
+fn build_shim(sources: &[&str], library: &Path) {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/contract");
+    let mut compiler = Command::new("cc");
+    compiler.current_dir(folder).args(["-shared", "-fPIC"]).args(sources).arg("-o").arg(library);
+    run(&mut compiler).success();
 }
 
 /// Writes as an application should, trying again while the primary says that it is overloaded.

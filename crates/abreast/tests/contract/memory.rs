@@ -352,3 +352,18 @@ fn a_node_of_one_gibibyte_takes_a_block_of_a_million_writes() {
     (0..=COUNT).for_each(|_| assert_eq!(primary.receive().code(), ""));
     assert_eq!(primary.receive().list().len(), COUNT);
 }
+
+/// The allocator keeps what is freed until it is told to purge.
+#[test]
+fn what_a_burst_leaves_beyond_the_bound_is_given_back() {
+    let cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
+    let (node, bound) = (cluster.primary(), 64 * MIB * 11 / 10 + 200 * MIB);
+    drop(open_block(&cluster, 270));
+    assert!(cluster.peak_memory(node) as usize > bound, "the burst was too small");
+    let status = format!("/proc/{}/status", cluster.pid(node).as_raw_nonzero());
+    wait_until("the node is within its bound, and out of its margin", || {
+        let status = std::fs::read_to_string(&status).unwrap();
+        let kib = status.split_whitespace().skip_while(|word| *word != "VmRSS:").nth(1);
+        kib.unwrap().parse::<usize>().unwrap() << 10 < bound - 64 * MIB
+    });
+}
