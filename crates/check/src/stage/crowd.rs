@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::cluster::Cluster;
 use crate::record::wait_for;
@@ -18,6 +18,7 @@ pub(super) struct Crowd {
 }
 
 impl Crowd {
+    /// Returns once its load has begun. Faults could keep its set-up from ever ending.
     pub(super) fn start(
         cluster: &Cluster,
         options: &str,
@@ -27,11 +28,23 @@ impl Crowd {
         let output = folder.join("crowd.log");
         let log = File::create(&output)?;
         let mut command = cluster.command(&["bench", "load", "--json", "--warmup", "0"]);
-        command.arg("--place-every-write");
+        command.args(["--place-every-write", "--timeline"]);
         command.args(["--seconds", &seconds.to_string()]).args(options.split_whitespace());
         command.args(cluster.addresses.iter().map(ToString::to_string));
         let process = command.stdout(log.try_clone()?).stderr(log).spawn()?;
-        Ok(Self { process, output, ends: Instant::now() + Duration::from_secs(seconds) })
+        let mut crowd = Self { process, output, ends: Instant::now() };
+        // The timeline's heading is printed as the load begins. The crowd limits its own set-up.
+        loop {
+            let status = crowd.process.try_wait()?;
+            let output = fs::read_to_string(&crowd.output)?;
+            if output.lines().any(|line| line.starts_with("second ")) {
+                crowd.ends = Instant::now() + Duration::from_secs(seconds);
+                return Ok(crowd);
+            } else if let Some(status) = status {
+                bail!("the crowd ended with {status} before its load began: {output}");
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     /// Waits for the load to end, prints what it achieved, and requires that no answer was wrong.

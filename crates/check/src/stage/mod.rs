@@ -77,10 +77,7 @@ pub fn run(setup: &Setup, load: &Load, folder: &Path) -> Result<History> {
 
     let gather = |options| {
         recorder.await_health().context("at the start")?;
-        let crowd = Crowd::start(&cluster, options, load.seconds, folder)?;
-        // It must find the cluster before the first fault hides it.
-        std::thread::sleep(Duration::from_secs(1));
-        anyhow::Ok(crowd)
+        Crowd::start(&cluster, options, load.seconds, folder)
     };
     let crowd = setup.crowd.as_deref().map(gather).transpose()?;
 
@@ -119,13 +116,13 @@ fn inject(
     deck.retain(|&fault| {
         fault != Fault::CoordinatorOutage || setup.coordinator == Coordinator::Etcd
     });
+    // A crowd's set-up takes nothing from the time for faults.
+    let end = recorder.now() + load.seconds * 1000 * MILLISECOND;
     let mut primary = recorder.await_health().context("at the start")?;
     while !deck.is_empty() {
         deck.shuffle(&mut rng);
         for &fault in &deck {
-            if recorder.now() > load.seconds * 1000 * MILLISECOND
-                && episodes.len() >= setup.faults.len()
-            {
+            if recorder.now() > end && episodes.len() >= setup.faults.len() {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(rng.random_range(0..1000)));
