@@ -22,7 +22,7 @@ coordinator's leader to the last primary that it saw. The Python package asks an
 `test_a_node_that_names_the_wrong_primary_is_not_believed_for_ever` in the Python package. Each fails without its half of the fix.
 The first failed once with the fix too: it killed a backup 20 ms before the primary. A primary drops a backup that hangs up from the sync set at once, so the other two rightly elected one.
 It now waits for the whole sync set, pauses that backup, and asserts the same. An independent review staged both scenes, and found it as strict.
-A stall of about 0.9 s between the pause and the kill would still spoil its scene.
+The coordinator fails between the pause and the kill, so that no stall there can change the sync set. It passed with a stall of 3 s put in, and still fails without the fix.
 
 ## Cost
 

@@ -202,3 +202,34 @@ These came out of attacks on fixes. Each was read by somebody who had not writte
 `639fa5f` (B21, B22), `efd7d5c` (B32, B68), `522cfd4` and its sequel (B37), and the mends of B30 and B55. Nothing was found. It was not checked whether a member that is added empty after a `trust` now waits for a comparison that it does not need.
 
 Two changed tests were read too. B72's script has the same limit on `PING`, with a longer wait behind a real lock. The test of the scrub's place (`96fe292`) makes the same assertions in another order.
+
+## Seven edits that had no second reader
+
+A reader who wrote none of them compared each with its parent. Two were easings, and are restored.
+
+| commit | the edit | verdict |
+| --- | --- | --- |
+| `a610d68` | the test of a wipe on a full disk checked its slow readers once the store had saved position 46, and no longer 130 | **eased,** in a commit about something else. In two seeds of four it then looked at 62 and 67, before any checkpoint had passed the readers at 95 and 115. It now looks at both moments, and takes 48 s, since checkpoints wait for those readers. It fails if a set with a wipe does not interrupt them |
+| `9275f9a` | the promise checker sends a `PING` before a whole pipeline | **eased:** a `PING` that failed was not recorded, so a calm node could have dropped that idle connection, or hung. The failure is now judged like a pipeline's, from the start of the pause |
+| `2d716a3` | in `budget.rs`, a steady reader's rivals want 40 MiB each, where one wanted 32 | as strict. With 32 the reader is in nobody's way, which the same commit gave a test of its own. It still fails if a holder is never found to stop the queue |
+| `9fcfc0e` | `contract/memory.rs` prints a reply that is an error | the same assertions |
+| `2bd9238` | the checker waits until etcd is healthy, and not only listening | it comes before the cluster is made, and judges nothing |
+| `daf8336` | `room.rs` makes 400 writes over 4 s for 100, and checks the sync set between them | stricter |
+| `5175de5` | a staged check whose cluster does not settle | stricter: that was a scene not set, and is now a broken promise |
+
+Only two of the first test's four seeds caught its planted bug. In the others a checkpoint from before the wipe is saved first, so the wipe passes nothing.
+
+## The rest of what was eased or missing at a240445
+
+| test | now | planted bug that it caught |
+| --- | --- | --- |
+| a reset of the clock revives no key | it runs a second time with the sweeper held asleep, and asserts that all 100,000 expired keys are still stored at each check | none was planted |
+| the audit of a key's objects | a list's every byte must be read by `LRANGE 0 -1`, and a long member's pieces must have its digest, with none to spare | a table that is never deleted; a surplus piece |
+| the purge after a burst | a burst takes a full node of 1 GiB past its bound, and it must be 64 MiB below that within a minute. At 1,251 MiB a node is still left alone, [on purpose](resident-memory.md) | a purge that does nothing |
+| a failed node's exit | a backup whose disk gives `EIO` exits with 1 and says why, though a library's destructor would hang; and exits too if its output cannot be written | `exit` for `_exit` |
+| writeback that hides a disk's error | `vfs/tests/writeback.rs`, against a model of the kernel's rule, since no disk here fails on demand | waiting on the file that is later synced |
+| three workers at one claim; the probe of a successor's disk | [restored](three-workers-at-one-claim.md) by `eba5fbf`, and added by `6c379ce` | not planted again |
+| large holders leave room | with large holders that take all they can and stall, modest ones still get 8 MiB of 64, within 4 s. None is refused or evicted, and 28 large ones stay | no holder is found to stop the queue |
+
+**The last is still weaker in one way:** before `c4d6eaa` the modest ones had that room at once. That cannot come back as things are. The reserve must be able to hold a whole request, so their eighth would have to be
+half of the shared pool, and [keeping large holders out of that](bug-67-budget-deadlock.md) evicted clients that did no harm.

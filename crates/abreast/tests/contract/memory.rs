@@ -353,13 +353,19 @@ fn a_node_of_one_gibibyte_takes_a_block_of_a_million_writes() {
     assert_eq!(primary.receive().list().len(), COUNT);
 }
 
-/// The allocator keeps what is freed until it is told to purge.
+/// On a node of this size, the allocator keeps what is freed until it is told to purge.
 #[test]
 fn what_a_burst_leaves_beyond_the_bound_is_given_back() {
-    let cluster = Cluster::start_with(2, &["--memory", "64MiB"]);
-    let (node, bound) = (cluster.primary(), 64 * MIB * 11 / 10 + 200 * MIB);
-    drop(open_block(&cluster, 270));
-    assert!(cluster.peak_memory(node) as usize > bound, "the burst was too small");
+    let cluster = Cluster::start_with(2, &["--memory", "1GiB"]);
+    let (node, bound) = (cluster.primary(), 1024 * MIB * 11 / 10 + 200 * MIB);
+    let (mut primary, value) = (cluster.connect(node), vec![b'x'; MIB]);
+    wait_until("a burst has taken the full node past its bound", || {
+        for key in 0..1024 {
+            write(&mut primary, &[b"SET", key.to_string().as_bytes(), &value]);
+        }
+        drop([open_block(&cluster, 40), open_block(&cluster, 270)]);
+        cluster.peak_memory(node) as usize > bound
+    });
     let status = format!("/proc/{}/status", cluster.pid(node).as_raw_nonzero());
     wait_until("the node is within its bound, and out of its margin", || {
         let status = std::fs::read_to_string(&status).unwrap();
