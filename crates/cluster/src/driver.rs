@@ -28,7 +28,7 @@ use crate::{Service, clock, shipping, transfer};
 
 /// Ticks between two looks at the whole cluster.
 const TICKS_PER_REVIEW: u64 = 5;
-/// If the sealer is held by the disk for this long, the ticker seals, so that overload is noticed.
+/// If the sealer is held by the disk for this long, its deputy seals, so that overload is noticed.
 const MAX_UNSEALED: Duration = Duration::from_millis(50);
 /// A store that stands still may never reach full pressure, since ever fewer writes are admitted.
 const BLOCKING_PRESSURE: f64 = 0.5;
@@ -148,8 +148,7 @@ impl Driver {
             Output::Lease(until) => self.renew_lease(shared, until),
             Output::Close => {
                 self.leadership.as_mut().expect("only a leader closes").close();
-                self.seal_and_log(shared);
-                self.machine.handle(clock::now(), Input::Closed);
+                shared.sealing.call_deputy();
             }
             Output::StopLeading => self.stop_leading(shared),
             Output::Commit(position) => {
@@ -195,11 +194,6 @@ impl Driver {
         self.has_news = true;
     }
 
-    /// Takes the sequencer's records, if this node has one. Returns all that waits for [`Self::log`].
-    pub(crate) fn seal(&mut self) -> Vec<Batch> {
-        self.leadership.as_mut().map(|l| l.seal(clock::now())).unwrap_or_default()
-    }
-
     /// Adds sealed batches to the log, but for those that another thread has added in the meantime,
     /// or whose epoch has ended.
     pub(crate) fn log(&mut self, shared: &Shared, mut batches: Vec<Batch>) {
@@ -208,12 +202,9 @@ impl Driver {
             self.machine.handle(clock::now(), Input::Appended(last.end().into()));
         }
         batches.into_iter().for_each(|batch| self.append(shared, batch));
-    }
-
-    /// Has every record so far in the log at once, without waiting for it to be packed.
-    pub(crate) fn seal_and_log(&mut self, shared: &Shared) {
-        let batches = self.seal();
-        self.log(shared, batches);
+        if self.leadership.as_mut().is_some_and(Leadership::finish_closing) {
+            self.machine.handle(clock::now(), Input::Closed);
+        }
     }
 
     fn lead(&mut self, shared: &Shared, epoch: Epoch, epoch_id: EpochId, after: LogId) {
@@ -223,8 +214,9 @@ impl Driver {
         let end = Mark { epoch_id, ..self.end };
         self.update_clock(shared);
         let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));
-        self.leadership =
-            Some(Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock));
+        let leadership = Leadership::begin(end, epoch, store_bytes, shared.options.tuning, clock);
+        let first = self.leadership.insert(leadership).seal(clock::now());
+        self.log(shared, first);
         shared.disk.wake_sealer();
     }
 
@@ -245,25 +237,21 @@ impl Driver {
         self.leadership.as_mut().expect("it is still the leader").service = Some(service);
     }
 
-    /// Logs a clock offset that takes up the cluster clock's lead, if it has one, and says where.
-    pub(crate) fn reset_clock(
-        &mut self,
+    /// The record that takes up the cluster clock's lead, if it has one, and the service to log it.
+    pub(crate) fn plan_clock_reset(
+        &self,
         shared: &Shared,
-    ) -> Result<(Arc<Service>, Option<LogId>), CommandError> {
-        let leadership = self.leadership.as_ref().ok_or(CommandError::NotPrimary)?;
-        let service = leadership.service.clone().filter(|service| service.may_read().is_ok());
-        let service = service.ok_or(CommandError::NotPrimary)?;
-        let Some(excess_ms) = shared.clock.excess_ms() else { return Ok((service, None)) };
-        let draft =
-            Draft::set_clock_offset(shared.clock.now_ms(), self.end.clock_offset_ms + excess_ms);
-        let slot = leadership.sequencer.append(draft).map_err(|_| CommandError::NotPrimary)?;
-        tracing::warn!(excess_ms, position = %slot.position, "taking the time of day back");
-        self.seal_and_log(shared);
-        self.update_clock(shared);
-        Ok((service, Some(LogId { epoch: self.end.epoch, position: slot.position })))
+    ) -> Option<(Arc<Service>, Option<Draft<'static>>)> {
+        let service =
+            self.leadership.as_ref()?.service.clone().filter(|it| it.may_read().is_ok())?;
+        let draft = shared.clock.excess_ms().map(|excess_ms| {
+            tracing::warn!(excess_ms, "taking the time of day back");
+            Draft::set_clock_offset(shared.clock.now_ms(), self.end.clock_offset_ms + excess_ms)
+        });
+        Some((service, draft))
     }
 
-    fn update_clock(&self, shared: &Shared) {
+    pub(crate) fn update_clock(&self, shared: &Shared) {
         // A primary that was cut off must not pass its clock on when it returns.
         let service = self.leadership.as_ref().and_then(|l| l.service.as_ref());
         shared.clock.note_log(self.end, service.is_some_and(|service| service.may_read().is_ok()));
@@ -284,7 +272,12 @@ impl Driver {
 
     fn stop_leading(&mut self, shared: &Shared) {
         tracing::info!("no longer leading");
-        if self.leadership.take().is_some_and(|leadership| leadership.service.is_some()) {
+        let Some(leadership) = self.leadership.take() else { return };
+        if leadership.is_closing() {
+            // What is not in the log by now has reached no other node, and is given up.
+            self.machine.handle(clock::now(), Input::Closed);
+        }
+        if leadership.service.is_some() {
             // The service ends first. Replay will reach its uncertain positions with other records.
             self.set_fresh(shared, self.fresh);
             shared.replayer.roll_back();
@@ -353,8 +346,10 @@ impl Driver {
         }
         let (hubs, confirmed) = (shared.options.tuning.hubs, |name| self.machine.confirmed(name));
         self.routes.update(clock::now(), hubs.get(), self.end.position, confirmed);
-        if self.leadership.as_ref().is_some_and(|l| clock::now() > l.sealed_at + MAX_UNSEALED) {
-            self.seal();
+        let is_late =
+            |l: &Leadership| clock::now() > l.sealed_at + MAX_UNSEALED && l.has_unsealed();
+        if self.leadership.as_ref().is_some_and(is_late) {
+            shared.sealing.call_deputy();
         }
         self.leadership.iter_mut().for_each(|leadership| leadership.update_admission(clock::now()));
     }

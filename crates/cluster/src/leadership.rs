@@ -29,6 +29,8 @@ pub(crate) struct Leadership {
     pub(crate) service: Option<Arc<Service>>,
     cluster_clock: Arc<ClusterClock>,
     closed: bool,
+    /// It has been closed, and the state machine is yet to hear that the log has every record.
+    closing: bool,
     /// Batches sealed since the first lease and not yet committed, and their size.
     uncommitted: VecDeque<BatchHeader>,
     uncommitted_bytes: usize,
@@ -53,6 +55,33 @@ pub(crate) struct Leadership {
     admission: Admission,
 }
 
+/// What a seal is to do. It may take long, so it needs no [`Leadership`], and no driver's lock.
+pub(crate) struct Seal {
+    sequencer: Arc<Sequencer>,
+    began: Time,
+    /// The time of a record that is needed only for that, or to carry the point.
+    tick_ms: Option<u64>,
+    point: Point,
+}
+
+/// What came of a [`Seal`].
+pub(crate) struct Sealed {
+    seal: Seal,
+    ticked: Option<Position>,
+    filled_bytes: u64,
+    batches: Vec<Batch>,
+}
+
+impl Seal {
+    /// Waits for the records that are being copied into the sequencer, and copies all into batches.
+    pub(crate) fn run(self) -> Sealed {
+        let tick = self.tick_ms.and_then(|ms| self.sequencer.append(Draft::tick(ms)).ok());
+        let filled_bytes = self.sequencer.filled_bytes();
+        let batches = self.sequencer.seal(self.point);
+        Sealed { seal: self, ticked: tick.map(|slot| slot.position), filled_bytes, batches }
+    }
+}
+
 impl Leadership {
     /// Appends the epoch's first record. It ends in a checkpoint and a slice of the scrub, since
     /// nobody knows how overdue those are. `store_bytes` is the size of the store on disk.
@@ -72,6 +101,7 @@ impl Leadership {
             service: None,
             cluster_clock,
             closed: false,
+            closing: false,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             sealed: end.position,
@@ -108,15 +138,32 @@ impl Leadership {
     }
 
     pub(crate) fn close(&mut self) {
-        self.closed = true;
+        (self.closed, self.closing) = (true, true);
         self.service.iter().for_each(|service| service.refuse_writes());
         self.sequencer.close();
     }
 
-    /// Makes batches of all records so far, and returns every batch that is not yet in the log.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.closing
+    }
+
+    /// True once after it has been closed, as soon as every record has been released.
+    pub(crate) fn finish_closing(&mut self) -> bool {
+        self.closing
+            && self.unlogged.is_empty()
+            && !self.has_unsealed()
+            && std::mem::take(&mut self.closing)
+    }
+
+    /// A whole seal at once, for when no client can have appended anything. Returns [`Self::unlogged`].
     pub(crate) fn seal(&mut self, now: Time) -> Vec<Batch> {
-        let batches = self.take_records(now);
-        self.unlogged.extend(batches);
+        let sealed = self.begin_seal(now).run();
+        self.end_seal(&sealed);
+        self.unlogged()
+    }
+
+    /// Every batch that is not yet in the log.
+    pub(crate) fn unlogged(&self) -> Vec<Batch> {
         self.unlogged.iter().cloned().collect()
     }
 
@@ -126,8 +173,10 @@ impl Leadership {
         is_next && self.unlogged.pop_front().is_some()
     }
 
-    /// With no records, it makes one if a point or an expiry needs it.
-    fn take_records(&mut self, now: Time) -> Vec<Batch> {
+    /// With no records, the seal makes one if a point or an expiry needs it. The caller has the
+    /// [`Turn`](crate::sealing::Turn) until [`Self::end_seal`].
+    pub(crate) fn begin_seal(&mut self, now: Time) -> Seal {
+        let mut tick_ms = None;
         if let Some(service) = self.service.as_ref().filter(|_| !self.closed) {
             if self.is_checkpoint_due(service, now) {
                 self.due = self.due.max(Point::Checkpoint);
@@ -143,13 +192,20 @@ impl Leadership {
             let may_tick =
                 service.may_read().is_ok() && service.store.readable().position >= self.ticked;
             if (self.due == Point::Verify || wanted && may_tick) && !self.has_unsealed() {
-                let tick = Draft::tick(self.cluster_clock.now_ms());
-                self.ticked = self.sequencer.append(tick).expect("it is open").position;
+                tick_ms = Some(self.cluster_clock.now_ms());
             }
         }
-        self.filled_at_seal = self.sequencer.filled_bytes();
-        let batches = self.sequencer.seal(self.due);
-        let Some(last) = batches.last() else { return batches };
+        Seal { sequencer: Arc::clone(&self.sequencer), began: now, tick_ms, point: self.due }
+    }
+
+    /// Takes the batches in, and says so, unless the seal began under an earlier leadership.
+    pub(crate) fn end_seal(&mut self, sealed: &Sealed) -> bool {
+        let Sealed { seal, ticked, filled_bytes, batches } = sealed;
+        if !Arc::ptr_eq(&seal.sequencer, &self.sequencer) {
+            return false;
+        }
+        (self.ticked, self.filled_at_seal) = (ticked.unwrap_or(self.ticked), *filled_bytes);
+        let (Some(last), now) = (batches.last(), seal.began) else { return true };
         (self.sealed, self.sealed_at) = (last.end().position, now);
         let bytes: usize = batches.iter().map(|batch| batch.header().batch_size()).sum();
         if self.unchecked_bytes == 0 {
@@ -165,7 +221,8 @@ impl Leadership {
             self.admission.note_seal(bytes);
             self.update_overload();
         }
-        batches
+        self.unlogged.extend(batches.iter().cloned());
+        true
     }
 
     /// Whether some key's deadline may have passed. Backups judge deadlines by the log's time, so
@@ -278,7 +335,7 @@ mod tests {
         let mut write = |leadership: &mut Leadership| {
             sequencer.append(Draft::tick(0)).unwrap();
             now += EARLY_CHECKPOINT_INTERVAL;
-            *leadership.take_records(now)[0].header()
+            *leadership.seal(now).last().unwrap().header()
         };
         let first = write(&mut leadership);
         leadership.publish(first.end.position);
@@ -345,5 +402,22 @@ mod tests {
         assert!(!leadership.release(&with_sealer[0]));
         next.seal(clock::now());
         assert!(!next.release(&with_sealer[0]));
+    }
+
+    #[test]
+    fn a_leadership_may_close_or_end_while_a_seal_runs() {
+        let (end, tuning) = (Mark::default(), Tuning::default());
+        let cluster_clock = Arc::new(ClusterClock::new(end));
+        let begin = || Leadership::begin(end, Epoch(1), 0, tuning, cluster_clock.clone());
+        let (mut leadership, mut next) = (begin(), begin());
+        let sealed = leadership.begin_seal(clock::now()).run();
+        leadership.sequencer.append(Draft::tick(0)).unwrap();
+        leadership.close();
+        assert!(!next.end_seal(&sealed) && next.unlogged().is_empty());
+        assert!(!leadership.finish_closing() && leadership.end_seal(&sealed));
+        assert!(leadership.release(&sealed.batches[0]) && !leadership.finish_closing());
+        let rest = leadership.seal(clock::now());
+        assert!(!leadership.finish_closing() && leadership.release(&rest[0]));
+        assert!(leadership.finish_closing() && !leadership.finish_closing());
     }
 }

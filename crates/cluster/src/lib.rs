@@ -63,6 +63,7 @@ mod replayer;
 mod requests;
 mod reserve;
 mod room;
+mod sealing;
 mod second_look;
 mod service;
 mod shared;

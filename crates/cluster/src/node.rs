@@ -29,7 +29,8 @@ use crate::{
     Verification,
 };
 use crate::{
-    auditing, callers, chores, clock, coordination, evidence, second_look, slow_disk, writing,
+    auditing, callers, chores, clock, coordination, evidence, sealing, second_look, slow_disk,
+    writing,
 };
 
 /// How long a stopping primary tries to hand over.
@@ -112,6 +113,7 @@ impl Node {
             outlets,
             tail,
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
+            sealing: Default::default(),
             disk: Disk::new(writer),
             swapping: Mutex::new(()),
             reserve,
@@ -139,6 +141,7 @@ impl Node {
                 tokio::join!(raise_watermark, driver::run_ticker(shared), coordinate);
             }),
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
+            shared.spawn("deputy-sealer", sealing::run_deputy),
             shared.spawn("scribe", evidence::keep_remembering),
             shared.spawn("chores", chores::run),
             shared.spawn("auditor", auditing::keep_auditing),

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::Position;
+use abreast_log::{Point, Position};
 use abreast_replication::{
     Command, CommandError, Footing, LogId, MemberStatus, Name, Report, StoreHealth, Trouble,
 };
@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::digests::{Bulletin, Ruling, Verdict};
 use crate::link::{Link, Purpose};
+use crate::sealing::Turn;
 use crate::shared::Shared;
 use crate::{DigestCheck, RequestError, Service, chores, clock, slow_disk};
 
@@ -179,19 +180,40 @@ pub(crate) async fn judge(
 
 /// Only a commit shows that no other primary had acknowledged anything when the point was marked.
 async fn mark_point(shared: &Arc<Shared>) -> Reply {
-    let (service, point) = shared.drive(|driver| {
-        let service = driver.leadership.as_mut().and_then(|l| l.ask_to_verify());
-        let service = service.ok_or(CommandError::NotPrimary)?;
-        driver.seal_and_log(shared);
-        Ok((service, driver.end.into()))
-    })?;
+    let (service, point) = with_turn(shared, |shared, turn| {
+        let service = shared.drive(|driver| driver.leadership.as_mut()?.ask_to_verify())?;
+        let batches = turn.seal();
+        let point = batches.last().filter(|last| last.header().point == Point::Verify);
+        let point = point.map(|last| last.end().into());
+        turn.log(batches);
+        Some((service, point?))
+    })
+    .await?;
     await_commit(shared, &service, point).await
 }
 
 async fn reset_clock(shared: &Arc<Shared>) -> Reply {
-    let (service, record) = shared.drive(|driver| driver.reset_clock(shared))?;
+    let (service, record) = with_turn(shared, |shared, turn| {
+        let (service, draft) = shared.drive(|driver| driver.plan_clock_reset(shared))?;
+        let Some(draft) = draft else { return Some((service, None)) };
+        let sequencer = service.sequencer.as_ref()?;
+        let (epoch, position) = (sequencer.end().epoch, sequencer.append(draft).ok()?.position);
+        turn.log(turn.seal());
+        Some((service, Some(LogId { epoch, position })))
+    })
+    .await?;
     let Some(record) = record else { return Ok(None) };
     await_commit(shared, &service, record).await
+}
+
+/// Does `work` that seals, on a thread that may wait. It gives None if this node is not the primary.
+async fn with_turn<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    work: impl FnOnce(&Arc<Shared>, Turn<'_>) -> Option<T> + Send + 'static,
+) -> Result<T, CommandError> {
+    let shared = Arc::clone(shared);
+    let outcome = tokio::task::spawn_blocking(move || work(&shared, Turn::take(&shared))).await;
+    outcome.map_err(|_| CommandError::Unfinished)?.ok_or(CommandError::NotPrimary)
 }
 
 /// Answers once `service` has committed its `record`, since until then a failover could undo it.

@@ -18,6 +18,7 @@ use crate::outlets::Outlets;
 use crate::replayer::Replayer;
 use crate::reserve::Reserve;
 use crate::room::Room;
+use crate::sealing::Sealing;
 use crate::tail::Tail;
 use crate::transfer::Snag;
 use crate::worker::{Launcher, Worker};
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub(crate) tail: Arc<Tail>,
     pub(crate) replayer: Arc<Replayer>,
     pub(crate) driver: Mutex<Driver>,
+    pub(crate) sealing: Sealing,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
     pub(crate) reserve: Arc<Reserve>,

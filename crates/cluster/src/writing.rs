@@ -9,8 +9,8 @@ use abreast_replication::{Envelope, Input, Name};
 
 use crate::clock;
 use crate::disk::Job;
-use crate::driver::Driver;
 use crate::leadership::IDLE_TICK;
+use crate::sealing::Turn;
 use crate::shared::Shared;
 
 /// About the most that one sync is given. A disk can slow down at any moment, and the slowest that
@@ -70,13 +70,14 @@ pub(crate) fn run_sealer(shared: &Arc<Shared>) {
     while shared.is_running() {
         let head = shared.drive(|driver| driver.leadership.as_ref().and_then(|l| l.head()));
         if let Some((sequencer, not_before)) = head {
-            if sequencer.wait_for_records(IDLE_TICK) {
+            if !shared.disk.has_jobs() && sequencer.wait_for_records(IDLE_TICK) {
                 let wait = not_before.saturating_sub(clock::now());
                 if wait > Duration::ZERO {
                     std::thread::sleep(wait);
                 }
             }
-            let batches = packer.pack(shared.drive(Driver::seal));
+            let batches = Turn::take(shared).seal();
+            let batches = packer.pack(batches);
             shared.drive(|driver| driver.log(shared, batches));
         } else {
             shared.disk.wait_for_jobs(IDLE_TICK);

@@ -115,6 +115,7 @@ pub enum Input {
     /// shipped. Only between [`Output::Lead`] and `Closed`.
     Appended(LogId),
     /// Answers [`Output::Close`]: every record that was given a position has been `Appended`.
+    /// After [`Output::StopLeading`], those that have not may be given up, except the first.
     Closed,
     /// The log is durable through this batch end. A disk that is full or hung needs no input of its
     /// own: the node notices that this one stops coming.
