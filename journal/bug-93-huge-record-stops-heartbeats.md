@@ -1,4 +1,4 @@
-# B93: sealing a huge record holds up heartbeats (open)
+# B93: sealing a huge record holds up heartbeats
 
 ## How it showed
 
@@ -6,17 +6,21 @@
 
 ## Cause
 
-`Driver::seal` runs under the driver's lock. It waits for a client's thread to copy its record into a tray, and then copies that into a batch. In those runs the ticker waited on a lock for over 250 ms
-while the sealer took page faults. No heartbeat goes out meanwhile, and the lease is 500 ms. A disk that hung for 6 s did not have this effect. a240445 does the same.
+`Driver::seal` ran under the driver's lock. It waits for a client's thread to copy its record into a tray, and then copies that into a batch. In those runs the ticker waited on a lock for over 250 ms
+while the sealer took page faults. No heartbeat goes out meanwhile, and the lease is 500 ms. The ticker also sealed by itself, and so did `verify`, `reset-clock`, a handover and a step down.
 
 ## Fix
 
-None yet. The copying has to leave the lock, and the ticker, which seals when the sealer is held by the disk, has to stop doing it. A seal's point must still land on the right batch when two threads seal.
+A seal is planned under the lock, runs without it, and is taken in under it again (`cluster/src/sealing.rs`). A lock of its own, the turn, keeps seals in order and each point on its batch.
+A deputy thread does the seals that the ticker did, and the last one of a handover. The state machine hears `Closed` when that is in the log, which the simulator has always delayed.
+A leader that steps down waits for no seal. It gives up the records that are not in its log yet, which no other node has, and whose writers are told `UNCERTAIN` in any case.
+Only an epoch's first record is still sealed under the lock, before any client can have appended one.
 
 ## Test
 
-`tests/bugs/huge_record_stops_heartbeats.py`, which slows large copies down, and is expected to fail.
+`tests/bugs/huge_record_stops_heartbeats.py`, and `huge_record_meets_another_seal.py`, which runs `verify` or a switchover during the copy. All three cases fail with 37dc8b3.
+`a_leadership_may_close_or_end_while_a_seal_runs` in `leadership.rs` has the orders of events.
 
-## What remains
+## Cost
 
-On a primary that is very short of CPU, a write of tens of megabytes can get other requests refused for a moment. The errors are true, and nothing is lost.
+One more thread, and the sealer takes the driver's lock once more for each seal. Not measured.

@@ -17,6 +17,7 @@
 //! | thread | module | does |
 //! | --- | --- | --- |
 //! | sealer | `writing`, `leadership` | closes batches on the primary, packs them with the help of the packers, and writes them |
+//! | deputy-sealer | `sealing` | the seals that cannot wait for a sealer that is held by the disk |
 //! | one for each call made | `peers`, `shipping`, `transfer::send`, `callback` | sends messages, the log, checkpoints; fetches the log from a node that cannot call |
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
@@ -28,7 +29,7 @@
 //! The driver starts the threads that make calls, and they report to it through `shared`. Those
 //! five modules know each other. Every other is either used by them or uses them, and not both.
 //!
-//! Locks are taken in this order: `Shared::swapping`, the log's writer, the driver, any other.
+//! Locks are taken in this order: `Shared::swapping`, the log's writer or the turn to seal, the driver, any other.
 //! The server sees none of this. It asks the [`Node`] for the present [`Service`].
 
 mod admission;

@@ -128,18 +128,7 @@ impl Node {
         drop(doorman);
         let workers = vec![
             shared.spawn("peer-port", async |shared| callers::listen(shared, listener).await),
-            shared.spawn("ticker", async |shared| {
-                let url = shared.options.coordinator.clone();
-                let coordinate = coordination::serve(url, calls, |answer| {
-                    if matches!(answer, Input::CoordinatorFailed) {
-                        // It may be a folder on this disk.
-                        shared.reserve.ask_for_slice();
-                    }
-                    shared.handle(answer);
-                });
-                let raise_watermark = evidence::keep_raising_watermark(shared);
-                tokio::join!(raise_watermark, driver::run_ticker(shared), coordinate);
-            }),
+            shared.spawn("ticker", async |shared| tick_and_coordinate(shared, calls).await),
             shared.spawn("sealer", async |shared| writing::run_sealer(shared)),
             shared.spawn("deputy-sealer", sealing::run_deputy),
             shared.spawn("scribe", evidence::keep_remembering),
@@ -301,6 +290,22 @@ impl std::fmt::Debug for Node {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
     }
+}
+
+async fn tick_and_coordinate(
+    shared: &Arc<Shared>,
+    calls: mpsc::UnboundedReceiver<coordination::Call>,
+) {
+    let url = shared.options.coordinator.clone();
+    let coordinate = coordination::serve(url, calls, |answer| {
+        if matches!(answer, Input::CoordinatorFailed) {
+            // It may be a folder on this disk.
+            shared.reserve.ask_for_slice();
+        }
+        shared.handle(answer);
+    });
+    let raise_watermark = evidence::keep_raising_watermark(shared);
+    tokio::join!(raise_watermark, driver::run_ticker(shared), coordinate);
 }
 
 /// Does nothing on a backup.
