@@ -1,4 +1,4 @@
-"""Stages a slow write that runs under its locks, as it does only once it has lost two runs."""
+"""Stages a slow write that holds its keys against others, as it does only once it has lost a run."""
 
 import contextlib
 import threading
@@ -6,8 +6,8 @@ import time
 
 
 def slow_lock_holder(cl, p, key, seconds, first=()):
-    """Sends a block that runs the commands `first`, and then works on `key` for `seconds`. Returns its thread once it holds
-    its locks, or else has ended. Everything is deleted meanwhile. The nodes should have no limit on CPU time."""
+    """Sends a block that runs the commands `first`, and then works on `key` for `seconds`. Returns its thread once it keeps
+    a read of `key` or a FLUSHALL waiting, or else has ended. Everything is deleted meanwhile. The nodes should have no limit on CPU time."""
 
     def block(repeats, first=()):
         work = [["SADD", key, *range(100_000)]] + [["SINTERCARD", 2, key, key]] * repeats
@@ -33,7 +33,7 @@ def slow_lock_holder(cl, p, key, seconds, first=()):
     try:
         while slow.is_alive():
             probe("SCARD", key)
-            c("FLUSHALL")
+            probe("FLUSHALL")
             for _ in range(20):
                 time.sleep(0.05)
                 probe("SCARD", key)
