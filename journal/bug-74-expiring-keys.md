@@ -17,7 +17,7 @@ So from the time aimed at until that write has finished, records of a later time
 In `server/src/execute/slow/tests.rs`: `a_write_among_keys_that_keep_expiring_is_answered`, `a_read_among_keys_that_keep_expiring_is_answered_without_locks` and `a_slow_write_does_not_revive_a_key_that_expired_while_it_ran`.
 
 ## Cost
-Such a write waits for at least half as long again as it ran, a short one with its locks held, and spins for the last 3 ms. All other writes can pause for about 50 ms at its end. Every record reads one more word. Speed was not measured.
+Such a write waits for at least half as long again as it ran, with its keys reserved, and spins for the last 3 ms. All other writes can pause for about 50 ms at its end. Every record reads one more word. Speed was not measured.
 
 ## What remains
 A write whose runs keep taking far longer than the one before still misses. It has eight in all, and then gets `TRYAGAIN`.
@@ -25,3 +25,6 @@ A write whose runs keep taking far longer than the one before still misses. It h
 ## Attack
 An independent review had three clients send blocks of `MGET` over 8,000 keys, `PERSIST` and up to seconds of other work, with a deadline in every millisecond, beside steady writers and a reader on each of three nodes.
 All 191 blocks were answered, the slowest in 9.6 s. No key was gone over 5 ms before its deadline, none came back on any node, and `verify` passed. The steady writers waited 0.25 s at worst, on an overloaded machine. Nothing was changed.
+
+A second review found a write that missed in all eight runs: a block of `EXISTS` over 400,000 expiring keys and one `SET`. The aim took validating to be as quick as encoding, and here it took 0.2 s while encoding took none.
+Now a run that aims has its keys reserved and is not validated, and its locking is timed. The test is `a_write_that_is_slow_to_lock_among_keys_that_keep_expiring_is_answered`, which failed without that.

@@ -115,6 +115,28 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// Room for an integer that is not known yet.
+    pub fn blank(&mut self) {
+        self.encoded(&[b' '; MAX_NUMBER_LINE_BYTES]);
+    }
+
+    /// Puts integers into all the [blanks](Self::blank), each of which is given by the
+    /// [`mark`](Self::mark) before it, in order. It takes no memory.
+    pub fn fill_blanks(&mut self, integers: &[(usize, i64)]) {
+        let Some(&(mut end, _)) = integers.first() else { return };
+        for (nth, &(blank, value)) in integers.iter().enumerate() {
+            for part in [":", itoa::Buffer::new().format(value), "\r\n"] {
+                self.out[end..][..part.len()].copy_from_slice(part.as_bytes());
+                end += part.len();
+            }
+            let next = integers.get(nth + 1).map_or(self.out.len(), |(next, _)| *next);
+            let between = blank + MAX_NUMBER_LINE_BYTES..next;
+            self.out.copy_within(between.clone(), end);
+            end += between.len();
+        }
+        self.out.truncate(end);
+    }
+
     /// Any bytes.
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {

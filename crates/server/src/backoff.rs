@@ -18,12 +18,12 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 const STARVING_AFTER: Duration = Duration::from_millis(10);
 const STARVING_BEHIND: u64 = 2;
 
-/// How many attempts have ended on blocking threads.
+/// How many attempts to write have ended on blocking threads. A slow read is in nobody's way.
 static PATIENT_ATTEMPTS: AtomicU64 = AtomicU64::new(0);
 
 /// Notes that an attempt on a blocking thread has ended, and so released any locks.
-pub(crate) fn note_patient_attempt() {
-    PATIENT_ATTEMPTS.fetch_add(1, Relaxed);
+pub(crate) fn note_patient_attempt(writes: bool) {
+    PATIENT_ATTEMPTS.fetch_add(writes.into(), Relaxed);
 }
 
 /// One request's wait.

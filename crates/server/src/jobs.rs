@@ -354,6 +354,10 @@ impl Block<'_> {
                     self.client.answer_on(&mut draft, command, args, reply);
                     Ok(abreast_budget::step()?)
                 }
+                Access::Read if command.name == "dbsize" && view.defer_count(reply.mark()) => {
+                    reply.blank();
+                    Ok(abreast_budget::step()?)
+                }
                 Access::Read | Access::Write => command.run(view, args, reply),
             })?;
         }

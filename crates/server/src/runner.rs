@@ -220,7 +220,7 @@ impl Runner<'_> {
         {
             outcome = attempt(Pace::Patient);
             self.held_back.lock = None;
-            backoff::note_patient_attempt();
+            backoff::note_patient_attempt(writes);
         }
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),

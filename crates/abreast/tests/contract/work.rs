@@ -91,3 +91,30 @@ fn looking_for_expired_keys_among_large_values_does_not_keep_a_core_busy() {
         idle_spells == 5
     });
 }
+
+/// Its counts are made as it commits, and it keeps no other writer waiting for them.
+#[test]
+fn a_slow_block_counts_the_keys_that_others_add_while_it_runs() {
+    let cluster = Cluster::start(2);
+    let (mut primary, mut other) = (cluster.connect_primary(), cluster.connect_primary());
+    let work = vec!["INCRBYFLOAT float 1e4900"; 500];
+    let counts = ["DBSIZE", "SET mine 1", "DBSIZE", "FLUSHALL nonsense", "DBSIZE"];
+    let requests = [&["MULTI"][..], &counts, &work, &["AT 0 0 EXEC"]].concat();
+    let mut positions = Vec::new();
+    let replies = std::thread::scope(|threads| {
+        let slow = threads.spawn(|| primary.pipeline(&requests));
+        while !slow.is_finished() {
+            let added = other.ask(&format!("AT 0 0 SET other{} 1", positions.len()));
+            positions.push(added.list()[0].int());
+        }
+        slow.join().unwrap()
+    });
+    let [position, replies] = replies.list().last().unwrap().list() else { panic!("{replies:?}") };
+    let before = positions.iter().filter(|at| **at < position.int()).count() as i64;
+    assert_eq!([0, 2, 4].map(|nth| replies.list()[nth].int()), [before, before + 1, before + 1]);
+    assert_eq!(replies.list().len(), counts.len() + work.len());
+
+    let wipe = ["MULTI", "DBSIZE", "FLUSHALL", "SET mine 1", "DBSIZE", "EXEC"];
+    let expected = format!("[{} OK OK 1]", positions.len() + 2);
+    assert_eq!(primary.pipeline(&wipe).list()[5], expected);
+}

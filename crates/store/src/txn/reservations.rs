@@ -1,54 +1,129 @@
-//! Keys that a slow write has asked others not to change, so that its next run on a snapshot can be
-//! [committed](crate::Transaction::lock_if_unchanged). Unlike a lock, that keeps no reader, checkpoint
-//! or other key waiting. It is only a courtesy: a write that slips past is found when the slow one is
-//! validated.
+//! Keys that one slow write has to itself among writers. Unlike a lock, that keeps no reader,
+//! checkpoint or other key waiting.
+//!
+//! Invariant: once [`Reservations::reserve`] has returned, and until the reservation is dropped, no
+//! other transaction writes one of its keys or wipes the store. Every transaction looks here before
+//! it takes its position, with its shards locked. One that looked too early to see the reservation
+//! has been installed by the time that each of those shards has been locked once more.
+//!
+//! Reservations that overlap are granted in the order of asking, so none starves. Nobody waits for one
+//! while holding another, or a lock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use parking_lot::RwLock;
+use abreast_log::Sequencer;
+use abreast_view::Interrupted;
+use arc_swap::ArcSwap;
+use parking_lot::{Condvar, Mutex};
+
+use crate::Pace;
+use crate::key::{SHARDS, shard_of};
+use crate::mvcc::memory::Memory;
+
+/// How soon one that waits for its turn notices that the node is no longer the primary.
+const CLOSED_POLL: Duration = Duration::from_millis(20);
 
 /// Lasts until it is dropped.
 pub struct Reservation<'a> {
     all: &'a Reservations,
-    hashes: Arc<Vec<u64>>,
+    claim: Arc<Claim>,
+}
+
+struct Claim {
+    /// The hashes of its keys, in order. With none, it has every key.
+    hashes: Option<Vec<u64>>,
+    /// Until then it holds back only later reservations.
+    is_granted: AtomicBool,
+    has_ended: Mutex<bool>,
+    ended: Condvar,
 }
 
 #[derive(Default)]
 pub(crate) struct Reservations {
-    /// Whether `held` has any. It is all that most writes read.
+    /// Whether `claims` has any. It is all that most writes read.
     any: AtomicBool,
-    /// The hashes of each one's keys, in order. No two have one in common.
-    held: RwLock<Vec<Arc<Vec<u64>>>>,
+    /// Those that are granted or waiting. No two that are granted have a key in common.
+    claims: ArcSwap<Vec<Arc<Claim>>>,
+    changing: Mutex<()>,
+}
+
+impl Reservation<'_> {
+    /// Whether it has every key.
+    pub fn is_everything(&self) -> bool {
+        self.claim.hashes.is_none()
+    }
+}
+
+impl Claim {
+    /// With no `hashes`, the question is of every key.
+    fn has_any_of(&self, hashes: Option<impl Iterator<Item = u64>>) -> bool {
+        let both = self.hashes.as_ref().zip(hashes);
+        both.is_none_or(|(own, mut hashes)| hashes.any(|hash| own.binary_search(&hash).is_ok()))
+    }
 }
 
 impl Reservations {
-    /// Reserves all of `hashes`, or none if another has one of them.
-    pub(crate) fn try_reserve(&self, mut hashes: Vec<u64>) -> Option<Reservation<'_>> {
-        hashes.sort_unstable();
-        let (hashes, mut held) = (Arc::new(hashes), self.held.write());
-        if overlaps(&held, hashes.iter().copied()) {
-            return None;
+    /// Reserves the keys with these `hashes`, or every key, once the earlier reservations of them have ended.
+    pub(crate) fn reserve(
+        &self,
+        memory: &Memory,
+        sequencer: &Sequencer,
+        mut hashes: Option<Vec<u64>>,
+    ) -> Result<Reservation<'_>, Interrupted> {
+        hashes.iter_mut().for_each(|hashes| hashes.sort_unstable());
+        let (is_granted, has_ended, ended) = Default::default();
+        let claim = Arc::new(Claim { hashes, is_granted, has_ended, ended });
+        let earlier = self.change(|claims| claims.push(Arc::clone(&claim)));
+        let reservation = Reservation { all: self, claim };
+        let hashes = || reservation.claim.hashes.as_ref().map(|hashes| hashes.iter().copied());
+        for other in earlier.iter().filter(|other| other.has_any_of(hashes())) {
+            let mut has_ended = other.has_ended.lock();
+            while !*has_ended {
+                if sequencer.is_closed() {
+                    return Err(Interrupted::Closed);
+                }
+                other.ended.wait_for(&mut has_ended, CLOSED_POLL);
+            }
         }
-        held.push(Arc::clone(&hashes));
-        self.any.store(true, Relaxed);
-        Some(Reservation { all: self, hashes })
+        reservation.claim.is_granted.store(true, Relaxed);
+        let mut shards: Vec<_> =
+            hashes().map_or_else(|| (0..SHARDS).collect(), |all| all.map(shard_of).collect());
+        shards.dedup();
+        shards.into_iter().for_each(|shard| drop(memory.read_at(shard, Pace::Patient)));
+        Ok(reservation)
     }
 
+    /// Whether one besides `own` has a key with one of these `hashes`, or with none, any key.
     #[inline]
-    pub(crate) fn has_any_of(&self, hashes: impl Iterator<Item = u64> + Clone) -> bool {
-        self.any.load(Relaxed) && overlaps(&self.held.read(), hashes)
+    pub(crate) fn has_any_of(
+        &self,
+        hashes: Option<impl Iterator<Item = u64> + Clone>,
+        own: Option<&Reservation<'_>>,
+    ) -> bool {
+        self.any.load(Relaxed)
+            && self.claims.load().iter().any(|claim| {
+                claim.is_granted.load(Relaxed)
+                    && !own.is_some_and(|own| Arc::ptr_eq(&own.claim, claim))
+                    && claim.has_any_of(hashes.clone())
+            })
     }
-}
 
-fn overlaps(held: &[Arc<Vec<u64>>], hashes: impl Iterator<Item = u64> + Clone) -> bool {
-    held.iter().any(|theirs| hashes.clone().any(|hash| theirs.binary_search(&hash).is_ok()))
+    /// Returns the claims as they were.
+    fn change(&self, change: impl FnOnce(&mut Vec<Arc<Claim>>)) -> Arc<Vec<Arc<Claim>>> {
+        let _changing = self.changing.lock();
+        let mut claims = Vec::clone(&self.claims.load());
+        change(&mut claims);
+        self.any.store(!claims.is_empty(), Relaxed);
+        self.claims.swap(Arc::new(claims))
+    }
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        let mut held = self.all.held.write();
-        held.retain(|it| !Arc::ptr_eq(it, &self.hashes));
-        self.all.any.store(!held.is_empty(), Relaxed);
+        self.all.change(|claims| claims.retain(|claim| !Arc::ptr_eq(claim, &self.claim)));
+        *self.claim.has_ended.lock() = true;
+        self.claim.ended.notify_all();
     }
 }

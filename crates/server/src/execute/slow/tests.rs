@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use abreast_cluster::ClockTrust;
 use abreast_commands::Command;
-use abreast_log::{Draft, Epoch, Point};
+use abreast_log::{Draft, Epoch, Point, Refusal};
 use abreast_resp::Protocol;
 use abreast_store::{Options, Scope, Versioned};
 
@@ -184,7 +184,7 @@ fn a_long_write_that_lost_a_run_holds_back_only_the_writers_of_its_keys() {
     let primary = Primary::new();
     let meanwhile = |run| {
         if run == 0 {
-            std::thread::sleep(SHORT_RUN);
+            std::thread::sleep(Duration::from_millis(50));
             assert_eq!(primary.quick("INCR n"), ":1");
             primary.publish();
         } else {
@@ -261,4 +261,185 @@ fn a_read_among_keys_that_keep_expiring_is_answered_without_locks() {
     let reply = primary.committing(|| primary.slow(&format!("EXISTS {keys}"), &meanwhile));
     let alive: usize = reply[1..].parse().expect(&reply);
     assert!((1..=19_000).contains(&alive), "{alive}");
+}
+
+/// Has the first run of a slow write of `n` lost to another write.
+fn spoil(primary: &Primary) {
+    assert_eq!(primary.quick("INCR n"), ":1");
+}
+
+#[test]
+fn a_write_that_has_lost_a_run_takes_no_lock_and_waits_for_no_commit() {
+    let primary = Primary::new();
+    let meanwhile = |run| match run {
+        0 => spoil(&primary),
+        1 => {
+            assert_eq!(primary.quick("GET n"), "$-1");
+            assert_eq!(primary.quick("INCR n"), "Locked");
+        }
+        _ => panic!("a reserved run was lost"),
+    };
+    assert_eq!(primary.slow("INCR n", &meanwhile), ":2");
+}
+
+#[test]
+fn a_wipe_holds_no_lock_while_it_runs() {
+    let primary = Primary::new();
+    let meanwhile = |_| assert_eq!(primary.quick("SET other 1"), "+OK");
+    assert_eq!(primary.slow("FLUSHALL", &meanwhile), "+OK");
+    assert_eq!(primary.sequencer.end().totals.keys, 0);
+    assert_eq!(primary.quick("INCR other"), ":1");
+}
+
+/// Runs a command at once, as a transaction that heeds nothing but what its commit enforces.
+fn force(primary: &Primary, line: &str) -> Result<(), Refusal> {
+    let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+    let job = Single { command: Command::find(args[0]).unwrap(), args: &args };
+    let Primary { store, sequencer, .. } = primary;
+    let mut transaction = store.begin(sequencer, job.scope(store), 0, Pace::Patient).unwrap();
+    job.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+    transaction.commit().map(drop)
+}
+
+#[test]
+fn nothing_that_would_change_a_reserved_key_can_commit() {
+    let primary = Primary::new();
+    let meanwhile = |run| match run {
+        0 => spoil(&primary),
+        _ => {
+            assert_eq!(force(&primary, "DEL n"), Err(Refusal::Outdated));
+            assert_eq!(force(&primary, "FLUSHALL"), Err(Refusal::Outdated));
+            assert_eq!(force(&primary, "COPY n other"), Ok(()));
+        }
+    };
+    assert_eq!(primary.slow("INCR n", &meanwhile), ":2");
+}
+
+#[test]
+fn a_write_that_outlasts_checkpoints_is_answered() {
+    let primary = Primary::new();
+    let args: [&[u8]; 2] = [b"INCR", b"n"];
+    let incr = Single { command: Command::find(b"INCR").unwrap(), args: &args };
+    let outlast_a_checkpoint = |view: &mut dyn Versioned| {
+        // So much that the checkpoint has no time to wait for readers.
+        force(&primary, &format!("SET other {}", "x".repeat(16 << 20))).unwrap();
+        let end = primary.sequencer.assigned();
+        for point in [Point::Checkpoint; 2] {
+            primary.sequencer.append(Draft::tick(0)).unwrap();
+            primary.sequencer.seal(point).iter().for_each(|it| primary.store.publish(it.header()));
+        }
+        while primary.store.checkpointed().position < end {
+            view.get(b"n", b"", &mut Vec::new())?;
+        }
+        view.get(b"n", b"", &mut Vec::new()).map(drop)
+    };
+    assert_eq!(primary.run_before(incr, &outlast_a_checkpoint), ":1");
+}
+
+#[test]
+fn a_write_that_lists_keys_holds_back_writers_and_no_readers() {
+    let (primary, runs) = (Primary::new(), Cell::new(0));
+    let args: [&[u8]; 2] = [b"KEYS", b"*"];
+    let keys = Single { command: Command::find(b"KEYS").unwrap(), args: &args };
+    let meanwhile = |view: &mut dyn Versioned| {
+        if runs.replace(1) == 0 {
+            spoil(&primary);
+        } else {
+            assert_eq!(primary.quick("GET other"), "$-1");
+            assert_eq!(primary.quick("INCR other"), "Locked");
+        }
+        view.put(b"n", b"member", b"");
+        Ok(())
+    };
+    assert_eq!(primary.run_before(keys, &meanwhile), "*1 $1 n");
+    // What it listed was not committed, so nobody else may be told of it.
+    assert_eq!(primary.slow("KEYS *", &|_| {}), "*0");
+}
+
+/// A roll-back and replay may then change its keys under it.
+#[test]
+fn a_reserved_run_reads_nothing_once_the_node_is_deposed() {
+    let Primary { store, sequencer, .. } = &Primary::new();
+    let reservation = store.reserve(sequencer, |visit| visit(b"n")).unwrap();
+    let mut slow = store.rehearse(sequencer, 0, Pace::Patient).unwrap();
+    slow.rely_on(&reservation);
+    sequencer.close();
+    assert_eq!(slow.get(b"n", b"", &mut Vec::new()), Err(Interrupted::Closed));
+    assert_eq!(store.reserve_everything(sequencer).err(), Some(Interrupted::Closed));
+}
+
+/// It writes nothing, so its encoding tells nothing of how long its commit takes.
+#[test]
+fn a_write_that_is_slow_to_lock_among_keys_that_keep_expiring_is_answered() {
+    struct SlowToLock<'a>(Single<'a>, &'a Primary);
+    impl Job for SlowToLock<'_> {
+        type Effect = ();
+
+        fn writes(&self) -> bool {
+            true
+        }
+
+        fn scope(&self, store: &Store) -> Scope {
+            self.0.scope(store)
+        }
+
+        /// As if it had a million.
+        fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+            std::thread::sleep(Duration::from_millis(300));
+            self.1.pass(0);
+            self.0.keys(visit);
+        }
+
+        fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+            self.0.run(view, reply)
+        }
+    }
+    let primary = Primary::new();
+    let line = format!("EXISTS {}", primary.expiring_keys());
+    let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+    let exists = Single { command: Command::find(args[0]).unwrap(), args: &args };
+    let reply = primary.write(&SlowToLock(exists, &primary));
+    assert!(reply.starts_with(':'), "{reply}");
+}
+
+/// A write that does something of its own before its command.
+struct Before<'a>(Single<'a>, &'a Step<'a>);
+
+type Step<'a> = dyn Fn(&mut dyn Versioned) -> Result<(), Interrupted> + 'a;
+
+impl Job for Before<'_> {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        true
+    }
+
+    fn scope(&self, store: &Store) -> Scope {
+        self.0.scope(store)
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.0.keys(visit);
+    }
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        (self.1)(view)?;
+        self.0.run(view, reply)
+    }
+}
+
+impl Primary {
+    fn run_before(&self, command: Single<'_>, step: &Step<'_>) -> String {
+        self.write(&Before(command, step))
+    }
+
+    fn write(&self, job: &impl Job) -> String {
+        let (now_ms, mut out) = (|| self.now_ms(), Vec::new());
+        let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+        match transact(job, &self.store, &self.sequencer, now_ms, Limits::default(), reply) {
+            Ok(Outcome::Refused(error)) => error.to_owned(),
+            Ok(_) => String::from_utf8(out).unwrap().trim_end().replace("\r\n", " "),
+            Err(why) => format!("{why:?}"),
+        }
+    }
 }

@@ -211,7 +211,7 @@ impl Reader<'_> {
 
     /// Remembers all the `keys` of a shard, if they are few. A transaction's might yet be rolled back.
     fn memoize(&self, index: usize, keys: &[Listed]) {
-        if self.locks.is_none() && keys.iter().map(size).sum::<usize>() <= MEMO_BYTES {
+        if self.position != Position::MAX && keys.iter().map(size).sum::<usize>() <= MEMO_BYTES {
             let mut memo = self.store.key_memos.0[index].lock();
             if memo.position < self.position {
                 *memo = Memo { position: self.position, keys: keys.into() };
