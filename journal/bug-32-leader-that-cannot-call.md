@@ -30,7 +30,7 @@ Reports have five new fields, in version 7 of the peer protocol. If it is all th
 
 ## What remains
 
-[B91](bug-91-not-heard-after-restart.md). A checkpoint is sent only on a connection that its sender opens.
+Nothing known. Reports and checkpoints have been called back for since [B91](bug-91-not-heard-after-restart.md).
 
 ## Attack
 

@@ -150,7 +150,7 @@ async fn answer(
             Purpose::Log => intake::receive(shared, from, link).await,
             Purpose::Checkpoint => transfer::receive::take(shared, link).await,
             Purpose::Relay => relay::hub::serve(shared, link).await,
-            Purpose::Callback => callback::answer(shared, from, link).await,
+            Purpose::Callback(flow) => callback::answer(shared, from, flow, link).await,
             Purpose::Request => requests::answer(shared, link).await,
         }
     };

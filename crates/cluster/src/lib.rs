@@ -18,7 +18,7 @@
 //! | --- | --- | --- |
 //! | sealer | `writing`, `leadership` | closes batches on the primary, packs them with the help of the packers, and writes them |
 //! | deputy-sealer | `sealing` | the seals that cannot wait for a sealer that is held by the disk |
-//! | one for each call made | `peers`, `shipping`, `transfer::send`, `callback` | sends messages, the log, checkpoints; fetches the log from a node that cannot call |
+//! | one for each call made | `peers`, `shipping`, `transfer::send`, `callback` | sends messages, the log, checkpoints; fetches those from a node that cannot call |
 //! | one for each call taken | `callers`, then `peers`, `intake`, `relay`, `transfer::receive` or `requests` | takes those, and an operator's requests |
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `admission`, `coordination` | time, backpressure and the coordinator; it never waits for a disk |

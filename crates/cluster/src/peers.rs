@@ -1,7 +1,8 @@
 //! The control connections.
 //!
 //! Each node calls every other, and sends its messages on the connection that it made. So there are
-//! two between each pair, and no question of which to keep.
+//! two between each pair, and no question of which to keep. Only if its call fails does it have the
+//! other node [call back](crate::callback).
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -14,7 +15,7 @@ use abreast_replication::{Config, Envelope, Input, Name, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::callback::{self, Callbacks};
+use crate::callback::{self, Callbacks, Flow};
 use crate::clock::{self, Reading};
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose, was_put_off};
@@ -41,8 +42,8 @@ pub(crate) enum Note {
     /// The first on a connection. It may keep the peer from serving, so no lease or freshness
     /// must come before it.
     Digests(Bulletin),
-    /// The sender has log for this node, and cannot call it.
-    CallBack,
+    /// The sender has a stream for this node, and cannot call it.
+    CallBack(Flow),
 }
 
 /// What a node tells the others that no rule of replication depends on.
@@ -169,19 +170,29 @@ impl Peers {
     }
 
     pub(crate) fn disconnect(&mut self) -> impl Iterator<Item = Worker> {
-        self.0.drain().flat_map(|(_, peer)| peer.callbacks.intake.into_iter().chain([peer.worker]))
+        self.0
+            .drain()
+            .flat_map(|(_, peer)| peer.callbacks.intakes.into_values().chain([peer.worker]))
     }
 }
 
 async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiver<Note>) {
-    let mut last_error = None;
+    let (mut last_error, mut call_back) = (None, None::<mpsc::Receiver<_>>);
     loop {
-        let error = match to.call(shared, Purpose::Control).await {
-            Ok(link) => {
-                last_error = None;
-                send_notes(shared, link, &mut notes).await
+        let connected = tokio::select! {
+            biased;
+            Some(called) = async { call_back.as_mut()?.recv().await } => Ok(called),
+            called = to.call(shared, Purpose::Control) => called.map(|link| (link, None)),
+        };
+        let error = match connected {
+            Ok((link, _loan)) => {
+                (last_error, call_back) = (None, None);
+                send_notes(shared, to.name, link, &mut notes).await
             }
-            Err(error) => error,
+            Err(error) => {
+                call_back.get_or_insert_with(|| callback::expect(shared, to.name, Flow::Control));
+                error
+            }
         };
         if last_error.replace(error.kind()) != Some(error.kind()) && shared.is_running() {
             tracing::info!(peer = %to.name, "no connection: {error}");
@@ -194,7 +205,8 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
 }
 
 async fn send_notes(
-    shared: &Shared,
+    shared: &Arc<Shared>,
+    to: Name,
     mut link: Link,
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
@@ -205,8 +217,8 @@ async fn send_notes(
     loop {
         let outcome = tokio::select! {
             Some(note) = notes.recv() => link.sender.send(&(shared.clock.reading(), note)).await,
-            // Nothing comes back. Listening shows at once that the peer has died.
-            closed = link.receiver.receive::<()>() => closed,
+            // Only a plea to call back comes this way. Listening shows at once that the peer has died.
+            plea = link.receiver.receive() => plea.map(|flow| callback::call(shared, to, flow)),
         };
         if let Err(error) = outcome {
             return error;
@@ -219,12 +231,14 @@ pub(crate) async fn receive_notes(
     from: Name,
     mut link: Link,
 ) -> io::Result<()> {
+    // If the peer has only just started, this node's next call will get through.
+    let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
     loop {
         let (reading, note): Stamped = link.receiver.receive().await?;
         shared.clock.hear(from, reading);
         match note {
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
-            Note::CallBack => callback::call(shared, from),
+            Note::CallBack(flow) => callback::call(shared, from, flow),
             Note::Bulletin { remarks, digests } => {
                 if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {
                     (peer.remarks, peer.heard) = (remarks, clock::now());
@@ -237,6 +251,13 @@ pub(crate) async fn receive_notes(
                 if peers.is_empty() || peers.contains_key(&from) {
                     shared.outlets.digests.lock().heard(from, digests, shared.name);
                 }
+            }
+        }
+        if clock::now() >= ask_at {
+            ask_at = clock::now() + REDIAL_PAUSE;
+            if callback::is_expected(shared, from, Flow::Control) {
+                link.sender.send(&Flow::Control).await?;
+                ask_at = clock::now() + callback::PATIENCE;
             }
         }
     }

@@ -8,7 +8,7 @@ use abreast_log::{DiskError, Position};
 use abreast_replication::{Input, StreamId};
 use tokio::sync::watch;
 
-use crate::callback;
+use crate::callback::{self, Flow};
 use crate::link::{Link, Receiver};
 use crate::outflow::{Line, Outflow};
 use crate::peers::Contact;
@@ -28,7 +28,8 @@ pub(crate) fn start(
     let generation = shared.tail.generation();
     shared.spawn("shipper", async move |shared| {
         let ship = async {
-            let (Link { mut sender, receiver }, _loan) = callback::connect(shared, &to).await?;
+            let (Link { mut sender, receiver }, _loan) =
+                callback::connect(shared, &to, Flow::Log).await?;
             sender.send(&(stream, after)).await?;
             let line = Line::new(sender, after, generation);
             tokio::select! {

@@ -1,6 +1,6 @@
 //! A primary whose disk is slow, and not stuck, hands over. So does one whose disk is nearly full,
 //! and one whose time of day keeps jumping, since each jump voids its lease, and one that cannot open
-//! connections, since no node that restarts would hear from it.
+//! connections, since it can reach only nodes that call it back.
 //!
 //! Every write waits for the primary's sync, but only for the quickest backup's. So the same disk
 //! that slows the whole cluster under its primary costs nothing under a backup. The remedy is an

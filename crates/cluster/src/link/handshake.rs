@@ -16,10 +16,11 @@ use tokio::time::timeout;
 
 use super::Link;
 use super::transport::{Binding, PeerTls, Socket, Transport};
+use crate::callback::Flow;
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const TIMEOUT: Duration = Duration::from_secs(2);
 const OPENING: &str = "it is still opening its data";
 
@@ -64,8 +65,8 @@ pub(crate) enum Purpose {
     Request,
     /// The caller fetches batches that its primary has announced.
     Relay,
-    /// As [`Log`](Self::Log), but the caller receives, since the sender could not call.
-    Callback,
+    /// As one of the first three, but the caller receives, since the sender could not call.
+    Callback(Flow),
 }
 
 impl Purpose {
@@ -73,7 +74,8 @@ impl Purpose {
     fn patience(self) -> Duration {
         Duration::from_secs(match self {
             Self::Control => 2,
-            Self::Log | Self::Request | Self::Relay | Self::Callback => 5,
+            Self::Log | Self::Request | Self::Relay => 5,
+            Self::Callback(flow) => return flow.purpose().patience(),
             Self::Checkpoint => 60,
         })
     }
