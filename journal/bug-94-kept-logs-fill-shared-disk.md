@@ -1,7 +1,5 @@
 # B94: logs that are kept for an absent member fill a shared disk
 
-Open.
-
 ## How it showed
 
 The staged check `long_absence` of `tests/promises` has four nodes share 2.5 GiB while one is away, and failed now and then: in 5 runs of 11 on `bba117a`, and in 3 of 8 on `a240445`.
@@ -16,14 +14,17 @@ By reading `room.rs`: a node keeps log for others in up to half of the room that
 other nodes on the same disk so. Three that each take half of what is left leave about a quarter, which on a disk of 2 GiB is the 512 MiB at which writes stop.
 Nodes with a disk each are not affected, and nor is a shared disk with several GiB free.
 
+The log's spare files, which are kept to be written over, had the same effect for a moment: they were given up only once the node had found itself short.
+
 ## Fix
 
-None was tried. A node could keep no log for others that would take the free space below its margins.
+Each node tells the others which disk it is on: a hash of the machine's boot id, the device and its size. The log that running members keep on the same disk counts as room, as a node's own does,
+and they share the one half that may be kept. Spare files count as room too, and go as soon as the room is needed.
 
 ## Test
 
-`tests/bugs/kept_logs_fill_shared_disk.py`, which is expected to fail.
+`tests/bugs/kept_logs_fill_shared_disk.py`, and in `room.rs`, `log_kept_by_several_nodes_on_one_disk_refuses_no_write_and_leaves_half_of_the_room` and `log_kept_on_another_disk_makes_no_room`.
 
 ## Cost
 
-None, since nothing was changed.
+Protocol 8: the disk in each node's remarks. Nodes that share a disk keep less log each, so an absent member needs a copy sooner. Members of different clusters, or on machines that share a network disk, know nothing of each other's logs.

@@ -263,6 +263,13 @@ impl Driver {
         shared.room.lock().allowance().min(roomiest.unwrap_or(UNLIMITED))
     }
 
+    /// How the disks stand of the other members that are in touch.
+    pub(crate) fn reachable_rooms(&self) -> impl Iterator<Item = Room> {
+        let Status { name, members, .. } = self.machine.status();
+        let others = members.into_iter().filter(move |m| m.name != name && m.reachable);
+        others.map(|m| self.peers.remarks(m.name).room)
+    }
+
     /// How the disks stand of the other members that a write could be saved on.
     pub(crate) fn others_rooms(&self) -> impl Iterator<Item = Room> {
         let Status { name, members, .. } = self.machine.status();

@@ -28,11 +28,17 @@ pub(crate) struct Room {
     available: u64,
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
-    /// The log that is kept only for other members. It is given up as the disk fills, so it is no
-    /// reason to refuse writes.
+    /// The log that is kept only for other members, or to be written over. It is given up as the disk
+    /// fills, so it is no reason to refuse writes.
     kept: u64,
     /// The size of the log's segments, by which the margins are scaled.
     segment: u64,
+    /// See [`Vfs::disk_id`](abreast_vfs::Vfs::disk_id).
+    disk: Option<u64>,
+    /// How many other members are running on this disk, and the log that they have `kept`. They give
+    /// that up as it fills, too.
+    neighbours: u64,
+    kept_by_neighbours: u64,
 }
 
 impl Room {
@@ -43,13 +49,17 @@ impl Room {
         let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
-        let mut room = Self {
+        let room = Self {
             available: pretended.map_or_else(|| shared.reserve.available(), Ok)?,
             owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
-            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment),
+            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment)
+                + log.spare_files() * segment,
             segment,
+            disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
+            ..Self::default()
         };
+        let mut room = room.among(shared.driver.lock().reachable_rooms());
         let mut is_at_work = store.is_out_of_space();
         if room.is_short() {
             let written = store.passing_bytes();
@@ -59,10 +69,25 @@ impl Room {
         if pretended.is_none() {
             shared.reserve.follow(room.plan(is_at_work, store.is_wipe_held_up()))?;
         }
-        log.set_short_of_space(room.is_short())?;
+        // Nothing else has the log give up its spare files.
+        log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
         store.note_shortage(room.is_short());
         *shared.room.lock() = room;
         Ok(room)
+    }
+
+    /// Takes account of those `others` that are on the same disk.
+    fn among(mut self, others: impl Iterator<Item = Self>) -> Self {
+        for other in others.filter(|other| other.disk.is_some() && other.disk == self.disk) {
+            self.neighbours += 1;
+            self.kept_by_neighbours += other.kept;
+        }
+        self
+    }
+
+    /// What is available, or would be given up.
+    fn usable(self) -> u64 {
+        self.available + self.kept + self.kept_by_neighbours
     }
 
     /// What the log may grow by before a refusal takes effect, and then some.
@@ -91,13 +116,13 @@ impl Room {
     /// For a disk that is short, where `bytes` of the compaction that is owed have been written. If
     /// they counted twice, making room would stop deletions. It stays short meanwhile.
     fn compacting(self, bytes: u64) -> Self {
-        let still_short = (self.available + self.kept + 1).saturating_sub(2 * self.margin());
+        let still_short = (self.usable() + 1).saturating_sub(2 * self.margin());
         Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
     pub(crate) fn lacks(self, bytes: u64) -> u64 {
-        (self.owed + 2 * self.margin() + bytes).saturating_sub(self.available + self.kept)
+        (self.owed + 2 * self.margin() + bytes).saturating_sub(self.usable())
     }
 
     /// Whether a store of `new` bytes fits beside the reserve, and the node would not be short once
@@ -143,11 +168,13 @@ impl Room {
         })
     }
 
-    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed. A little is
-    /// always kept, or a backup that paused for a moment would need a copy that has no room.
+    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed, which the nodes
+    /// on one disk share. A little is always kept, or a backup that paused for a moment would need a
+    /// copy that has no room.
     pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
-        let spare = (log_bytes + self.available).saturating_sub(self.owed);
-        MAX_FOLLOWED_BYTES.min(spare / 2).max(self.for_deletions() / 4)
+        let spare =
+            (log_bytes + self.kept_by_neighbours + self.available).saturating_sub(self.owed);
+        MAX_FOLLOWED_BYTES.min(spare / 2 / (self.neighbours + 1)).max(self.for_deletions() / 4)
     }
 }
 
@@ -163,7 +190,7 @@ mod tests {
     /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
     /// reserved for deletions.
     fn room(available: u64) -> Room {
-        Room { available, owed: 60_000, kept: 0, segment: 1024 }
+        Room { available, owed: 60_000, segment: 1024, ..Room::default() }
     }
 
     #[test]
@@ -181,6 +208,29 @@ mod tests {
             let context = format!("{kept} of {free_without_log}");
             assert!(room.available >= room.owed + room.margin() / 2, "{context}");
             assert!(room.allowance() > 1, "{context}");
+        }
+    }
+
+    #[test]
+    fn log_kept_by_several_nodes_on_one_disk_refuses_no_write_and_leaves_half_of_the_room() {
+        for (nodes, free_without_log) in [(2, 68_192), (3, 68_192), (3, 80_000), (7, 70_000)] {
+            let mut kept = vec![0; nodes];
+            for turn in (0..nodes).cycle().take(1000) {
+                let available = free_without_log - kept.iter().sum::<u64>();
+                let of = |node: usize| Room { kept: kept[node], disk: Some(1), ..room(available) };
+                let room = of(turn).among((0..nodes).filter(|node| *node != turn).map(of));
+                assert!(!room.is_short() && available >= 60_000 + room.margin(), "{kept:?}");
+                kept[turn] = room.for_log(kept[turn]).min(kept[turn] + 100);
+            }
+            assert!(kept.iter().all(|bytes| *bytes > 500), "{kept:?}");
+        }
+    }
+
+    #[test]
+    fn log_kept_on_another_disk_makes_no_room() {
+        for (own, other) in [(None, None), (Some(1), None), (Some(1), Some(2))] {
+            let other = Room { kept: 5000, disk: other, ..room(0) };
+            assert!(Room { disk: own, ..room(68_191) }.among([other].into_iter()).is_short());
         }
     }
 

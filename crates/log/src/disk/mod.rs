@@ -267,6 +267,11 @@ impl Log {
         Ok(())
     }
 
+    /// How many trimmed segments are kept to be written over.
+    pub fn spare_files(&self) -> u64 {
+        self.spares.lock().count() as u64
+    }
+
     /// While the disk is short of space, the log keeps no spare files and its segments are small.
     /// So what a deletion adds to it comes back after the next checkpoint.
     pub fn set_short_of_space(&self, is_short: bool) -> io::Result<()> {

@@ -31,6 +31,10 @@ impl Spares {
         self.paths.len() < MAX
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.paths.len()
+    }
+
     pub(super) fn add(&mut self, path: PathBuf) {
         self.paths.push(path);
     }
