@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The primary's CLOCK_BOOTTIME jumps ahead by 0.42 s. The cluster clock takes that for a stall, and so keys end that much early.
 Should: no key goes more than 250 ms early, whatever one node's clock says. Needs gcc, on x86-64.
-usage: monotonic_jump_ends_keys_early.py ABREAST   (exit 1: the bug shows)"""
+usage: monotonic_jump_ends_keys_early.py ABREAST [often]   (exit 1: the bug shows)
+With `often` it goes on jumping, by 0.09 s twenty times a second."""
 
 from cluster import *
 import struct
@@ -52,6 +53,13 @@ class Jumping(Cluster):
         os.environ.pop("LD_PRELOAD", None)
 
 
+def keep_jumping(path):
+    with open(path, "r+b", 0) as jump:
+        for total in range(510, 100_000, 90):
+            time.sleep(0.05)
+            os.pwrite(jump.fileno(), struct.pack("q", total), 0)
+
+
 def main():
     cl = Jumping(sys.argv[1], 23720, n=4)
     assert cl.ready() == NODE
@@ -59,6 +67,8 @@ def main():
     assert client("SET", "lock", "mine", "PX", 1000) == "OK"
     with open(f"{cl.dir}/jump", "r+b") as jump:
         jump.write(struct.pack("q", 420))
+    if sys.argv[2:]:
+        threading.Thread(target=keep_jumping, args=[f"{cl.dir}/jump"], daemon=True).start()
     while client("GET", "lock") is not None:
         assert time.monotonic() < sent + 10
         time.sleep(0.005)

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::callback::{self, Callbacks, Flow};
-use crate::clock::{self, Reading};
+use crate::clock::{self, Reading, Stamp};
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose, was_put_off};
 use crate::room::Room;
@@ -30,7 +30,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// What travels on a control connection. Leases and freshness are granted by notes, so a node that
 /// gets either has just checked its cluster clock against another node's.
-pub(crate) type Stamped = (Reading, Note);
+pub(crate) type Stamped = ((Reading, Stamp), Note);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
@@ -211,12 +211,12 @@ async fn send_notes(
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
     let first = Note::Digests(shared.outlets.digests.lock().announcement());
-    if let Err(error) = link.sender.send(&(shared.clock.reading(), first)).await {
+    if let Err(error) = link.sender.send(&(shared.clock.tell(to), first)).await {
         return error;
     }
     loop {
         let outcome = tokio::select! {
-            Some(note) = notes.recv() => link.sender.send(&(shared.clock.reading(), note)).await,
+            Some(note) = notes.recv() => link.sender.send(&(shared.clock.tell(to), note)).await,
             // Only a plea to call back comes this way. Listening shows at once that the peer has died.
             plea = link.receiver.receive() => plea.map(|flow| callback::call(shared, to, flow)),
         };

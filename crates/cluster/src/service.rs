@@ -12,7 +12,7 @@ use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
 use crate::room::UNLIMITED;
-use crate::{ClusterClock, clock};
+use crate::{ClockTrust, ClusterClock, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
@@ -89,6 +89,18 @@ impl Service {
             (true, true) => Err(Unavailable::Waking),
             (true, false) => Ok(()),
         }
+    }
+
+    /// The time to run a request at, in the log's milliseconds.
+    #[inline]
+    pub fn now_ms(&self) -> u64 {
+        if self.sequencer.is_some() { self.clock.now_ms() } else { self.clock.estimate_ms() }
+    }
+
+    /// What that is good for. It holds for times that are read afterwards, so ask this first.
+    #[inline]
+    pub fn clock_trust(&self) -> ClockTrust {
+        if self.sequencer.is_some() { self.clock.trust() } else { self.clock.trust_in_estimate() }
     }
 
     /// Whether to take a write. Call it after the request has arrived.

@@ -82,6 +82,8 @@ pub(crate) enum Outcome<E> {
     Overloaded,
     /// It has to wait until the node knows whether it was paused, which is soon.
     Waking,
+    /// It depends on the time, and has to wait until a peer has borne the primary's clock out.
+    ClockHeld,
     /// It was refused memory, and wrote nothing.
     OverBudget(OverBudget),
     /// It needs these from the disk. It wrote nothing, and holds no lock.
@@ -110,7 +112,7 @@ pub(crate) fn execute<J: Job>(
     pace: Pace,
     reply: &mut Reply<'_>,
 ) -> Outcome<J::Effect> {
-    let (start, now_ms) = (reply.mark(), || service.clock.now_ms());
+    let (start, now_ms) = (reply.mark(), || service.now_ms());
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
         let is_disk_full = match admit(job, service) {
@@ -119,7 +121,7 @@ pub(crate) fn execute<J: Job>(
             Err(Unavailable::Waking) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         };
-        let (store, clock) = (&*service.store, service.clock.trust());
+        let (store, clock) = (&*service.store, service.clock_trust());
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
                 let limits = Limits { full: is_disk_full.then_some(service), clock };
@@ -187,7 +189,7 @@ pub(crate) fn read<J: Job>(
         effect = job.run(&mut snapshot, reply)?;
     }
     if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
-        return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
+        return Ok(distrusted(clock));
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
     let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
@@ -195,6 +197,10 @@ pub(crate) fn read<J: Job>(
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }
     Ok(Outcome::Read(snapshot.end().position, effect))
+}
+
+fn distrusted<E>(clock: ClockTrust) -> Outcome<E> {
+    if clock.is_held() { Outcome::ClockHeld } else { Outcome::Refused(errors::CLOCKS_DISAGREE) }
 }
 
 /// Says whether a snapshot now judges deadlines by `time_ms` at least.
@@ -230,7 +236,7 @@ fn commit<J: Job>(
     is_due: impl FnOnce() -> bool,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
-        return Ok(Outcome::Refused(errors::CLOCKS_DISAGREE));
+        return Ok(distrusted(clock));
     }
     let bytes = transaction.record_bytes();
     if full.is_some_and(|service| !service.take_room(bytes)) {

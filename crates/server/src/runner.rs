@@ -102,6 +102,7 @@ pub(crate) struct Manner {
 #[derive(Default)]
 pub(crate) struct HeldBack {
     overload: Option<Instant>,
+    clock: Option<Instant>,
     lock: Option<Backoff>,
 }
 
@@ -222,6 +223,9 @@ impl Runner<'_> {
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
         }
+        if matches!(outcome, Outcome::Read(..) | Outcome::Tentative(..) | Outcome::Refused(_)) {
+            self.held_back.clock = None;
+        }
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),
             (Outcome::Tentative(position, effect), _) => (position, effect, true),
@@ -243,6 +247,13 @@ impl Runner<'_> {
                     return Err(Pause::Overload);
                 }
                 reply.error(errors::OVERLOADED);
+                return Ok(None);
+            }
+            (Outcome::ClockHeld, _) => {
+                if may_wait(&mut self.held_back.clock) {
+                    return Err(Pause::Overload);
+                }
+                reply.error(errors::CLOCKS_DISAGREE);
                 return Ok(None);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),

@@ -259,7 +259,7 @@ impl Session {
         let mut dry_runs = DryRuns {
             store: &service.store,
             sequencer: service.sequencer.as_deref(),
-            now_ms: service.clock.now_ms(),
+            now_ms: service.now_ms(),
             misses,
         };
         let requests = (self.queue.requests().chain(input.group()))

@@ -32,13 +32,15 @@
 //! steps to the time that its own wall clock and any one peer's have both reached. If that is over
 //! [`MAX_SKEW`] ahead, it refuses deadlines until a majority agree.
 //!
+//! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
+//!
 //! What is left out:
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
 //!   by that much, and an outage of both can count that much too little.
 //! - A step can take [`MAX_LAG`] off a time to live, and as much more as the readings were late.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
-//!   clock by up to [`MAX_STRIDE`] is believed.
+//!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
 
 use std::collections::HashMap;
@@ -48,6 +50,7 @@ use abreast_view::ClockAccuracy;
 use serde::{Deserialize, Serialize};
 
 use super::holdover::Holdover;
+use super::witnesses::{MAX_UNPROVEN, Stamp, Witnesses};
 
 /// A time or a duration, in microseconds.
 pub(crate) type Micros = i64;
@@ -61,7 +64,7 @@ pub(crate) const MAX_STRIDE: Micros = 500 * MILLISECOND;
 /// How long a pause waits for that confirmation. After that it takes a majority, like any step.
 const CONFIRMATION_WAIT: Micros = 5 * SECOND;
 /// A peer that has been silent for this long has no vote.
-const MAX_SILENCE: Micros = SECOND;
+pub(super) const MAX_SILENCE: Micros = SECOND;
 /// Clocks within this of each other count as agreeing. No message to a fresh backup takes longer.
 pub(crate) const MAX_SKEW: Micros = 2 * SECOND;
 /// The most that the clock may lag when a deadline is set. It allows for clocks that are kept well,
@@ -166,6 +169,11 @@ pub(crate) struct Agreement {
     /// Each peer's last reading, and when it came. It has been on the network for an unknown time,
     /// so it can only make that peer's clocks seem behind.
     heard: HashMap<Name, (Reading, Micros)>,
+    witnesses: Witnesses,
+    /// How far the log may have got by time that has since been taken back.
+    overshoot: Micros,
+    /// It has slewed for this much of that time, and so does not for as long again.
+    overslewed: Micros,
 }
 
 impl Agreement {
@@ -182,12 +190,21 @@ impl Agreement {
             copied_at: None,
             pause: None,
             heard: HashMap::new(),
+            witnesses: Witnesses::default(),
+            overshoot: Micros::MIN,
+            overslewed: 0,
         }
     }
 
     /// The log's time, as of the last update.
     pub(crate) fn time(&self) -> Micros {
         self.time
+    }
+
+    /// The log may be given no later time until the next update. It is before [`Self::time`] while
+    /// the peers have yet to bear that out.
+    pub(crate) fn limit(&self) -> Micros {
+        self.time + self.witnesses.unproven().map_or(MAX_STRIDE, |it| MAX_UNPROVEN - it)
     }
 
     /// Which deadlines can be kept if they are set now.
@@ -205,7 +222,7 @@ impl Agreement {
         Reading {
             wall,
             holdover: self.holdover,
-            cluster: self.time,
+            cluster: if is_primary { self.time.min(self.limit()) } else { self.time },
             offset: self.offset,
             is_primary,
             age: self.copied_at.map(|at| self.local.monotonic - at),
@@ -219,6 +236,27 @@ impl Agreement {
     pub(crate) fn hear(&mut self, local: LocalClocks, from: Name, reading: Reading) {
         self.heard.insert(from, (reading, local.monotonic));
         self.update(local);
+    }
+
+    pub(crate) fn stamp(&self, to: Name) -> Stamp {
+        self.witnesses.stamp(self.local, to)
+    }
+
+    /// Takes in the stamp that came with the reading that it has just heard.
+    pub(crate) fn witness(&mut self, from: Name, stamp: Stamp) {
+        let excess = self.witnesses.hear(self.local.monotonic, from, stamp);
+        if excess == 0 {
+            return;
+        }
+        // The holdover clock keeps it: if the only peer is the wrong one, deadlines must be refused.
+        self.overshoot = self.overshoot.max(self.time);
+        (self.time, self.overslewed) = (self.time - excess, self.overslewed + excess);
+        self.pause.iter_mut().for_each(|(origin, _)| *origin -= excess);
+        // The others' readings may have been aged by the jump, and would bring it back.
+        for (_, (reading, _)) in self.heard.iter_mut().filter(|(name, _)| **name != from) {
+            *reading = reading.after(-excess);
+        }
+        self.update(self.local);
     }
 
     pub(crate) fn note_log(&mut self, local: LocalClocks, log: LogState) {
@@ -235,6 +273,8 @@ impl Agreement {
 
     pub(crate) fn update(&mut self, local: LocalClocks) {
         let elapsed = self.advance(local);
+        let skipped = self.overslewed.min(elapsed);
+        self.overslewed -= skipped;
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
@@ -249,9 +289,11 @@ impl Agreement {
             self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
         } else if let Some(range) = range {
             self.offset = Some(self.log.offset);
-            self.steer(range, elapsed / DRIFT_DIVISOR);
+            self.steer(range, (elapsed - skipped) / DRIFT_DIVISOR);
         }
-        self.time = self.time.max(self.log.time);
+        if self.log.time > self.overshoot {
+            self.time = self.time.max(self.log.time);
+        }
         // A node that hears nobody has no lease, and so takes no writes.
         let Some(range) = range else { return };
         self.max_lag = Some((range.latest - self.time).max(0));
@@ -283,6 +325,7 @@ impl Agreement {
         let elapsed = if (0..=MAX_STRIDE).contains(&stride) { stride } else { 0 };
         (self.local, self.time) = (local, self.time + elapsed);
         self.holdover = self.holdover.after(stride, elapsed);
+        self.witnesses.count(elapsed);
         self.heard.retain(|_, (_, at)| (0..MAX_SILENCE).contains(&(local.monotonic - *at)));
         self.pause.take_if(|(_, ended)| local.monotonic - *ended > CONFIRMATION_WAIT);
         // One peer must do, since one is enough for a lease. The others' readings may be old ones

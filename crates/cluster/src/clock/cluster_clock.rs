@@ -12,6 +12,7 @@ use super::agreement::{
     Agreement, LocalClocks, LogState, MAX_SKEW, MAX_STRIDE, MILLISECOND, Micros, Reading,
 };
 use super::pauses::{Clocks, PauseWatch};
+use super::witnesses::Stamp;
 
 /// The time that keys expire by. No single node's wall clock can move it or stop it.
 #[derive(Debug)]
@@ -20,7 +21,7 @@ pub struct ClusterClock {
     agreement: Mutex<Agreement>,
     /// The time less the monotonic clock, as of the last update. Requests read only the atomics.
     origin: AtomicI64,
-    /// The time stops here unless there is another update.
+    /// The log's time stops here unless there is another update. See [`Agreement::limit`].
     limit: AtomicI64,
     /// A [`ClockAccuracy`].
     accuracy: AtomicU8,
@@ -36,12 +37,18 @@ pub struct ClockTrust {
     /// A deadline up to this may have passed though the clock has not reached it. It is 0 unless
     /// the accuracy is unknown.
     doubtful_until_ms: u64,
+    is_held: bool,
 }
 
 impl ClockTrust {
     /// For tests: the trust in a clock that may be behind, as far as `doubtful_until_ms`.
     pub fn doubtful_until(doubtful_until_ms: u64) -> Self {
-        Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms }
+        Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms, is_held: false }
+    }
+
+    /// Whether the clock only waits for a peer to bear it out, so that it is worth asking again soon.
+    pub fn is_held(self) -> bool {
+        self.is_held
     }
 
     /// Whether a command's result can stand, given the accuracy that it `required`, and the earliest
@@ -66,18 +73,39 @@ impl ClusterClock {
     /// What the log's time should be now, in milliseconds.
     #[inline]
     pub fn now_ms(&self) -> u64 {
-        let time = monotonic() + self.origin.load(Ordering::Acquire);
-        (time.min(self.limit.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
+        (self.estimate().min(self.limit.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
     }
 
-    /// What the clock is good for. That holds for times that are read afterwards, so ask this first.
+    /// The same, whether or not a peer has borne it out. It is for backups, which log nothing by it.
     #[inline]
-    pub fn trust(&self) -> ClockTrust {
+    pub(crate) fn estimate_ms(&self) -> u64 {
+        (self.estimate().min(self.latest.load(Ordering::Acquire)).max(0) / MILLISECOND) as u64
+    }
+
+    #[inline]
+    fn estimate(&self) -> Micros {
+        monotonic() + self.origin.load(Ordering::Acquire)
+    }
+
+    /// What [`Self::now_ms`] is good for. That holds for times that are read afterwards, so ask this
+    /// first. While it stands at its limit it may lag, and a deadline set by it would end early.
+    #[inline]
+    pub(crate) fn trust(&self) -> ClockTrust {
+        let (limit, estimate) = (self.limit.load(Ordering::Acquire), self.estimate());
+        if estimate <= limit {
+            return self.trust_in_estimate();
+        }
+        let latest = estimate.max(self.latest.load(Ordering::Acquire));
+        ClockTrust { is_held: true, ..ClockTrust::doubtful_until((latest / MILLISECOND) as u64) }
+    }
+
+    #[inline]
+    pub(crate) fn trust_in_estimate(&self) -> ClockTrust {
         use ClockAccuracy::{Durations, Lagging, TimeOfDay, Unknown};
         let accuracy = [Unknown, Lagging, Durations, TimeOfDay]
             [usize::from(self.accuracy.load(Ordering::Acquire))];
         let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
-        ClockTrust { accuracy, doubtful_until_ms: (latest / MILLISECOND) as u64 }
+        ClockTrust { accuracy, doubtful_until_ms: (latest / MILLISECOND) as u64, is_held: false }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -97,12 +125,26 @@ impl ClusterClock {
         self.pauses.update(&Machine, void);
     }
 
-    pub(crate) fn reading(&self) -> Reading {
-        self.change(Agreement::update)
+    fn reading(&self) -> Reading {
+        self.change(|agreement, local| {
+            agreement.update(local);
+            agreement.reading()
+        })
     }
 
-    pub(crate) fn hear(&self, from: Name, reading: Reading) {
-        self.change(|agreement, local| agreement.hear(local, from, reading));
+    /// What goes with a message `to` a peer.
+    pub(crate) fn tell(&self, to: Name) -> (Reading, Stamp) {
+        self.change(|agreement, local| {
+            agreement.update(local);
+            (agreement.reading(), agreement.stamp(to))
+        })
+    }
+
+    pub(crate) fn hear(&self, from: Name, (reading, stamp): (Reading, Stamp)) {
+        self.change(|agreement, local| {
+            agreement.hear(local, from, reading);
+            agreement.witness(from, stamp);
+        });
     }
 
     /// Call it at every tick, and when the node's role or the log's clock offset changes.
@@ -123,15 +165,15 @@ impl ClusterClock {
     }
 
     /// The clocks are read under the lock, so that the agreement gets their readings in order.
-    fn change(&self, change: impl FnOnce(&mut Agreement, LocalClocks)) -> Reading {
+    fn change<T>(&self, change: impl FnOnce(&mut Agreement, LocalClocks) -> T) -> T {
         let mut agreement = self.agreement.lock();
         let local = local_clocks();
-        change(&mut agreement, local);
+        let outcome = change(&mut agreement, local);
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
-        self.limit.store(agreement.time() + MAX_STRIDE, Ordering::Release);
+        self.limit.store(agreement.limit(), Ordering::Release);
         self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);
-        agreement.reading()
+        outcome
     }
 }
 

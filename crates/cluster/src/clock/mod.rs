@@ -4,6 +4,7 @@ mod agreement;
 mod cluster_clock;
 mod holdover;
 mod pauses;
+mod witnesses;
 
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 pub(crate) use self::agreement::Reading;
 pub(crate) use self::cluster_clock::troubles;
 pub use self::cluster_clock::{ClockTrust, ClusterClock};
+pub(crate) use self::witnesses::Stamp;
 
 /// For leases, freshness and timeouts. It counts suspension, so a machine that sleeps loses its lease.
 /// What it does not count is left to [`pauses`].

@@ -3,6 +3,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+mod jumps;
 mod late_messages;
 mod simulation;
 

@@ -1,0 +1,164 @@
+//! Jumps of one node's monotonic clock, and the stalls that look like them.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const TICK: Micros = 10 * MILLISECOND;
+
+/// A [`World`] whose messages carry stamps, and wait for a receiver that is stalled.
+struct Stamped {
+    world: World,
+    inboxes: Vec<VecDeque<(usize, Reading, Stamp)>>,
+    stalled_until: Vec<Micros>,
+    /// The log's time less the true time, whenever a deadline could be set.
+    leads: Vec<(Micros, Micros)>,
+}
+
+impl Stamped {
+    fn new(size: usize) -> Self {
+        let (inboxes, stalled_until) = (vec![VecDeque::new(); size], vec![0; size]);
+        let world = World::new(&vec![0; size]);
+        let mut this = Self { world, inboxes, stalled_until, leads: Vec::new() };
+        this.run(SECOND);
+        this
+    }
+
+    fn jump(&mut self, node: usize, by: Micros, with_wall: bool) {
+        self.world.errors[node].monotonic += by;
+        self.world.errors[node].wall += if with_wall { by } else { 0 };
+    }
+
+    fn run(&mut self, duration: Micros) {
+        for _ in 0..duration / TICK {
+            self.world.now += TICK;
+            for node in 0..self.inboxes.len() {
+                if self.world.nodes[node].is_some() && self.stalled_until[node] <= self.world.now {
+                    self.step(node);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, node: usize) {
+        let name = |node| format!("n{node}").parse().unwrap();
+        self.world.tick(node);
+        self.log(node);
+        while let Some((from, reading, stamp)) = self.inboxes[node].pop_front() {
+            let (local, clock) = (self.world.local(node), self.world.nodes[node].as_mut().unwrap());
+            clock.hear(local, name(from), reading);
+            clock.witness(name(from), stamp);
+            self.log(node);
+        }
+        if (self.world.now + node as Micros * TICK) % STEP == 0 {
+            let clock = self.world.node(node);
+            for to in (0..self.inboxes.len()).filter(|to| *to != node) {
+                self.inboxes[to].push_back((node, clock.reading(), clock.stamp(name(to))));
+            }
+        }
+    }
+
+    /// Whether the primary would set a deadline, and not wait or refuse.
+    fn sets_deadlines(&self) -> bool {
+        let clock = self.world.node(self.world.primary.unwrap());
+        clock.time() <= clock.limit() && clock.accuracy() >= ClockAccuracy::Durations
+    }
+
+    /// Checks every time to live so far against the time that the primary logs.
+    fn log(&mut self, node: usize) {
+        if self.world.primary != Some(node) {
+            return;
+        }
+        let (clock, now) = (self.world.node(node), self.world.now);
+        let time = clock.time().min(clock.limit());
+        self.world.log.time = self.world.log.time.max(time);
+        for (set_at, lead) in &self.leads {
+            // What the peers bear out may be 5% more, and slewing as much again.
+            let early = time - now - lead - 2 * (now - set_at) / DRIFT_DIVISOR;
+            assert!(early <= MAX_UNPROVEN + JITTER, "a key ends {early} early");
+        }
+        if self.sets_deadlines() {
+            self.leads.push((now, time - now));
+        }
+    }
+}
+
+#[test]
+fn jumps_end_no_key_early_however_small_and_many() {
+    let patterns = [(420, 500), (490, 10), (190, 100), (90, 50), (40, 20), (4, 10), (5000, 300)];
+    for (size, with_wall) in (2..=4).flat_map(|size| [(size, false), (size, true)]) {
+        // One peer alone cannot take back more than a second at a time.
+        for (jump, every) in patterns.into_iter().filter(|it| size > 2 || it.0 < 10 * it.1) {
+            let mut nodes = Stamped::new(size);
+            for _ in 0..2000 / every {
+                nodes.jump(0, jump * MILLISECOND, with_wall);
+                nodes.run(every * MILLISECOND);
+            }
+            nodes.run(4 * STEP);
+            // Two nodes cannot tell whose time of day is right.
+            assert!(nodes.sets_deadlines() || size == 2, "{size} nodes, jumps of {jump}");
+        }
+    }
+}
+
+#[test]
+fn a_jump_is_taken_back() {
+    for size in 2..=4 {
+        let mut nodes = Stamped::new(size);
+        nodes.jump(0, 420 * MILLISECOND, false);
+        nodes.run(6 * STEP);
+        assert!(nodes.sets_deadlines());
+        let error = nodes.world.log.time - nodes.world.now;
+        assert!(error.abs() <= JITTER, "{size} nodes are off by {error}");
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_a_jump_to_an_election() {
+    for (size, with_wall) in (3..=4).flat_map(|size| [(size, false), (size, true)]) {
+        let mut nodes = Stamped::new(size);
+        (nodes.world.nodes[0], nodes.world.primary) = (None, None);
+        for _ in 0..3 {
+            nodes.jump(1, 420 * MILLISECOND, with_wall);
+            nodes.run(4 * STEP);
+        }
+        nodes.world.primary = Some(1);
+        nodes.run(2 * SECOND);
+        assert!(nodes.sets_deadlines() || size == 3 && with_wall);
+    }
+}
+
+#[test]
+fn a_backups_wrong_clock_does_not_hold_the_primarys() {
+    for (size, by) in
+        (3..=4).flat_map(|size| [-DAY, -TICK, -TICK / 2, 4 * STEP].map(|by| (size, by)))
+    {
+        let mut nodes = Stamped::new(size);
+        for _ in 0..300 {
+            nodes.jump(1, by, true);
+            nodes.run(TICK);
+            assert!(nodes.sets_deadlines(), "{size} nodes, jumps of {by}");
+            assert_eq!(nodes.world.log.time, nodes.world.now);
+        }
+    }
+}
+
+#[test]
+fn stalls_cost_no_time_and_refuse_nothing() {
+    for seed in 0..50 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let size = rng.random_range(2..=4);
+        let mut nodes = Stamped::new(size);
+        for _ in 0..20 {
+            nodes.leads.clear();
+            let now = nodes.world.now;
+            nodes.stalled_until.fill_with(|| now + rng.random_range(0..MAX_STRIDE - STEP));
+            while nodes.stalled_until.iter().any(|until| nodes.world.now < until + STEP) {
+                nodes.run(TICK);
+                assert_eq!(nodes.world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
+            }
+            assert!(nodes.sets_deadlines());
+            assert_eq!(nodes.world.log.time, nodes.world.now, "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Holds the monotonic clock to the peers' clocks, since a jump of it looks just like a stall.
+//!
+//! Time that it has counted is *unproven* until some peer's clock has counted as much, give or take
+//! the 5% that clocks may drift. The log is given no more than [`MAX_UNPROVEN`] of such time, however
+//! many jumps it came in. After a stall, the next message proves all of it.
+//!
+//! After a jump, messages prove too little, but so would late ones. So each also echoes the
+//! receiver's clock, which shows how late it can be. What that does not explain is *refuted*, and is
+//! taken back once two peers say so, or the only one that is left.
+
+use std::collections::HashMap;
+
+use abreast_replication::Name;
+use serde::{Deserialize, Serialize};
+
+use super::agreement::{DRIFT_DIVISOR, JITTER, LocalClocks, MAX_SILENCE, MILLISECOND, Micros};
+
+/// Three heartbeats. A jump can end a key this much early, until it has been taken back.
+pub(super) const MAX_UNPROVEN: Micros = 150 * MILLISECOND;
+/// A silence is measured by the clock in question, so it must also outlast this many other messages.
+const MAX_MISSED: u32 = 20;
+
+/// What a node says of its clocks to one peer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    monotonic: Micros,
+    wall: Micros,
+    /// What the receiver's monotonic clock had reached by then, going by its last stamp.
+    echo: Option<Micros>,
+}
+
+#[derive(Debug)]
+struct Witness {
+    last: Stamp,
+    /// When that came, by the monotonic clock.
+    heard_at: Micros,
+    /// What has been counted here and not there.
+    unproven: Micros,
+    /// How much of that was surely not the last message's delay. None if it had no echo.
+    refuted: Option<Micros>,
+    /// How many messages have come from others since.
+    missed: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Witnesses(HashMap<Name, Witness>);
+
+impl Witnesses {
+    /// None until a peer has been heard.
+    pub(super) fn unproven(&self) -> Option<Micros> {
+        self.0.values().map(|witness| witness.unproven).min()
+    }
+
+    pub(super) fn count(&mut self, elapsed: Micros) {
+        self.0.values_mut().for_each(|witness| witness.unproven += elapsed);
+    }
+
+    pub(super) fn stamp(&self, LocalClocks { monotonic, wall }: LocalClocks, to: Name) -> Stamp {
+        let echo = self.0.get(&to).and_then(|witness| {
+            let age = monotonic - witness.heard_at;
+            (0..MAX_SILENCE).contains(&age).then_some(witness.last.monotonic + age)
+        });
+        Stamp { monotonic, wall, echo }
+    }
+
+    /// Returns how much of the time that was counted has to be taken back.
+    pub(super) fn hear(&mut self, now: Micros, from: Name, stamp: Stamp) -> Micros {
+        let least = self.unproven().unwrap_or(0);
+        let unproven = self.0.get(&from).map_or(0, |Witness { last, unproven, .. }| {
+            // Either of its clocks may miss a pause. If both have gone back, it begins anew.
+            let passed = (stamp.monotonic - last.monotonic).max(stamp.wall - last.wall);
+            if passed < 0 {
+                0
+            } else {
+                (unproven - passed - passed / DRIFT_DIVISOR).clamp(0, least)
+            }
+        });
+        let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
+        self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
+        self.0.insert(from, Witness { last: stamp, heard_at: now, unproven, refuted, missed: 0 });
+
+        let is_present = |it: &&Witness| now - it.heard_at < MAX_SILENCE || it.missed < MAX_MISSED;
+        let mut claims: Vec<_> =
+            self.0.values().filter(is_present).filter_map(|it| it.refuted).collect();
+        claims.sort_unstable();
+        let (refuted, taken_back) = match claims[..] {
+            // It is far likelier that its machine stood still, clocks and all.
+            [only] if only > MAX_SILENCE => (only, 0),
+            [refuted] | [.., refuted, _] if refuted > JITTER => {
+                (refuted.min(unproven), refuted.min(unproven))
+            }
+            _ => return 0,
+        };
+        for witness in self.0.values_mut() {
+            witness.unproven = (witness.unproven - refuted).max(0);
+            witness.refuted = witness.refuted.map(|it| (it - refuted).max(0));
+        }
+        taken_back
+    }
+}
