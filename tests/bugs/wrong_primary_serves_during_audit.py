@@ -4,8 +4,9 @@ the digest out from its log. That takes up to a minute for the largest checkpoin
 primary goes on serving the value.
 Should: it serves nothing once it is contradicted, and yet a right primary is not replaced by backups that share a bug in replay.
 Needs gcc, and the right to write /proc/PID/mem.
-usage: wrong_primary_serves_during_audit.py ABREAST [elected]   (exit 1: the bug shows; 2: the scene could not be set)
-With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop."""
+usage: wrong_primary_serves_during_audit.py ABREAST [elected|write]   (exit 1: the bug shows; 2: the scene could not be set)
+With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop.
+With `write` the primary must not build on the value either, and must keep its role while the backups go on serving."""
 
 from cluster import *
 
@@ -42,7 +43,7 @@ def main(folder):
     open(f"{folder}/slow.c", "w").write(SOURCE)
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{folder}/slow.so", f"{folder}/slow.c"], check=True)
     os.environ["LD_PRELOAD"] = f"{folder}/slow.so"
-    cl, victim = Cluster(sys.argv[1], 27860), len(sys.argv[2:])
+    cl, victim = Cluster(sys.argv[1], 27860), int("elected" in sys.argv)
     assert cl.ready() == 0
     assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
     time.sleep(0.5)
@@ -56,6 +57,11 @@ def main(folder):
     while WRONG in (answers := [cl.conn(i)("GET", "balance") for i in range(3)]) and time.time() < end:
         time.sleep(0.1)
     print("during the audit, the nodes answer", answers)
+    if "write" in sys.argv:
+        time.sleep(3)
+        answers = [cl.conn(0)("INCR", "balance")] + [cl.conn(i)("GET", "balance") for i in (1, 2)]
+        print("an INCR, and then the backups:", answers)
+        return 0 if str(answers[0]).startswith("TRYAGAIN") and answers[1:] == [RIGHT, RIGHT] else 1
     return 1 if WRONG in answers else 0
 
 

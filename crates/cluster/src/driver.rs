@@ -243,7 +243,7 @@ impl Driver {
         shared: &Shared,
     ) -> Option<(Arc<Service>, Option<Draft<'static>>)> {
         let service =
-            self.leadership.as_ref()?.service.clone().filter(|it| it.may_read().is_ok())?;
+            self.leadership.as_ref()?.service.clone().filter(|it| it.check_current().is_ok())?;
         let draft = shared.clock.excess_ms().map(|excess_ms| {
             tracing::warn!(excess_ms, "taking the time of day back");
             Draft::set_clock_offset(shared.clock.now_ms(), self.end.clock_offset_ms + excess_ms)
@@ -254,7 +254,7 @@ impl Driver {
     pub(crate) fn update_clock(&self, shared: &Shared) {
         // A primary that was cut off must not pass its clock on when it returns.
         let service = self.leadership.as_ref().and_then(|l| l.service.as_ref());
-        shared.clock.note_log(self.end, service.is_some_and(|service| service.may_read().is_ok()));
+        shared.clock.note_log(self.end, service.is_some_and(|it| it.check_current().is_ok()));
     }
 
     /// A write needs room here and on a backup.
@@ -361,6 +361,17 @@ impl Driver {
         self.leadership.iter_mut().for_each(|leadership| leadership.update_admission(clock::now()));
     }
 
+    /// Stops or resumes the serving of data, as the digests that have been heard so far require.
+    pub(crate) fn heed_digests(&self, shared: &Shared) {
+        let Status { name, members, .. } = self.machine.status();
+        let others = members.iter().filter(|m| m.reachable && m.name != name);
+        let reachable: Vec<_> = others.map(|m| m.name).collect();
+        let is_outvoted = shared.outlets.digests.lock().is_outvoted(&reachable);
+        if shared.outlets.services.set_outvoted(is_outvoted) && is_outvoted {
+            tracing::warn!("no other node has this one's digest: serving no data during the audit");
+        }
+    }
+
     fn review(&mut self) {
         let status = self.machine.status();
         self.failovers.observe(&status);
@@ -390,6 +401,7 @@ pub(crate) async fn run_ticker(shared: &Arc<Shared>) {
         shared.drive(|driver| {
             driver.tick(shared);
             if count % TICKS_PER_REVIEW == 0 {
+                driver.heed_digests(shared);
                 driver.review();
             }
         });

@@ -190,7 +190,7 @@ impl Leadership {
             let wanted = self.due != Point::Plain || idle && self.is_expiry_due(service);
             // No check for room applies to these, and only a commit lets the log be trimmed.
             let may_tick =
-                service.may_read().is_ok() && service.store.readable().position >= self.ticked;
+                service.check_current().is_ok() && service.store.readable().position >= self.ticked;
             if (self.due == Point::Verify || wanted && may_tick) && !self.has_unsealed() {
                 tick_ms = Some(self.cluster_clock.now_ms());
             }

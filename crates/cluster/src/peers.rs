@@ -240,9 +240,11 @@ pub(crate) async fn receive_notes(
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::CallBack(flow) => callback::call(shared, from, flow),
             Note::Bulletin { remarks, digests } => {
-                if let Some(peer) = shared.driver.lock().peers.0.get_mut(&from) {
+                let mut driver = shared.driver.lock();
+                if let Some(peer) = driver.peers.0.get_mut(&from) {
                     (peer.remarks, peer.heard) = (remarks, clock::now());
                     shared.outlets.digests.lock().heard(from, digests, shared.name);
+                    driver.heed_digests(shared);
                 }
             }
             Note::Digests(digests) => {

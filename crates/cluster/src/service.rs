@@ -30,6 +30,9 @@ pub enum Unavailable {
     /// lasts no longer than the lease or the freshness would have.
     #[error("this node's time of day has jumped, so it may have been paused")]
     Waking,
+    /// The other nodes' digests contradict this one's, and the log has yet to show who is right.
+    #[error("this node's data differs from the others', and is being checked against the log")]
+    Outvoted,
     /// No backup has confirmed this primary lately.
     #[error("the primary has no backup to save a write on")]
     NoReplicas,
@@ -66,6 +69,7 @@ pub struct Service {
     valid_until: AtomicU64,
     /// There has been a pause since that was renewed.
     is_void: AtomicBool,
+    is_outvoted: Arc<AtomicBool>,
     ended: AtomicBool,
     read_only: AtomicBool,
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
@@ -79,6 +83,12 @@ impl Service {
     /// Whether to serve a read. Call it after the request has arrived, and before taking the
     /// readable position.
     pub fn may_read(&self) -> Result<(), Unavailable> {
+        self.check_current()?;
+        if self.is_outvoted.load(SeqCst) { Err(Unavailable::Outvoted) } else { Ok(()) }
+    }
+
+    /// Whether the lease or the freshness holds, which is enough for work that uses no data.
+    pub(crate) fn check_current(&self) -> Result<(), Unavailable> {
         let is_void = self.clock.may_have_paused() || self.is_void.load(SeqCst);
         let valid = (clock::now().as_nanos() as u64) < self.valid_until.load(SeqCst);
         if self.has_ended() {
@@ -133,7 +143,7 @@ impl Service {
         match self.may_read() {
             Err(Unavailable::Ended) => Err(Unavailable::Ended),
             _ if self.read_only.load(SeqCst) => Err(Unavailable::ReadOnly),
-            Err(Unavailable::Waking) => Err(Unavailable::Waking),
+            Err(why @ (Unavailable::Waking | Unavailable::Outvoted)) => Err(why),
             Err(_) => Err(Unavailable::NoReplicas),
             _ if self.allowance.load(SeqCst) < needed => Err(Unavailable::Full),
             _ if !self.is_gate_open() || self.store.is_congested() => Err(Unavailable::Overloaded),
@@ -206,6 +216,8 @@ impl std::fmt::Debug for Service {
 pub(crate) struct Services {
     pub(crate) current: ArcSwapOption<Service>,
     pub(crate) changes: watch::Sender<()>,
+    /// It is about the store, and so outlasts a change of role.
+    is_outvoted: Arc<AtomicBool>,
 }
 
 impl Services {
@@ -237,6 +249,16 @@ impl Services {
         }
     }
 
+    /// Says whether that is news.
+    pub(crate) fn set_outvoted(&self, is_outvoted: bool) -> bool {
+        // Every request reads it, so it is seldom written.
+        let is_news = self.is_outvoted.load(SeqCst) != is_outvoted;
+        if is_news {
+            self.is_outvoted.store(is_outvoted, SeqCst);
+        }
+        is_news
+    }
+
     pub(crate) fn withdraw(&self) {
         self.replace(None);
     }
@@ -264,6 +286,7 @@ impl Services {
             sequencer,
             valid_until: (until.as_nanos() as u64).into(),
             is_void: false.into(),
+            is_outvoted: Arc::clone(&self.is_outvoted),
             ended: false.into(),
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),

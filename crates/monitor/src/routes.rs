@@ -85,7 +85,9 @@ impl Watched {
     fn is_primary(&self) -> Result<(), String> {
         match self.service()?.may_write() {
             // No other node could take its writes, so it must stay in the balancer's pool.
-            Ok(()) | Err(Unavailable::Overloaded | Unavailable::Full) => Ok(()),
+            Ok(()) | Err(Unavailable::Overloaded | Unavailable::Full | Unavailable::Outvoted) => {
+                Ok(())
+            }
             Err(why) => Err(why.to_string()),
         }
     }

@@ -40,6 +40,9 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::Ended if writes => READ_ONLY,
         Unavailable::Ended => ROLE_CHANGED,
         Unavailable::Stale | Unavailable::Waking => STALE,
+        Unavailable::Outvoted => {
+            "TRYAGAIN this node's data differs from the others', and is being checked against the log"
+        }
         Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
         Unavailable::Overloaded => OVERLOADED,
         Unavailable::Full => {

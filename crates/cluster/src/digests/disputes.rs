@@ -5,6 +5,9 @@
 //! node's digest or another audit, since the auditor's memory may be the faulty one. Whoever differs
 //! from it is wrong, primary or not, and whoever has it is right, however many differ.
 //!
+//! Until then, a node that is contradicted and that no other bears out is *outvoted*. It serves no
+//! data, but keeps its role: the others may share a bug in replay, and must not be elected for it.
+//!
 //! Every node keeps a checkpoint's log until its digest has matched. Should no audit be possible all
 //! the same, the primary is the reference: a backup that differs from it is suspect, and wrong if
 //! another backup agrees with the primary.
@@ -12,7 +15,7 @@
 use std::ops::RangeInclusive;
 
 use abreast_log::Position;
-use abreast_replication::{LogId, StoreHealth};
+use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -66,12 +69,36 @@ impl Digests {
     /// Whether a checkpoint that the store was opened with is contradicted, and has been neither
     /// upheld by an audit nor found to be beyond one.
     pub(super) fn was_opened_in_dispute(&self) -> bool {
-        let is_beyond_audit = |entry: &Entry| {
-            self.case.disputes.iter().any(|it| it.entry == *entry && it.is_audited)
-                && self.own.audits.find(entry.at).is_none()
-        };
         let differences = self.differences(self.others.values());
-        differences.iter().any(|it| it.at.position <= self.opened && !is_beyond_audit(it))
+        differences.iter().any(|it| it.at.position <= self.opened && !self.is_beyond_audit(it))
+    }
+
+    fn is_beyond_audit(&self, entry: &Entry) -> bool {
+        self.case.disputes.iter().any(|it| it.entry == *entry && it.is_audited)
+            && self.own.audits.find(entry.at).is_none()
+    }
+
+    /// Whether it must serve no data until an audit has ended, or its result has been acted on.
+    /// One node's word is enough only if no more of the `reachable` ones have yet to give theirs, so
+    /// that a wrong backup does not stop the primary by being the first to speak.
+    pub(crate) fn is_outvoted(&self, reachable: &[Name]) -> bool {
+        let others = || self.others.values();
+        let is_outvoted = |entry: Entry| {
+            if let Some(audit) = self.audit_at(entry.at, others()) {
+                return audit != entry.digest;
+            }
+            let originals = others().filter(|it| it.is_original_at(entry.at));
+            let votes: Vec<_> = originals.filter_map(|it| it.changes.find(entry.at)).collect();
+            let is_to_come =
+                |name| self.others.get(name).is_none_or(|it| it.changes.end() < entry.at.position);
+            (votes.len() >= 2 || !votes.is_empty() && !reachable.iter().any(is_to_come))
+                && !votes.contains(&entry.digest)
+                && !self.is_beyond_audit(&entry)
+        };
+        // The latest are compared here too, since it may be a while until it is next judged.
+        let compared = others().flat_map(|other| self.own.changes.compare(&other.changes));
+        let differing = compared.filter(|(_, agree)| !agree).map(|(entry, _)| entry);
+        differing.chain(self.case.disputes.iter().map(|it| it.entry)).any(is_outvoted)
     }
 
     pub(super) fn judge_changes(&mut self, jury: &Jury) -> StoreHealth {
@@ -88,7 +115,7 @@ impl Digests {
         let mut is_wrong = false;
         disputes.retain_mut(|dispute| {
             let Dispute { entry, is_audited, .. } = *dispute;
-            match self.audit_at(entry.at, jury) {
+            match self.audit_at(entry.at, self.bulletins(jury)) {
                 Some(audit) if audit == entry.digest => {
                     self.own.audits.remember(entry);
                     return false;
@@ -119,8 +146,12 @@ impl Digests {
     }
 
     /// What an audit has found at `at`, if a second calculation gave that too. Its own comes first.
-    fn audit_at(&self, at: LogId, jury: &Jury) -> Option<Digest> {
-        let all = || [&self.own].into_iter().chain(self.bulletins(jury));
+    fn audit_at<'a>(
+        &'a self,
+        at: LogId,
+        others: impl Iterator<Item = &'a Bulletin> + Clone,
+    ) -> Option<Digest> {
+        let all = || [&self.own].into_iter().chain(others.clone());
         let found = || all().flat_map(|it| [it.audits.find(at), it.changes.find(at)]).flatten();
         let mut audits = all().filter_map(|it| it.audits.find(at));
         audits.find(|audit| found().filter(|digest| digest == audit).count() >= 2)

@@ -311,7 +311,7 @@ impl Digests {
         self.others.get(&jury.primary?)
     }
 
-    fn bulletins(&self, jury: &Jury) -> impl Iterator<Item = &Bulletin> {
+    fn bulletins(&self, jury: &Jury) -> impl Iterator<Item = &Bulletin> + Clone {
         jury.others.iter().filter_map(|name| self.others.get(name))
     }
 }

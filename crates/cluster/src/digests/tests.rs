@@ -72,6 +72,11 @@ impl Nodes {
         }
     }
 
+    fn outvoted(&self, up: usize) -> [bool; 4] {
+        let reachable = |me| (0..up).filter(|other| *other != me).map(name).collect::<Vec<_>>();
+        [0, 1, 2, 3].map(|me| self.digests[me].is_outvoted(&reachable(me)))
+    }
+
     /// Has each in turn hear the others and judge itself, a few times over.
     fn settle(&mut self) -> [StoreHealth; 4] {
         for me in (0..4).cycle().take(16) {
@@ -230,6 +235,40 @@ fn during_an_audit_a_primary_stops_if_all_the_others_contradict_what_it_only_rep
     assert_eq!(verdicts(4, [2, 1, 1, 1]), [Sound; 4]);
     assert_eq!(verdicts(5, [2, 1, 0, 0]), [Sound; 4]);
     assert_eq!(verdicts(5, [1, 2, 2, 1])[0], Sound);
+}
+
+#[test]
+fn during_an_audit_a_node_that_nobody_bears_out_serves_no_data() {
+    let outvoted = |up, digests| {
+        let mut nodes = Nodes::new();
+        nodes.logs = [None; 4];
+        nodes.checkpoint(5, digests);
+        assert_eq!(nodes.settle()[0], Sound, "it keeps its role");
+        nodes.outvoted(up)
+    };
+    assert_eq!(outvoted(4, [2, 1, 1, 0]), [true, false, false, false]);
+    assert_eq!(outvoted(4, [1, 2, 1, 0]), [false, true, false, false]);
+    assert_eq!(outvoted(4, [1, 2, 0, 0]), [false; 4], "the others have yet to speak");
+    assert_eq!(outvoted(2, [1, 2, 0, 0]), [true, true, false, false]);
+}
+
+#[test]
+fn an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible() {
+    let outcome = |logs| {
+        let mut nodes = Nodes::new();
+        nodes.logs = [None; 4];
+        nodes.checkpoint(5, [1, 2, 2, 2]);
+        nodes.settle();
+        nodes.restart(0);
+        nodes.settle();
+        assert!(nodes.outvoted(4)[0]);
+        nodes.logs = logs;
+        (nodes.settle()[0], nodes.outvoted(4)[0])
+    };
+    assert_eq!(outcome([Some(1), None, None, None]), (Sound, false));
+    assert_eq!(outcome([None, None, Some(1), None]), (Sound, false));
+    assert_eq!(outcome([Some(0); 4]), (Sound, false));
+    assert_eq!(outcome([Some(2), None, None, None]), (Wrong, true));
 }
 
 #[test]
