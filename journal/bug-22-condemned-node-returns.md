@@ -45,5 +45,9 @@ The new one fails on a240445, and is stricter: it watches from the node's start,
 
 A second review removed a wrong member, ran `trust`, and added it again with its old folder. It served its value, since a ruling named only the members that were absent.
 A ruling now names those that were judged, and passes over every other store that is older than it.
-`a_store_that_was_no_member_during_trust_is_compared_when_it_is_added_again` (cluster) failed before that. A `trust` that finds all members up and in agreement records nothing.
+`a_store_that_was_no_member_during_trust_is_compared_when_it_is_added_again` (cluster) failed before that.
 Trusting one node, then one that it had passed over, and restarting all, leaves no right node stopped, which is now a cluster test too.
+
+A `trust` that found all members up and in agreement recorded nothing, so a wrong member that had been removed served its value when it was added again. Sound nodes now always save the ruling,
+and keep their digests. `a_trust_that_finds_all_members_agreeing_still_passes_over_a_removed_one` (cluster) failed before that. Protocol: version 8.
+An empty member that is added after `trust` does not wait: `an_empty_member_that_is_added_after_trust_is_never_in_doubt` passed without any change.

@@ -113,7 +113,7 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
     Ok(())
 }
 
-fn save_case(shared: &Shared, vfs: &Arc<dyn Vfs>, anyway: bool) -> io::Result<()> {
+pub(crate) fn save_case(shared: &Shared, vfs: &Arc<dyn Vfs>, anyway: bool) -> io::Result<()> {
     let case = shared.outlets.digests.lock().take_case(anyway);
     case.map_or(Ok(()), |case| shared.folder.set_case(vfs, &shared.folder.store(), &case))
 }

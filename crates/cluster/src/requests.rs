@@ -37,6 +37,8 @@ pub(crate) enum Request {
     ProbeDisk(Duration),
     /// To the primary: raise the log's clock offset by the cluster clock's lead.
     ResetClock,
+    /// Remember this ruling, which changes nothing about this node's store.
+    Abide(Ruling),
 }
 
 /// With the record, if the request logged one. It has committed.
@@ -131,6 +133,13 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
                 overrule(shared, health, verdict.as_ref()).map(|()| true)
             };
             judge(shared, doubt, record).await.map(|()| None)
+        }
+        Request::Abide(ruling) => {
+            let record = move |shared: &Arc<Shared>| {
+                shared.outlets.digests.lock().abide_by(ruling);
+                chores::save_case(shared, shared.folder.vfs(), true).map(|()| true)
+            };
+            judge(shared, None, record).await.map(|()| None)
         }
         Request::ProbeDisk(limit) => match slow_disk::probe(shared) {
             Ok(latency) if latency <= limit => Ok(None),
@@ -315,8 +324,13 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         .await?;
     }
     // Even a sound one must forget its digests, if others may yet come back to dispute them.
-    for (name, _) in right.into_iter().filter(|it| it.1 != StoreHealth::Sound || has_absentees) {
-        ask(shared, name, Request::Judge(StoreHealth::Sound, None, ruling.clone())).await?;
+    // If not, it still keeps the ruling, for a store that is no member now.
+    for (name, health) in right {
+        let request = match health == StoreHealth::Sound && !has_absentees {
+            true => Request::Abide(ruling.clone()),
+            false => Request::Judge(StoreHealth::Sound, None, ruling.clone()),
+        };
+        ask(shared, name, request).await?;
     }
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
 }

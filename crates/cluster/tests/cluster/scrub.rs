@@ -345,6 +345,47 @@ fn a_store_that_was_no_member_during_trust_is_compared_when_it_is_added_again() 
 }
 
 #[test]
+fn a_trust_that_finds_all_members_agreeing_still_passes_over_a_removed_one() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 3);
+    cluster.kill(3);
+    eventually(|| cluster.runtime.block_on(cluster.node(0).remove_member(name(3))).ok());
+    cluster.settle();
+    assert!(trust(&cluster, 0).is_empty());
+    (0..3).for_each(|index| cluster.kill(index));
+    (0..3).for_each(|index| cluster.launch(index));
+
+    let add = || cluster.node(0).add_member(name(3), cluster.addresses[3].clone());
+    eventually(|| cluster.runtime.block_on(add()).ok());
+    cluster.launch(3);
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, false, false, true]);
+}
+
+#[test]
+fn an_empty_member_that_is_added_after_trust_is_never_in_doubt() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    cluster.kill(3);
+    cluster.settle();
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    eventually(|| cluster.runtime.block_on(cluster.node(0).remove_member(name(3))).ok());
+    fs::remove_dir_all(cluster.dir(3)).unwrap();
+
+    let added = cluster.node(0).add_member(name(3), cluster.addresses[3].clone());
+    cluster.runtime.block_on(added).unwrap();
+    cluster.launch(3);
+    eventually(|| {
+        assert_ne!(own_status(&cluster, 3).store, StoreHealth::Suspect);
+        get(&*cluster.node(3).service()?, &WRONG_KEY)
+    });
+    cluster.check();
+}
+
+#[test]
 fn trusting_one_node_and_then_one_that_it_passed_over_leaves_no_right_node_stopped() {
     let mut cluster = start_without_scrubbing();
     switch_to(&cluster, 0);
