@@ -1,39 +1,43 @@
-# B83: a jump of the primary's monotonic clock ends keys early (open)
+# B83: a jump of the primary's monotonic clock ended keys early
 
 ## How it showed
 
-`tests/bugs/monotonic_jump_ends_keys_early.py`: the primary's `CLOCK_BOOTTIME` jumped ahead by 0.42 s, and a lock of 1 s lasted 0.61 s, in three runs of three.
+`tests/bugs/monotonic_jump_ends_keys_early.py`: the primary's `CLOCK_BOOTTIME` jumped ahead by 0.42 s, and a lock of 1 s lasted 0.62 s. With `often`, twenty more jumps of 0.09 s a second left 0.26 s of it.
 
 ## Cause
 
-The cluster clock believes a stride of up to 0.5 s (`MAX_STRIDE`), which it cannot tell from a stall. Before [B15](bug-15-lock-ends-early.md) it believed 1 s.
+The cluster clock believed every stride of up to 0.5 s, since one node cannot tell that from a stall.
 
 ## Fix
 
-Two were tried, and neither was kept. A lower limit alone would leave the clock lagging after a real stall, while the lease still holds, and deadlines set then would end early instead.
-So the first trial lowered `MAX_STRIDE` to 0.2 s, and made every longer stride void the lease and the freshness, as [a pause](bug-16-paused-machine.md) does. The script's lock then lasted 1.00 s, against 0.62 s.
+Time that a node's clock has counted is unproven until some peer's clock has counted as much (`cluster/clock/witnesses.rs`). The log gets at most 0.15 s of unproven time, so jumps do not add up.
+While the primary is at that limit, a command that sets a deadline, or meets one that is near, waits. After a stall the next message ends that. Every message also echoes the receiver's clock, which bounds its own delay.
+What that delay cannot explain was a jump, and is taken back. Backups do the same, so none brings a jump to an election. The lease has no part in this.
 
-But every stall then needs a new round of heartbeats, within what is left of the lease. Four clients sent `SET … PX` to four nodes that were stopped again and again with `SIGSTOP`,
-the backups for up to 0.15 s. There were two runs of each:
-
-| Stalls of the primary | Refused today | Refused in that trial |
-|---|---|---|
-| 0.2 to 0.3 s | 0 and 0 | 0 and 0 |
-| 0.3 to 0.42 s | 108 and 213, of about 8,500 | 658 and 349, of about 9,700 |
-
-All were `NOREPLICAS`, which any write would get. So a busy machine would pay for a fault that is far rarer.
-
-The second also let requests wait for 0.5 s beyond the end of the void lease. The lock lasted 1.01 s, and two runs with the longer stalls refused nothing. It is promising, but was not finished in time:
-
-- By reading, a backup that stalls during a failover would serve no reads until it ends, and repeated stalls could make a primary hand over as if its time of day kept jumping.
-- `a_primary_that_commits_nothing_logs_the_time_only_once` failed. The cluster's other unit tests passed, and no further tests were run.
-
-To believe a stride only if the time of day shows it too would pass the script, and was not tried. Linux derives both clocks from one counter, so a real jump moves both.
+Two earlier trials lowered the stride to 0.2 s, and had a longer one void the lease. The first refused over twice as many writes after long stalls. In both, smaller jumps would have added up.
 
 ## Test
 
-The script is expected to fail.
+`cluster/clock/agreement/tests/jumps.rs` has jumps of 4 ms to 5 s on two to four nodes, a jump before an election, a backup whose clocks are wrong, and seeded stalls, which must cost no time.
+MUTATION
+The script's lock lasts 1.00 s, and 0.90 s with `often`.
+
+## Cost
+
+Four clients sent `SET … PX` for 12 s to four nodes that were stopped again and again with `SIGSTOP`, on a busy machine. There were two runs of each, with 11,000 to 21,000 writes, and no failover:
+
+| Stalls of the primary | and of each backup | Refused before | Refused now |
+|---|---|---|---|
+| 0.2 to 0.3 s | up to 0.15 s | 0 and 0 | 0 and 0 |
+| 0.3 to 0.42 s | up to 0.15 s | 36 and 0 | 2 and 9 |
+| up to 0.1 s | 0.2 to 0.42 s | 0 and 0 | 0 and 0 |
+
+All were `NOREPLICAS`, for a lease that had run out. If no backup is heard for 0.15 s, reads on the primary that tell a time to live, or meet a key that is due within 0.5 s, now wait as writes do.
+A request on the primary reads the clock once more: not measured. Protocol: version 8.
 
 ## What remains
 
-To finish the second trial. Several jumps of under 0.2 s would still add up.
+- A key that is due in the 0.3 s after a jump can end up to 0.15 s early. A clock that keeps jumping gains the 5% that any clock may.
+- Two nodes cannot tell whose clock is wrong. If both clocks of one jump, deadlines are refused until the cluster has slewed to the later one, as in [B15](bug-15-lock-ends-early.md).
+  And if the only peer lacks over 1 s at once, it is taken to have been paused, so that much in jumps of under 0.5 s, within two heartbeats or while that peer is away, is believed.
+- By reading: a jump that is shorter than the round trip to the peers is not taken back, and wears off at 5%.

@@ -1,28 +1,35 @@
-# B89: a wrong primary serves while the log is audited
+# B89: a wrong primary served while the log was audited
 
 ## How it showed
 
-`tests/bugs/wrong_primary_serves_during_audit.py` spoils a new value in the primary's memory, and makes the audit slow. Both backups agree against the primary, and it goes on serving the value.
+`tests/bugs/wrong_primary_serves_during_audit.py` spoils a new value in the primary's memory, and makes the audit slow. Both backups agreed against the primary, and it went on serving the value.
 
 ## Cause
 
-Until an audit ends, a primary with bad memory looks the same as backups that share a bug in replay (B21).
+Until an audit ends, a primary with bad memory looks the same as backups that share a bug in replay (B21). To stop it would have elected one of those.
 
 ## Fix
 
-Partly mended. A primary that only replayed the disputed writes now stops when the others agree against it.
+A node is *outvoted* while its digest is contradicted and no other node has it (`cluster/digests/disputes.rs`). It then answers every data command with `TRYAGAIN`, and deletes no expired keys.
+But it keeps its role, its lease and the log's time, so nobody is elected, and the backups go on serving. That ends with the first audit on any node: it serves again, or is rebuilt.
 
-That rule was not extended to writes that it ran. With a bug in replay it would stop the one right node and elect a wrong one, and what that works out from its wrong data stays in the log for good.
-To stop all nodes instead would be an outage of right ones for every such fault.
+It takes two nodes against it, or one if no other that is up has yet to give its digest. So a wrong backup does not stop the primary by being the first to speak. The rule is the same for backups,
+so of two nodes that differ, neither serves. It is applied as each digest arrives.
+
+A digest does not say which keys differ, so all are refused. There is no time limit, since that would only bring the wrong value back.
 
 ## Test
 
-The script is expected to fail. Its mode `elected` passes.
+In `digests/tests.rs`: `during_an_audit_a_node_that_nobody_bears_out_serves_no_data` and `an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible`.
+The script covers the real driver, and fails on 37dc8b3. Its mode `write` also requires that an `INCR` is refused, and that the backups go on serving.
 
 ## Cost
 
-None while digests agree.
+Availability: no writes, and no reads on the primary, for one audit. That took 1.9 s for 750,000 objects, and by estimate takes about a minute for the largest checkpoints.
+A right primary pays that too if all its backups are wrong, or the only one that is up. While digests agree, nothing is refused, and a request reads one more flag: not measured.
 
 ## What remains
 
-The value is served for one more audit, on top of the time until its checkpoint. That is seconds, and by estimate about a minute for the largest checkpoints.
+- The value is served until its checkpoint has been compared, since nothing shows it before.
+- A node whose own log cannot be audited goes on, as in B21, until another's audit ends. So does a primary that only one backup contradicts, until a second that is up has got there.
+- Backups that all share one bug in replay serve reads until the audit ends.
