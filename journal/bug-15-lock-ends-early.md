@@ -42,7 +42,7 @@ When most clocks step ahead by 0.1 to 2 s, the cluster follows at once, as it do
 ## What remains
 
 - A key can end up to 0.1 s early, and by as much more as the readings that the clock went by were late.
-- A jump of the primary's monotonic clock by up to 0.5 s cannot be told from a stall, and ends keys that much early.
+- For jumps of the primary's monotonic clock by up to 0.5 s, see [B83](bug-83-monotonic-jump-ends-keys-early.md).
 
 ## Attack
 

@@ -33,7 +33,7 @@ The log is trimmed a little later. Protocol: version 7.
 
 ## What remains
 
-A primary that ran the write serves until the first audit ends (B89). What it has worked out from a wrong value is in the log, and stays. Wrong data at rest is still put to a vote, in which a tie goes to the primary.
+What a primary has worked out from a wrong value is in the log, and stays. Wrong data at rest is still put to a vote, in which a tie goes to the primary.
 
 ## Attack
 

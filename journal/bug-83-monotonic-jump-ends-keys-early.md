@@ -19,7 +19,7 @@ Two earlier trials lowered the stride to 0.2 s, and had a longer one void the le
 ## Test
 
 `cluster/clock/agreement/tests/jumps.rs` has jumps of 4 ms to 5 s on two to four nodes, a jump before an election, a backup whose clocks are wrong, and seeded stalls, which must cost no time.
-MUTATION
+Its three tests of jumps fail if all time counts as proven. The older simulations carry no echoes, and passed as well in a trial that gave them some.
 The script's lock lasts 1.00 s, and 0.90 s with `often`.
 
 ## Cost

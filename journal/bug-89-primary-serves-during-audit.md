@@ -20,7 +20,7 @@ A digest does not say which keys differ, so all are refused. There is no time li
 
 ## Test
 
-In `digests/tests.rs`: `during_an_audit_a_node_that_nobody_bears_out_serves_no_data` and `an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible`.
+In `digests/tests.rs`: `during_an_audit_a_node_that_nobody_bears_out_serves_no_data` and `an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible`. Both fail without the rule.
 The script covers the real driver, and fails on 37dc8b3. Its mode `write` also requires that an `INCR` is refused, and that the backups go on serving.
 
 ## Cost
