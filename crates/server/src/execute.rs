@@ -94,6 +94,13 @@ pub(crate) enum Outcome<E> {
     TooSlow,
 }
 
+impl<E> Outcome<E> {
+    /// Whether it gives the request its reply, and so ends its waits.
+    pub(crate) fn is_answer(&self) -> bool {
+        matches!(self, Self::Read(..) | Self::Tentative(..) | Self::Refused(_))
+    }
+}
+
 /// What a transaction is checked against, once it has run and before it commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Limits<'a> {

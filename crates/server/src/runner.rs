@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use abreast_budget::{Account, OverBudget};
 use abreast_cluster::Service;
 use abreast_log::Position;
-use abreast_resp::Protocol;
+use abreast_resp::{Protocol, Reply};
 use abreast_store::{Misses, Pace};
 
 use crate::admin::Errand;
@@ -223,9 +223,7 @@ impl Runner<'_> {
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
         }
-        if matches!(outcome, Outcome::Read(..) | Outcome::Tentative(..) | Outcome::Refused(_)) {
-            self.held_back.clock = None;
-        }
+        self.held_back.clock.take_if(|_| outcome.is_answer());
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),
             (Outcome::Tentative(position, effect), _) => (position, effect, true),
@@ -243,18 +241,10 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::Overloaded, _) => {
-                if may_wait(&mut self.held_back.overload) {
-                    return Err(Pause::Overload);
-                }
-                reply.error(errors::OVERLOADED);
-                return Ok(None);
+                return hold_back(&mut self.held_back.overload, errors::OVERLOADED, &mut reply);
             }
             (Outcome::ClockHeld, _) => {
-                if may_wait(&mut self.held_back.clock) {
-                    return Err(Pause::Overload);
-                }
-                reply.error(errors::CLOCKS_DISAGREE);
-                return Ok(None);
+                return hold_back(&mut self.held_back.clock, errors::CLOCKS_DISAGREE, &mut reply);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {
@@ -283,4 +273,17 @@ impl Runner<'_> {
         }
         Ok(Some((position, effect)))
     }
+}
+
+/// Has the request wait, or refuses it with `error` if it has waited long enough.
+fn hold_back<T>(
+    since: &mut Option<Instant>,
+    error: &str,
+    reply: &mut Reply<'_>,
+) -> Result<Option<T>, Pause> {
+    if may_wait(since) {
+        return Err(Pause::Overload);
+    }
+    reply.error(error);
+    Ok(None)
 }
