@@ -1,57 +1,65 @@
-//! The peer port: gives each call a thread, and the module that its purpose belongs to.
+//! The peer port: gives each member's call a thread, and the module that its purpose belongs to.
 
 use std::collections::HashMap;
 use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use abreast_lobby::{Guest, Lobby};
 use abreast_replication::Name;
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::link::{PeerTls, Purpose, put_off};
+use crate::link::{Call, PeerTls, Purpose, lobby, put_off};
 use crate::shared::Shared;
 use crate::worker::{Worker, block_on};
 use crate::{callback, intake, peers, relay, requests, transfer};
 
-/// Each has a thread. Members need four apiece at most, and strangers are soon hung up on.
+/// Each has a thread. Members need four apiece at most.
 const MAX_CALLERS: usize = 256;
-/// Each takes six file descriptors, and a node that runs out of those has to stop.
-const MAX_STRANGERS: usize = 32;
+/// How many calls may wait to be accepted. A member's that finds no room is made a second later.
+const BACKLOG: i32 = 16_384;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// The threads of incoming connections. Dropping it ends them, and waits for that.
 #[derive(Default)]
-struct Callers(Vec<Caller>);
-
-struct Caller {
-    worker: Worker,
-    /// Set once it has shown the secret.
-    proven: Arc<AtomicBool>,
-}
-
-impl Callers {
-    /// Says whether there is room for one more, hanging up on the oldest stranger if need be.
-    /// Otherwise anyone could keep the members out, by calling and saying nothing.
-    fn make_room(&mut self) -> bool {
-        self.0.retain(|caller| !caller.worker.is_finished());
-        let is_stranger = |caller: &Caller| !caller.proven.load(Ordering::Relaxed);
-        let strangers = self.0.iter().filter(|caller| is_stranger(caller)).count();
-        if (self.0.len() == MAX_CALLERS || strangers >= MAX_STRANGERS)
-            && let Some(oldest) = self.0.iter().position(is_stranger)
-        {
-            self.0.remove(oldest).worker.join();
-        }
-        self.0.len() < MAX_CALLERS
-    }
-}
+struct Callers(Vec<Worker>);
 
 impl Drop for Callers {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(|caller| caller.worker.join());
+        self.0.drain(..).for_each(Worker::join);
+    }
+}
+
+/// Opens the port.
+pub(crate) fn bind(address: &str) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    listener.set_nonblocking(true).map(|()| listener)
+}
+
+/// Has `talk` speak to each caller, in the lobby.
+async fn receive<F>(
+    listener: TcpListener,
+    lobby: Lobby,
+    talk: impl FnOnce(Guest) -> F + Clone + Send + 'static,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    let listener = tokio::net::TcpListener::from_std(listener).expect("a runtime takes a listener");
+    loop {
+        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
+            Ok((socket, from)) => {
+                if let Some(arrival) = lobby.receive(socket, from) {
+                    arrival.greet(talk.clone());
+                }
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a peer: {error}");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
     }
 }
 
@@ -63,21 +71,9 @@ pub(crate) struct Doorman {
 }
 
 impl Doorman {
-    pub(crate) fn post(listener: &std::net::TcpListener, tls: Option<PeerTls>) -> io::Result<Self> {
+    pub(crate) fn post(listener: &TcpListener, tls: Option<PeerTls>) -> io::Result<Self> {
         let (listener, (dismiss, dismissed)) = (listener.try_clone()?, oneshot::channel());
-        let answer = async move {
-            let listener = TcpListener::from_std(listener).expect("a runtime takes a listener");
-            let mut calls = JoinSet::new();
-            loop {
-                while calls.try_join_next().is_some() {}
-                match listener.accept().await {
-                    Ok((stream, _)) if calls.len() < MAX_STRANGERS => {
-                        calls.spawn(put_off(stream, tls.clone()));
-                    }
-                    _ => tokio::time::sleep(ACCEPT_PAUSE).await,
-                }
-            }
-        };
+        let answer = receive(listener, lobby(tls.as_ref())?, put_off);
         let until_dismissed = async move {
             tokio::select! {
                 biased;
@@ -104,39 +100,33 @@ impl Drop for Doorman {
 /// Dropping an entry ends that connection. A peer that calls again has given up on its last call.
 type Latest = Mutex<HashMap<(Name, Purpose), oneshot::Sender<()>>>;
 
-pub(crate) async fn listen(shared: &Arc<Shared>, listener: std::net::TcpListener) {
-    let listener = TcpListener::from_std(listener).expect("a runtime takes a listener");
+pub(crate) async fn listen(shared: &Arc<Shared>, listener: TcpListener) {
+    let lobby = lobby(shared.identity.tls.as_ref()).expect("the system has room for a runtime");
+    // The lobby's places bound this queue.
+    let (identity, (admit, mut calls)) =
+        (Arc::new(shared.identity.clone()), mpsc::unbounded_channel());
+    let examine = move |guest| async move {
+        admit.send(identity.examine(guest).await?).map_err(|_| io::Error::other("it is stopping"))
+    };
     let (mut callers, latest) = (Callers::default(), Arc::<Latest>::default());
-    loop {
-        let accepted = listener.accept().await.and_then(|(stream, _)| stream.into_std());
-        match accepted {
-            Ok(stream) if callers.make_room() => {
-                let (latest, proven) = (Arc::clone(&latest), Arc::<AtomicBool>::default());
-                let proof = Arc::clone(&proven);
-                let worker = shared.spawn("peer-in", async move |shared| {
-                    if let Err(error) = answer(shared, stream, &latest, &proof).await {
+    let take_calls = async {
+        while let Some(call) = calls.recv().await {
+            callers.0.retain(|caller| !caller.is_finished());
+            if callers.0.len() < MAX_CALLERS {
+                let latest = Arc::clone(&latest);
+                callers.0.push(shared.spawn("peer-in", async move |shared| {
+                    if let Err(error) = answer(shared, call, &latest).await {
                         tracing::debug!("a peer's connection ended: {error}");
                     }
-                });
-                callers.0.push(Caller { worker, proven });
-            }
-            Ok(_) => {}
-            Err(error) => {
-                tracing::warn!("cannot accept a peer: {error}");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
+                }));
             }
         }
-    }
+    };
+    tokio::join!(take_calls, receive(listener, lobby, examine));
 }
 
-async fn answer(
-    shared: &Arc<Shared>,
-    stream: std::net::TcpStream,
-    latest: &Latest,
-    proven: &AtomicBool,
-) -> io::Result<()> {
-    let (from, purpose, link) = shared.identity.answer(TcpStream::from_std(stream)?).await?;
-    proven.store(true, Ordering::Relaxed);
+async fn answer(shared: &Arc<Shared>, call: Call, latest: &Latest) -> io::Result<()> {
+    let (from, purpose, link) = call.take().await?;
     shared.driver.lock().peers.note_call_from(from);
     let (supersede, superseded) = oneshot::channel();
     if purpose != Purpose::Request {

@@ -1,6 +1,5 @@
 //! A node's life, from its start to its stop, and what the server can ask of it.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -55,8 +54,7 @@ impl Node {
         let name: Name = options.name.parse()?;
         let reserve = Reserve::new(&options.storage.vfs, &options.dir);
         let folder = Folder::lock(&reserve.retrying_vfs(), &options.dir)?;
-        let listener = TcpListener::bind(&options.peer_listen)
-            .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        let listener = callers::bind(&options.peer_listen)
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
         let doorman = callers::Doorman::post(&listener, options.peer_tls.clone())?;
         let coordination::Stored { config, hash_secret, .. } =

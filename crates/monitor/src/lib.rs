@@ -11,24 +11,25 @@ mod metrics;
 mod routes;
 
 use std::io;
+use std::net::TcpListener;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_budget::Budget;
 use abreast_cluster::Node;
+use abreast_lobby::{Guest, Limits, Lobby, share_of_descriptors};
 use abreast_security::{TlsAcceptor, Users};
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use crate::history::History;
 
-/// Further connections wait their turn, so that this port cannot use up the node's descriptors.
-const MAX_CONNECTIONS: usize = 128;
+/// Every caller stays in the lobby, since the checks take no password. The most that it holds depends
+/// on the node's descriptors, which this port must not use up.
+const CONNECTIONS: RangeInclusive<usize> = 128..=4096;
 /// A connection carries one request, and is closed after this long whatever it has got.
 const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 
@@ -37,47 +38,48 @@ const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 pub fn start(
     node: Arc<Node>,
     budget: &'static Budget,
-    listener: std::net::TcpListener,
+    listener: TcpListener,
     users: Users,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    listener.set_nonblocking(true)?;
-    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
+    let limits = Limits {
+        places: share_of_descriptors(24).clamp(*CONNECTIONS.start(), *CONNECTIONS.end()),
+        bytes: 16 << 20,
+        bytes_each: if tls.is_some() { 28 << 10 } else { 20 << 10 },
+        patience: CONNECTION_LIMIT,
+        threads: if tls.is_some() { 2 } else { 1 },
+        farewell: b"",
+    };
+    let lobby = Lobby::new("http", limits, tls)?;
     let router = routes::router(node.clone(), budget, History::record(node)?, users);
-    let serve = move || runtime.block_on(accept(listener, router, tls));
-    std::thread::Builder::new().name("http".into()).spawn(serve).map(drop)
+    let serve = move || accept(&listener, &lobby, &router);
+    std::thread::Builder::new().name("http-port".into()).spawn(serve).map(drop)
 }
 
-async fn accept(listener: TcpListener, router: Router, tls: Option<TlsAcceptor>) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                let exchange = tokio::time::timeout(
-                    CONNECTION_LIMIT,
-                    open(socket, router.clone(), tls.clone()),
-                );
-                tokio::spawn(async move { drop((exchange.await, place)) });
+fn accept(listener: &TcpListener, lobby: &Lobby, router: &Router) {
+    loop {
+        match listener.accept() {
+            Ok((socket, from)) => {
+                if let Some(arrival) = lobby.receive(socket, from) {
+                    let router = router.clone();
+                    arrival.greet(|guest| answer(guest, router));
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "an HTTP connection could not be accepted");
-                tokio::time::sleep(Duration::from_millis(50)).await;
+                std::thread::sleep(Duration::from_millis(50));
             }
         }
     }
 }
 
-async fn open(socket: TcpStream, router: Router, tls: Option<TlsAcceptor>) -> io::Result<()> {
-    let answered = match tls {
-        Some(tls) => answer(tls.accept(socket).await?, router).await,
-        None => answer(socket, router).await,
-    };
-    answered.map_err(io::Error::other)
-}
-
-async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> hyper::Result<()> {
+async fn answer(mut guest: Guest, router: Router) -> io::Result<()> {
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(16 << 10);
-    http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router)).await
+    let exchange =
+        http.serve_connection(TokioIo::new(&mut guest), TowerToHyperService::new(router));
+    exchange.await.map_err(io::Error::other)?;
+    // A balancer asks again and again from one address.
+    guest.remember();
+    Ok(())
 }

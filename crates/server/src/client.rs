@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_lobby::Pass;
 use abreast_log::Position;
 use abreast_resp::Protocol;
 use abreast_security::{DEFAULT_USER, Role};
@@ -56,6 +57,8 @@ pub(crate) struct Client {
     pub(crate) subscriptions: Subscriptions,
     /// It has matched its own `CLIENT KILL`, whose reply is its last.
     pub(crate) killed_itself: bool,
+    /// Its place, if it came in by the lobby.
+    pub(crate) pass: Option<Pass>,
 }
 
 impl Drop for Client {
@@ -80,6 +83,7 @@ impl Client {
             entry,
             subscriptions,
             killed_itself,
+            pass: None,
         }
     }
 

@@ -1,75 +1,71 @@
 //! A connection's way in: TLS, then a password, each only if the node asks for it.
 //!
-//! Until it is through, a stranger has no session, one small request and one reply at a time, and
-//! a few seconds in all. So the code that serves data is never reached without a password, and
-//! pays nothing for these limits.
+//! Until it is through, a stranger is a guest of the [lobby](abreast_lobby), on the lobby's threads.
+//! It has no session, one small request and one reply at a time, and a few seconds in all. So the
+//! code that serves data is never reached without a password, and pays nothing for these limits.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use abreast_commands::{Command, wrong_arity};
+use abreast_lobby::{Admitted, Guest, Lobby};
 use abreast_resp::{Limits, Reply};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
 
 use crate::client::Client;
 use crate::input::Input;
-use crate::worker::Worker;
-use crate::{REQUEST_LIMITS, Server, auth, connection};
+use crate::worker::Arrival;
+use crate::{NO_ROOM, Options, REQUEST_LIMITS, auth, connection};
 
 const STRANGER_LIMITS: Limits = Limits { max_request_bytes: 16 << 10, max_args: 16 };
-/// How long a stranger may take, and how long while the node is short of connections.
+/// How many requests a stranger may make, and how long it may take.
+const MAX_REQUESTS: usize = 1000;
 const PATIENCE: Duration = Duration::from_secs(10);
-const CROWDED_PATIENCE: Duration = Duration::from_secs(1);
+/// Strangers share this much memory, or a hundredth of `--memory` if that is more.
+const LOBBY_BYTES: usize = 64 << 20;
 
-/// Serves a new connection, if it earns that.
-pub(crate) async fn enter(
-    worker: &Worker,
-    mut socket: TcpStream,
-    client: Client,
-) -> io::Result<()> {
-    let arrived = Instant::now();
-    let Some(acceptor) = &client.server.tls else {
-        let (reader, writer) = socket.split();
-        return admit(worker, client, arrived, reader, writer).await;
+/// The lobby of both ports, unless a caller has nothing to do before it is in.
+pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
+    let limits = abreast_lobby::Limits {
+        places: options.max_clients,
+        bytes: LOBBY_BYTES.max(options.memory as usize / 100),
+        bytes_each: if options.tls.is_some() { 8 << 10 } else { 5 << 10 },
+        patience: PATIENCE,
+        threads: (options.threads / 4).max(2),
+        farewell: NO_ROOM,
     };
-    // Boxed, so that plain connections do not carry room for TLS.
-    let handshake = Box::pin(acceptor.accept(socket));
-    Box::pin(async {
-        let (reader, writer) = tokio::io::split(in_time(&client.server, arrived, handshake).await?);
-        admit(worker, client, arrived, reader, writer).await
-    })
-    .await
+    let is_needed = options.tls.is_some() || options.users.anonymous().is_none();
+    is_needed.then(|| Lobby::new("gate", limits, options.tls.clone())).transpose()
 }
 
-async fn admit(
-    worker: &Worker,
+/// Sends a guest on to `worker`, if it earns that.
+pub(crate) async fn enter(
+    mut guest: Guest,
     mut client: Client,
-    arrived: Instant,
-    mut reader: impl AsyncRead + Unpin,
-    mut writer: impl AsyncWrite + Unpin,
+    worker: mpsc::Sender<Arrival>,
 ) -> io::Result<()> {
     let mut input = Input::new(STRANGER_LIMITS);
-    if client.role.is_none() {
-        let server = client.server.clone();
-        let signing_in = sign_in(&mut client, &mut input, &mut reader, &mut writer);
-        if !in_time(&server, arrived, signing_in).await? {
-            return connection::close(reader, writer).await;
-        }
+    if !sign_in(&mut client, &mut input, &mut guest).await? {
+        drop(input);
+        let (reader, writer) = tokio::io::split(guest);
+        return Box::pin(connection::close(reader, writer)).await;
     }
     // What was sent behind the password has not been parsed yet, and may be of any size.
     input.set_limits(REQUEST_LIMITS);
-    connection::serve(worker, client, input, reader, writer).await
+    let Admitted { socket, session, pass } = guest.admit()?;
+    client.pass = Some(pass);
+    let arrival = Arrival { socket, session, client, input };
+    worker.send(arrival).await.map_err(|_| io::Error::other("no worker"))
 }
 
 /// Answers requests until one signs in. Says whether one did.
-async fn sign_in(
-    client: &mut Client,
-    input: &mut Input,
-    reader: &mut (impl AsyncRead + Unpin),
-    writer: &mut (impl AsyncWrite + Unpin),
-) -> io::Result<bool> {
+async fn sign_in(client: &mut Client, input: &mut Input, guest: &mut Guest) -> io::Result<bool> {
+    let mut requests = 0;
     while client.role.is_none() {
+        if requests == MAX_REQUESTS {
+            return Ok(false);
+        }
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, client.protocol);
         input.parse_next();
@@ -81,12 +77,15 @@ async fn sign_in(
             }
             (None, None) => None,
         };
-        writer.write_all(&bytes).await?;
-        writer.flush().await?;
+        guest.write_all(&bytes).await?;
+        guest.flush().await?;
         match goes_on {
-            Some(true) => input.pop(),
+            Some(true) => {
+                input.pop();
+                requests += 1;
+            }
             Some(false) => return Ok(false),
-            None if reader.read_buf(input.buffer()).await? == 0 => return Ok(false),
+            None if guest.read_buf(input.buffer()).await? == 0 => return Ok(false),
             None => {}
         }
     }
@@ -110,23 +109,4 @@ fn answer(client: &mut Client, args: &[&[u8]], reply: &mut Reply<'_>) -> bool {
         _ => reply.error(auth::NO_AUTH),
     }
     !client.is_locked_out()
-}
-
-/// Gives `step` what is left of a stranger's time.
-async fn in_time<T>(
-    server: &Server,
-    arrived: Instant,
-    step: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    let time_is_up = async {
-        tokio::time::sleep_until((arrived + CROWDED_PATIENCE).into()).await;
-        while arrived.elapsed() < PATIENCE && !server.is_crowded() {
-            tokio::time::sleep(CROWDED_PATIENCE).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        outcome = step => outcome,
-        () = time_is_up => Err(io::Error::new(io::ErrorKind::TimedOut, "it did not sign in")),
-    }
 }

@@ -37,12 +37,13 @@ mod warming;
 mod worker;
 
 use std::io::{self, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::Budget;
 use abreast_cluster::Node;
+use abreast_lobby::Lobby;
 use abreast_log::MAX_RECORD_BYTES;
 use abreast_resp::Limits;
 use abreast_security::{TlsAcceptor, Users};
@@ -52,6 +53,7 @@ pub use admin::Report;
 pub use waits::{Histogram, Wait};
 
 use crate::client::Client;
+use crate::input::Input;
 use crate::registry::{Entry, Registry};
 use crate::sentinel::{Port, PrimaryWatch};
 use crate::worker::{Arrival, Worker};
@@ -61,6 +63,7 @@ use crate::worker::{Arrival, Worker};
 const REQUEST_LIMITS: Limits =
     Limits { max_request_bytes: 4 * MAX_RECORD_BYTES, max_args: 16 << 20 };
 
+const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 
 /// How to serve.
@@ -73,7 +76,7 @@ pub struct Options {
     pub threads: usize,
     /// The node's memory bound, a share of which is for requests and replies.
     pub memory: u64,
-    /// Connections beyond this many are refused.
+    /// At this many connections one that has not signed in makes room, or else the new one is refused.
     pub max_clients: usize,
     /// What `CLIENT MAX-DELAY` is until a connection sets it.
     pub max_delay: Option<Duration>,
@@ -98,15 +101,8 @@ struct Server {
     max_delay: Option<Duration>,
     max_cpu: Option<Duration>,
     users: Users,
-    tls: Option<TlsAcceptor>,
+    lobby: Option<Lobby>,
     clients: Registry,
-}
-
-impl Server {
-    /// Whether nine tenths of the connections are taken.
-    fn is_crowded(&self) -> bool {
-        self.clients.count() >= self.max_clients - self.max_clients / 10
-    }
 }
 
 /// A server that has been started.
@@ -136,6 +132,7 @@ impl Serving {
 pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     let server = Arc::new(Server {
         node,
+        lobby: gate::lobby(&options)?,
         budget: memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
         holdings: copies::Holdings::default(),
@@ -146,7 +143,6 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         max_delay: options.max_delay,
         max_cpu: options.max_cpu,
         users: options.users,
-        tls: options.tls,
         clients: Registry::default(),
     });
     let threads = options.threads.max(1);
@@ -184,12 +180,30 @@ fn turns(workers: usize) -> impl Iterator<Item = usize> {
 fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::Sender<Arrival>]) {
     for worker in turns(to.len()).map(|turn| &to[turn]) {
         let admitted = listener.accept().and_then(|(mut socket, address)| {
+            let client = |socket: &TcpStream| {
+                io::Result::Ok(Client::new(
+                    server.clone(),
+                    server.clients.add(socket, address)?,
+                    port,
+                ))
+            };
+            if let Some(lobby) = &server.lobby {
+                let Some(arrival) = lobby.receive(socket, address) else { return Ok(()) };
+                let (client, worker) = (client(arrival.socket())?, worker.clone());
+                let id = client.entry.id;
+                let task = arrival.greet(|guest| gate::enter(guest, client, worker));
+                server.clients.attach_in_lobby(id, task);
+                return Ok(());
+            }
             socket.set_nonblocking(true)?;
             if server.clients.count() >= server.max_clients {
-                return socket.write_all(b"-ERR max number of clients reached\r\n");
+                // If it has gone already, that is no reason to pause.
+                _ = socket.write_all(NO_ROOM);
+                return Ok(());
             }
-            let client = Client::new(server.clone(), server.clients.add(&socket, address)?, port);
-            worker.blocking_send((socket, client)).map_err(|_| io::Error::other("no worker"))
+            let (client, input) = (client(&socket)?, Input::new(REQUEST_LIMITS));
+            let arrival = Arrival { socket, session: None, client, input };
+            worker.blocking_send(arrival).map_err(|_| io::Error::other("no worker"))
         });
         if let Err(error) = admitted {
             // Most likely the process is out of descriptors, and trying at once would only spin.

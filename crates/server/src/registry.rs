@@ -137,6 +137,14 @@ impl Registry {
         }
     }
 
+    /// The same for its task in the lobby, which may have handed it to a worker by now.
+    pub(crate) fn attach_in_lobby(&self, id: u64, task: AbortHandle) {
+        match self.0.lock().by_id.get_mut(&id) {
+            Some((_, place)) => _ = place.get_or_insert(task),
+            None => task.abort(),
+        }
+    }
+
     pub(crate) fn remove(&self, id: u64) {
         self.0.lock().by_id.remove(&id);
     }

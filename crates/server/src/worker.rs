@@ -6,11 +6,13 @@ use std::io;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use abreast_lobby::Session;
 use tokio::sync::mpsc;
 
 use crate::client::Client;
+use crate::input::Input;
 use crate::relay::Relay;
-use crate::{Server, gate, naps};
+use crate::{Server, connection, naps};
 
 /// Threads that may block take several megabytes each of the allocator's memory, so a node has one
 /// for each this much of `--memory`, and each worker between 2 and 32.
@@ -19,7 +21,13 @@ const MEMORY_A_PATIENT_THREAD: u64 = 48 << 20;
 const ARRIVALS: usize = 1024;
 
 /// A new connection, and who is on it.
-pub(crate) type Arrival = (std::net::TcpStream, Client);
+pub(crate) struct Arrival {
+    pub(crate) socket: std::net::TcpStream,
+    pub(crate) session: Option<Session>,
+    pub(crate) client: Client,
+    /// What was read along with its password.
+    pub(crate) input: Input,
+}
 
 pub(crate) struct Worker {
     server: Arc<Server>,
@@ -49,7 +57,7 @@ impl Worker {
 
     async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
         while let Some(arrival) = arrivals.recv().await {
-            let (worker, id) = (self.clone(), arrival.1.entry.id);
+            let (worker, id) = (self.clone(), arrival.client.entry.id);
             let task = tokio::task::spawn_local(async move {
                 worker.connections.update(|count| count + 1);
                 if let Err(error) = worker.serve(arrival).await {
@@ -61,10 +69,19 @@ impl Worker {
         }
     }
 
-    async fn serve(&self, (socket, client): Arrival) -> io::Result<()> {
-        let socket = tokio::net::TcpStream::from_std(socket)?;
+    async fn serve(&self, Arrival { socket, session, client, input }: Arrival) -> io::Result<()> {
+        let mut socket = tokio::net::TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        gate::enter(self, socket, client).await
+        let Some(session) = session else {
+            let (reader, writer) = socket.split();
+            return connection::serve(self, client, input, reader, writer).await;
+        };
+        // Boxed, so that plain connections do not carry room for TLS.
+        Box::pin(async {
+            let (reader, writer) = tokio::io::split(Box::pin(session.resume(socket)).await?);
+            connection::serve(self, client, input, reader, writer).await
+        })
+        .await
     }
 
     /// How many connections this thread serves.

@@ -5,23 +5,32 @@
 //! those who can reach the port. Those who can read or alter the traffic are kept out by TLS. The
 //! proofs then cover the TLS session too, so they are of no use to a go-between, even one that has
 //! a good certificate.
+//!
+//! The called end does its part in a [lobby](abreast_lobby), where a call has one descriptor and
+//! no thread.
 
 use std::time::Duration;
 use std::{fmt, io};
 
+use abreast_lobby::{Admitted, Guest, Limits, Lobby, share_of_descriptors};
 use abreast_replication::Name;
+use bytes::BytesMut;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::Link;
-use super::transport::{Binding, PeerTls, Socket, Transport};
+use super::transport::{Binding, PeerTls, Socket, Transport, binding};
+use super::{Link, put_frame, take_frame};
 use crate::callback::Flow;
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
 const VERSION: u32 = 8;
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// No frame of the handshake is larger.
+const MAX_GREETING_SIZE: usize = 1 << 10;
 const OPENING: &str = "it is still opening its data";
 
 /// What the nodes of a cluster know, and strangers do not.
@@ -129,49 +138,80 @@ impl Identity {
         timeout(TIMEOUT, steps).await?
     }
 
-    /// Takes a call, and says who it is from.
-    pub(crate) async fn answer(&self, stream: TcpStream) -> io::Result<(Name, Purpose, Link)> {
-        let steps = async {
-            let socket = Socket::of(&stream)?;
-            let transport = Transport::answer(stream, self.tls.as_ref()).await?;
-            let secret = self.secret.bound_to(&transport.binding);
-            let mut link = Link::new(&socket, transport);
-            if link.receiver.receive::<u32>().await? != VERSION {
-                return refuse(link, format!("only peer protocol {VERSION} is spoken here")).await;
-            }
-            let hello: Hello = link.receiver.receive().await?;
-            let challenge: u128 = rand::random();
-            link.sender.send(&Answer::Ok(challenge)).await?;
-            let proof: [u8; 32] = link.receiver.receive().await?;
-            if secret.prove("caller", &hello, challenge) != proof {
-                return refuse(link, "the peer secrets differ".into()).await;
-            }
-            if (hello.cluster, hello.to) != (self.cluster, self.name) {
-                let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
-                return refuse(link, reason).await;
-            }
-            if hello.hash_fingerprint != self.hash_fingerprint {
-                return refuse(link, "the hash secrets differ".into()).await;
-            }
-            let proof = secret.prove("called", &hello, challenge);
-            link.sender.send(&Answer::Ok(proof.as_bytes())).await?;
-            socket.give_up_after(hello.purpose.patience())?;
-            Ok((hello.from, hello.purpose, link))
-        };
-        timeout(TIMEOUT, steps).await?
+    /// Takes a call, and admits it if it is a member's.
+    pub(crate) async fn examine(&self, guest: Guest) -> io::Result<Call> {
+        let secret = self.secret.bound_to(&guest.tls().map_or(Ok([0; 32]), |tls| binding(tls))?);
+        let mut caller = Caller { guest, heard: BytesMut::new() };
+        if caller.hear::<u32>().await? != VERSION {
+            return caller.refuse(format!("only peer protocol {VERSION} is spoken here")).await;
+        }
+        let hello: Hello = caller.hear().await?;
+        if (hello.cluster, hello.hash_fingerprint) == (self.cluster, self.hash_fingerprint) {
+            // This proves nothing, but no stranger is told these.
+            caller.guest.vouch();
+        }
+        let challenge: u128 = rand::random();
+        caller.say(Answer::Ok(challenge)).await?;
+        let proof: [u8; 32] = caller.hear().await?;
+        if secret.prove("caller", &hello, challenge) != proof {
+            return caller.refuse("the peer secrets differ".into()).await;
+        }
+        if (hello.cluster, hello.to) != (self.cluster, self.name) {
+            let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
+            return caller.refuse(reason).await;
+        }
+        if hello.hash_fingerprint != self.hash_fingerprint {
+            return caller.refuse("the hash secrets differ".into()).await;
+        }
+        let (from, purpose) = (hello.from, hello.purpose);
+        let proof = secret.prove("called", &hello, challenge).into();
+        Ok(Call { from, purpose, proof, admitted: caller.guest.admit()?, heard: caller.heard })
     }
 }
 
-/// Takes a call for a node that has not started yet, and tells the caller only that.
-pub(crate) async fn put_off(stream: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
-    let steps = async {
+/// A member's call, which awaits this end's proof.
+pub(crate) struct Call {
+    from: Name,
+    purpose: Purpose,
+    proof: [u8; 32],
+    admitted: Admitted,
+    /// What was read behind its own proof.
+    heard: BytesMut,
+}
+
+impl Call {
+    /// Ends the handshake, on the runtime that the link is to belong to. Says who has called.
+    pub(crate) async fn take(self) -> io::Result<(Name, Purpose, Link)> {
+        let stream = TcpStream::from_std(self.admitted.socket)?;
         let socket = Socket::of(&stream)?;
-        let mut link = Link::new(&socket, Transport::answer(stream, tls.as_ref()).await?);
-        link.receiver.receive::<u32>().await?;
-        link.receiver.receive::<Hello>().await?;
-        refuse(link, OPENING.into()).await
+        socket.give_up_after(self.purpose.patience())?;
+        let mut link = Link::new(&socket, Transport::resume(stream, self.admitted.session).await?);
+        link.receiver.buffer = self.heard;
+        link.sender.send(&Answer::Ok(self.proof)).await?;
+        Ok((self.from, self.purpose, link))
+    }
+}
+
+/// Where calls wait until their handshake is over.
+pub(crate) fn lobby(tls: Option<&PeerTls>) -> io::Result<Lobby> {
+    let limits = Limits {
+        // A node that runs out of descriptors has to stop.
+        places: share_of_descriptors(16).clamp(192, 8192),
+        bytes: 16 << 20,
+        bytes_each: if tls.is_some() { 8 << 10 } else { 2 << 10 },
+        patience: TIMEOUT,
+        threads: if tls.is_some() { 2 } else { 1 },
+        farewell: b"",
     };
-    timeout(TIMEOUT, steps).await?
+    Lobby::new("peer-lobby", limits, tls.map(|tls| tls.acceptor.clone()))
+}
+
+/// Takes a call for a node that has not started yet, and tells the caller only that.
+pub(crate) async fn put_off(guest: Guest) -> io::Result<()> {
+    let mut caller = Caller { guest, heard: BytesMut::new() };
+    caller.hear::<u32>().await?;
+    caller.hear::<Hello>().await?;
+    caller.refuse(OPENING.into()).await
 }
 
 /// Whether a call has failed because it was [put off](put_off).
@@ -179,9 +219,36 @@ pub(crate) fn was_put_off(error: &io::Error) -> bool {
     error.to_string() == OPENING
 }
 
-async fn refuse<T>(mut link: Link, reason: String) -> io::Result<T> {
-    link.sender.send(&Answer::<()>::Err(reason.clone())).await?;
-    Err(refused(reason))
+/// Frames to and from one who has proved nothing, and so gets none of a link's buffers.
+struct Caller {
+    guest: Guest,
+    heard: BytesMut,
+}
+
+impl Caller {
+    async fn hear<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(frame) = take_frame(&mut self.heard, MAX_GREETING_SIZE)? {
+                return frame.message()?.ok_or_else(|| io::Error::other("data came too soon"));
+            }
+            self.heard.reserve(MAX_GREETING_SIZE / 4);
+            if self.guest.read_buf(&mut self.heard).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the caller hung up"));
+            }
+        }
+    }
+
+    async fn say<T: Serialize>(&mut self, answer: Answer<T>) -> io::Result<()> {
+        let mut frame = Vec::new();
+        put_frame(&mut frame, &postcard::to_allocvec(&answer).expect("plain data"), 0);
+        self.guest.write_all(&frame).await?;
+        self.guest.flush().await
+    }
+
+    async fn refuse<T>(mut self, reason: String) -> io::Result<T> {
+        self.say(Answer::<()>::Err(reason.clone())).await?;
+        Err(refused(reason))
+    }
 }
 
 fn refused(reason: String) -> io::Error {

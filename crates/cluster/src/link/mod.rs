@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::handshake::Secret;
-pub(crate) use self::handshake::{Identity, Purpose, put_off, was_put_off};
+pub(crate) use self::handshake::{Call, Identity, Purpose, lobby, put_off, was_put_off};
 pub use self::transport::PeerTls;
 use self::transport::{Reading, Socket, Transport, Writing};
 
@@ -93,10 +93,7 @@ impl Sender {
     }
 
     fn put_frame(&mut self, payload: &[u8], data_size: usize) {
-        self.buffer.put_u32_le(payload.len() as u32);
-        self.buffer.put_u32_le(data_size as u32);
-        self.buffer.put_u32_le(xxh3_64(payload) as u32);
-        self.buffer.put_slice(payload);
+        put_frame(&mut self.buffer, payload, data_size);
     }
 
     /// How much has been put since the last flush that finished.
@@ -128,6 +125,13 @@ impl Sender {
     }
 }
 
+fn put_frame(buffer: &mut Vec<u8>, payload: &[u8], data_size: usize) {
+    buffer.put_u32_le(payload.len() as u32);
+    buffer.put_u32_le(data_size as u32);
+    buffer.put_u32_le(xxh3_64(payload) as u32);
+    buffer.put_slice(payload);
+}
+
 /// The receiving half. A cancelled call loses nothing.
 pub(crate) struct Receiver {
     stream: Reading,
@@ -149,7 +153,7 @@ impl Receiver {
 
     /// Another frame, if it has been read along with the last.
     pub(crate) fn buffered_frame(&mut self) -> io::Result<Option<Frame>> {
-        self.take_frame(MAX_DATA_SIZE)
+        take_frame(&mut self.buffer, MAX_DATA_SIZE)
     }
 
     /// How much has come of frames that have not been taken yet.
@@ -159,7 +163,7 @@ impl Receiver {
 
     async fn next_frame(&mut self, max_size: usize) -> io::Result<Frame> {
         loop {
-            if let Some(frame) = self.take_frame(max_size)? {
+            if let Some(frame) = take_frame(&mut self.buffer, max_size)? {
                 return Ok(frame);
             }
             // A large frame gets its room at once, and is not copied again each time that doubles.
@@ -174,24 +178,24 @@ impl Receiver {
             }
         }
     }
+}
 
-    fn take_frame(&mut self, max_size: usize) -> io::Result<Option<Frame>> {
-        let Some(mut header) = self.buffer.get(..HEADER_SIZE) else { return Ok(None) };
-        let (size, data_size) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
-        let checksum = header.get_u32_le();
-        if size.max(data_size) > max_size {
-            return Err(io::Error::other("a frame is too large"));
-        }
-        if self.buffer.len() < HEADER_SIZE + size {
-            return Ok(None);
-        }
-        self.buffer.advance(HEADER_SIZE);
-        let payload = self.buffer.split_to(size).freeze();
-        if xxh3_64(&payload) as u32 != checksum {
-            return Err(io::Error::other("a frame fails its checksum"));
-        }
-        Ok(Some(Frame { payload, data_size }))
+fn take_frame(buffer: &mut BytesMut, max_size: usize) -> io::Result<Option<Frame>> {
+    let Some(mut header) = buffer.get(..HEADER_SIZE) else { return Ok(None) };
+    let (size, data_size) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
+    let checksum = header.get_u32_le();
+    if size.max(data_size) > max_size {
+        return Err(io::Error::other("a frame is too large"));
     }
+    if buffer.len() < HEADER_SIZE + size {
+        return Ok(None);
+    }
+    buffer.advance(HEADER_SIZE);
+    let payload = buffer.split_to(size).freeze();
+    if xxh3_64(&payload) as u32 != checksum {
+        return Err(io::Error::other("a frame fails its checksum"));
+    }
+    Ok(Some(Frame { payload, data_size }))
 }
 
 /// A message or data. Only members send data, so no stranger reaches the decompressor.

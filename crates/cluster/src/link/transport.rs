@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
+use abreast_lobby::Session;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
@@ -59,11 +60,11 @@ impl Transport {
         Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
     }
 
-    /// The other end.
-    pub(super) async fn answer(stream: TcpStream, tls: Option<&PeerTls>) -> io::Result<Self> {
-        let Some(tls) = tls else { return Ok(Self::plain(stream)) };
+    /// The other end, which has come through the lobby.
+    pub(super) async fn resume(stream: TcpStream, session: Option<Session>) -> io::Result<Self> {
+        let Some(session) = session else { return Ok(Self::plain(stream)) };
         let stream = BufReader::with_capacity(CIPHERTEXT_BUFFER_SIZE, stream);
-        let stream = tls.acceptor.accept(stream).await?;
+        let stream = session.resume(stream).await?;
         Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
     }
 
@@ -78,7 +79,7 @@ impl Transport {
     }
 }
 
-fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {
+pub(super) fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {
     let label = b"EXPORTER-Channel-Binding";
     session.export_keying_material([0; 32], label, None).map_err(io::Error::other)
 }

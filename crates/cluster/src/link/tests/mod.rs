@@ -1,8 +1,40 @@
-use tokio::net::TcpListener;
+use abreast_lobby::Guest;
+use abreast_replication::Name;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
 mod hostile;
+
+/// Takes `stream` through a lobby, as the peer port does.
+async fn in_lobby<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+    stream: TcpStream,
+    tls: Option<&PeerTls>,
+    talk: impl FnOnce(Guest) -> F + Send + 'static,
+) -> io::Result<T> {
+    let (lobby, (tell, told)) = (lobby(tls)?, tokio::sync::oneshot::channel());
+    let from = stream.peer_addr()?;
+    lobby.receive(stream.into_std()?, from).unwrap().greet(|guest| async {
+        _ = tell.send(talk(guest).await);
+        Ok(())
+    });
+    told.await.map_err(io::Error::other)?
+}
+
+impl Identity {
+    async fn answer(&self, stream: TcpStream) -> io::Result<(Name, Purpose, Link)> {
+        let identity = self.clone();
+        let examine = |guest| async move { identity.examine(guest).await };
+        in_lobby(stream, self.tls.as_ref(), examine).await?.take().await
+    }
+}
+
+impl Transport {
+    async fn answer(stream: TcpStream, tls: Option<&PeerTls>) -> io::Result<Self> {
+        let admitted = in_lobby(stream, tls, |guest| async { guest.admit() }).await?;
+        Self::resume(TcpStream::from_std(admitted.socket)?, admitted.session).await
+    }
+}
 
 fn identity(cluster: u64, name: &str, secret: &str) -> Identity {
     let (name, secret) = (name.parse().unwrap(), Secret::new(secret));

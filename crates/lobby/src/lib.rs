@@ -1,0 +1,218 @@
+//! Where callers wait, on every port, until they have proved who they are.
+//!
+//! Anybody who can reach a port can call, so what such *guests* cost has to be bounded. But members
+//! and users begin as guests too, so a bound alone would let a stranger keep them out. A [`Lobby`]
+//! therefore never makes a newcomer wait for a place, and never refuses one for a guest's sake:
+//!
+//! - **Places and memory** have limits. At either, a guest of the crowd that holds the most is hung
+//!   up on. [`hall`] says which. Below the limits nobody is, so an honest burst loses nothing.
+//! - **Processor time** is that of the lobby's own threads, so no handshake runs on a thread that
+//!   serves those who are in. The crowds take turns on them.
+//! - **Each guest** has a few seconds, and may send only so much.
+//!
+//! What it cannot do is tell apart two callers that come from one address and have said the same.
+//! Those are served, and hung up on, in the order of their coming.
+
+mod guest;
+mod hall;
+
+use std::future::poll_fn;
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsFd;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::net::SendFlags;
+use rustix::process::{Resource, getrlimit};
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+use tokio_rustls::TlsAcceptor;
+
+use crate::guest::Metered;
+pub use crate::guest::{Admitted, Guest, Session};
+use crate::hall::Hall;
+
+/// How many sockets may still be open of guests that have been told to go.
+const MAX_LEAVING: usize = 16;
+
+/// What a port allows.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Connections: guests, and those admitted that still have their [`Pass`].
+    pub places: usize,
+    /// The memory of all guests together.
+    pub bytes: usize,
+    /// What the port's code holds for a guest that has said a little.
+    pub bytes_each: usize,
+    /// How long a guest may stay.
+    pub patience: Duration,
+    /// Threads that talk to guests.
+    pub threads: usize,
+    /// What a caller is told if there is no room for it, unless it expects TLS.
+    pub farewell: &'static [u8],
+}
+
+/// One in `parts` of the file descriptors that this process may have.
+pub fn share_of_descriptors(parts: usize) -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize) / parts
+}
+
+/// The guests of one port, or of several that share their places. Dropping it hangs up on them.
+pub struct Lobby {
+    shared: Arc<Shared>,
+    /// None only while it is dropped.
+    runtime: Option<Runtime>,
+}
+
+struct Shared {
+    limits: Limits,
+    tls: Option<TlsAcceptor>,
+    opened: Instant,
+    hall: Mutex<Hall>,
+    /// Fires when a guest that was told to go has gone.
+    gone: Condvar,
+}
+
+impl Lobby {
+    /// With `tls`, every guest begins with its handshake. The threads are called `name`.
+    pub fn new(name: &str, limits: Limits, tls: Option<TlsAcceptor>) -> io::Result<Self> {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(limits.threads).thread_name(name).enable_all();
+        let (hall, opened, gone) = (Hall::new(limits).into(), Instant::now(), Condvar::new());
+        let shared = Arc::new(Shared { limits, tls, opened, hall, gone });
+        Ok(Self { shared, runtime: Some(runtime.build()?) })
+    }
+
+    /// Finds a place for a new connection, or hangs up if all are held by those who were admitted.
+    /// It blocks while guests that have made room are still closing their sockets.
+    pub fn receive(&self, socket: TcpStream, from: SocketAddr) -> Option<Arrival<'_>> {
+        socket.set_nonblocking(true).and_then(|()| socket.set_nodelay(true)).ok()?;
+        let mut hall = self.shared.hall.lock();
+        self.shared.gone.wait_while(&mut hall, |hall| hall.leaving() >= MAX_LEAVING);
+        let entered = hall.enter(from.ip(), self.shared.opened.elapsed());
+        drop(hall);
+        let Some((id, evicted)) = entered else {
+            self.shared.say_farewell(&socket);
+            return None;
+        };
+        let pass = Pass(Arc::new(Ticket { shared: Arc::clone(&self.shared), id }));
+        Some(Arrival { lobby: self, socket, pass, evicted })
+    }
+}
+
+impl Drop for Lobby {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Shared {
+    fn say_farewell(&self, socket: impl AsFd) {
+        if self.tls.is_none() && !self.limits.farewell.is_empty() {
+            // It may have gone already.
+            _ = rustix::net::send(socket, self.limits.farewell, SendFlags::NOSIGNAL);
+        }
+    }
+}
+
+/// A connection's place. It is free again once this is dropped.
+pub struct Pass(Arc<Ticket>);
+
+struct Ticket {
+    shared: Arc<Shared>,
+    id: u64,
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.shared.hall.lock().leave(self.id);
+        self.shared.gone.notify_all();
+    }
+}
+
+/// A connection that has a place, and has not been spoken to.
+pub struct Arrival<'a> {
+    lobby: &'a Lobby,
+    socket: TcpStream,
+    pass: Pass,
+    /// Fails if the guest is to go, and fires if it is admitted.
+    evicted: oneshot::Receiver<()>,
+}
+
+impl Arrival<'_> {
+    /// Its socket.
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Runs `talk` on the lobby's threads, once the guest has spoken and any TLS is set up. Unless it
+    /// [admits](Guest::admit) the guest first, it is cancelled when the guest has to go.
+    pub fn greet<F>(self, talk: impl FnOnce(Guest) -> F + Send + 'static) -> AbortHandle
+    where
+        F: Future<Output = io::Result<()>> + Send + 'static,
+    {
+        let Self { lobby, socket, pass: Pass(ticket), evicted } = self;
+        let visit = async move {
+            let Ok(socket) = Metered::new(socket, Arc::clone(&ticket)) else { return };
+            let work = pin!(async {
+                socket.first_word().await?;
+                // Boxed, so that the silent do not carry room for it.
+                in_turns(&ticket, || Box::pin(async { talk(Guest::open(socket).await?).await }))
+                    .await
+            });
+            let patience = ticket.shared.limits.patience;
+            if let Err(error) = until_told_to_go(work, patience, evicted).await {
+                tracing::debug!(%error, "a caller was not let in");
+            }
+        };
+        lobby.runtime.as_ref().expect("it is not being dropped").spawn(visit).abort_handle()
+    }
+}
+
+async fn until_told_to_go(
+    mut work: impl Future<Output = io::Result<()>> + Unpin,
+    patience: Duration,
+    evicted: oneshot::Receiver<()>,
+) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        verdict = tokio::time::timeout(patience, evicted) => {
+            verdict?.map_err(|_| io::Error::other("it had to make room"))?;
+            work.await
+        }
+        outcome = &mut work => outcome,
+    }
+}
+
+/// Polls the work only while its crowd has a turn. So however many of one crowd are ready, few of
+/// them are in the runtime's queue, and the other crowds' guests wait for only those.
+async fn in_turns<F: Future + Unpin>(ticket: &Ticket, begin: impl FnOnce() -> F) -> F::Output {
+    let (mut begin, mut work) = (Some(begin), None);
+    loop {
+        let turns = ticket.shared.hall.lock().turns(ticket.id);
+        let mut held = [None, None];
+        for (turn, held) in turns.iter().flatten().zip(&mut held) {
+            *held = turn.acquire().await.ok();
+        }
+        // The others that are ready now find the turn taken, and line up for it.
+        tokio::task::yield_now().await;
+        let work = work.get_or_insert_with(|| begin.take().expect("it begins once")());
+        let mut held = Some(held);
+        // Polls it once, and then sleeps until it wakes this task.
+        let step = poll_fn(|context| match held.take() {
+            Some(_turn) => Pin::new(&mut *work).poll(context).map(Some),
+            None => Poll::Ready(None),
+        });
+        if let Some(outcome) = step.await {
+            return outcome;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
