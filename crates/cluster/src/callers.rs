@@ -73,7 +73,7 @@ pub(crate) struct Doorman {
 impl Doorman {
     pub(crate) fn post(listener: &TcpListener, tls: Option<PeerTls>) -> io::Result<Self> {
         let (listener, (dismiss, dismissed)) = (listener.try_clone()?, oneshot::channel());
-        let answer = receive(listener, lobby(tls.as_ref())?, put_off);
+        let answer = receive(listener, lobby(tls.as_ref(), None)?, put_off);
         let until_dismissed = async move {
             tokio::select! {
                 biased;
@@ -101,7 +101,8 @@ impl Drop for Doorman {
 type Latest = Mutex<HashMap<(Name, Purpose), oneshot::Sender<()>>>;
 
 pub(crate) async fn listen(shared: &Arc<Shared>, listener: TcpListener) {
-    let lobby = lobby(shared.identity.tls.as_ref()).expect("the system has room for a runtime");
+    let lobby = lobby(shared.identity.tls.as_ref(), Some(shared.identity.badge()))
+        .expect("the system has room for a runtime");
     // The lobby's places bound this queue.
     let (identity, (admit, mut calls)) =
         (Arc::new(shared.identity.clone()), mpsc::unbounded_channel());

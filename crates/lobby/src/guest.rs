@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConnection;
@@ -153,10 +153,9 @@ impl Metered {
 
     /// Waits until there is something to read.
     pub(crate) async fn first_word(&self) -> io::Result<()> {
-        if self.socket.as_ref().expect("it is a guest").peek(&mut [0]).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        self.note(Stage::Speaking);
+        let socket = self.socket.as_ref().expect("it is a guest");
+        let look = || self.ticket.shared.first_word(socket);
+        self.note(socket.async_io(Interest::READABLE, look).await?);
         Ok(())
     }
 

@@ -14,13 +14,14 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::Limits;
+use crate::turns::{Order, Turns};
 
 /// The memory of a guest that has not been read from: its task, and its entries here.
 const SILENT_BYTES: usize = 3 << 10;
-/// Few honest callers send more than this before they are admitted.
+/// Few honest callers send this much before they are admitted.
 const USUAL_BYTES: usize = 4 << 10;
 /// What a guest weighs on arrival, in microseconds.
 const FIRST_WEIGHT: u128 = 1_000_000;
@@ -36,7 +37,7 @@ pub(crate) enum Stage {
     Silent,
     Speaking,
     Answered,
-    /// It has sent over [`USUAL_BYTES`].
+    /// It has sent [`USUAL_BYTES`].
     Wordy,
     /// It has said something that a stranger is unlikely to know.
     Vouched,
@@ -57,12 +58,14 @@ struct Crowd {
     /// The sum of their times of arrival, in microseconds.
     arrivals: u128,
     /// As many as there are threads.
-    turns: Arc<Semaphore>,
+    turns: Arc<Turns>,
 }
 
 impl Crowd {
-    fn new(threads: usize) -> Self {
-        Self { count: 0, arrivals: 0, turns: Arc::new(Semaphore::new(threads)) }
+    fn new(stage: Stage, threads: usize) -> Self {
+        // Those that have been answered have cost something already, and are seen through.
+        let order = if stage == Stage::Speaking { Order::NewestFirst } else { Order::Fair };
+        Self { count: 0, arrivals: 0, turns: Turns::new(threads, order) }
     }
 
     fn weight(&self, now: Duration) -> u128 {
@@ -81,13 +84,21 @@ struct Class {
 }
 
 impl Class {
-    fn new(threads: usize) -> Self {
+    fn new(stage: Stage, threads: usize) -> Self {
         let (bytes, ids, ids_by_address, addresses, addresses_by_count) = Default::default();
-        Self { all: Crowd::new(threads), bytes, ids, ids_by_address, addresses, addresses_by_count }
+        Self {
+            all: Crowd::new(stage, threads),
+            bytes,
+            ids,
+            ids_by_address,
+            addresses,
+            addresses_by_count,
+        }
     }
 
     fn add(&mut self, id: u64, seat: &Seat, threads: usize) {
-        let own = self.addresses.entry(seat.address).or_insert_with(|| Crowd::new(threads));
+        let own =
+            self.addresses.entry(seat.address).or_insert_with(|| Crowd::new(seat.stage, threads));
         self.addresses_by_count.remove(&(own.count, seat.address));
         self.addresses_by_count.insert((own.count + 1, seat.address));
         for crowd in [own, &mut self.all] {
@@ -156,6 +167,7 @@ impl Hall {
     pub(crate) fn enter(
         &mut self,
         address: IpAddr,
+        stage: Stage,
         now: Duration,
     ) -> Option<(u64, oneshot::Receiver<()>)> {
         if self.admitted + self.seats.len() >= self.limits.places {
@@ -163,7 +175,7 @@ impl Hall {
         }
         let (address, (stay, evicted)) = (origin(address), oneshot::channel());
         let is_known = self.known.iter().any(|known| known.contains(&address));
-        let (stage, bytes) = (Stage::Silent, SILENT_BYTES);
+        let bytes = SILENT_BYTES;
         self.last_id += 1;
         self.seat(self.last_id, Seat { address, is_known, stage, arrived: now, bytes, stay });
         self.keep_within_memory(now);
@@ -175,9 +187,10 @@ impl Hall {
         let Some(seat) = self.seats.get(&id) else { return };
         let (read, written) = traffic;
         let stage =
-            seat.stage.max(stage).max(if read > USUAL_BYTES { Stage::Wordy } else { stage });
+            seat.stage.max(stage).max(if read >= USUAL_BYTES { Stage::Wordy } else { stage });
         // What was read may lie in a buffer that has doubled, and what was written in the socket.
-        let buffers = (2 * read + written).saturating_sub(2 * USUAL_BYTES);
+        let buffers =
+            if read >= USUAL_BYTES { 2 * read } else { 0 } + written.saturating_sub(USUAL_BYTES);
         let bytes = SILENT_BYTES + if read > 0 { self.limits.bytes_each + buffers } else { 0 };
         if stage != seat.stage || bytes > seat.bytes {
             let seat = self.unseat(id).expect("it has a seat");
@@ -187,7 +200,7 @@ impl Hall {
     }
 
     /// What a guest must hold to run: a turn of its address in its class, and then one of the class.
-    pub(crate) fn turns(&self, id: u64) -> Option<[Arc<Semaphore>; 2]> {
+    pub(crate) fn turns(&self, id: u64) -> Option<[Arc<Turns>; 2]> {
         let seat = self.seats.get(&id)?;
         let class = &self.classes[&(seat.stage, seat.is_known)];
         Some([&class.addresses[&seat.address], &class.all].map(|crowd| Arc::clone(&crowd.turns)))
@@ -239,7 +252,7 @@ impl Hall {
     fn seat(&mut self, id: u64, seat: Seat) {
         let threads = self.limits.threads;
         let class = self.classes.entry((seat.stage, seat.is_known));
-        class.or_insert_with(|| Class::new(threads)).add(id, &seat, threads);
+        class.or_insert_with(|| Class::new(seat.stage, threads)).add(id, &seat, threads);
         self.seats.insert(id, seat);
     }
 

@@ -11,10 +11,11 @@
 //! - **Each guest** has a few seconds, and may send only so much.
 //!
 //! What it cannot do is tell apart two callers that come from one address and have said the same.
-//! Those are served, and hung up on, in the order of their coming.
+//! Of those the oldest is hung up on, and if there is not time for all, the newest are served.
 
 mod guest;
 mod hall;
+mod turns;
 
 use std::future::poll_fn;
 use std::io;
@@ -26,7 +27,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::net::SendFlags;
+use rustix::net::{RecvFlags, SendFlags};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
@@ -35,10 +36,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::guest::Metered;
 pub use crate::guest::{Admitted, Guest, Session};
-use crate::hall::Hall;
+use crate::hall::{Hall, Stage};
 
-/// How many sockets may still be open of guests that have been told to go.
-const MAX_LEAVING: usize = 16;
+/// How far into what a guest says first the [badge](Limits::badge) may lie.
+const FIRST_WORD_BYTES: usize = 1 << 10;
 
 /// What a port allows.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +56,9 @@ pub struct Limits {
     pub threads: usize,
     /// What a caller is told if there is no room for it, unless it expects TLS.
     pub farewell: &'static [u8],
+    /// A guest whose first bytes contain these is [vouched for](Guest::vouch), before TLS has cost
+    /// anything.
+    pub badge: Option<[u8; 16]>,
 }
 
 /// One in `parts` of the file descriptors that this process may have.
@@ -92,9 +96,11 @@ impl Lobby {
     /// It blocks while guests that have made room are still closing their sockets.
     pub fn receive(&self, socket: TcpStream, from: SocketAddr) -> Option<Arrival<'_>> {
         socket.set_nonblocking(true).and_then(|()| socket.set_nodelay(true)).ok()?;
+        let stage = self.shared.first_word(&socket).unwrap_or(Stage::Silent);
+        let most_leaving = (self.shared.limits.places / 8).clamp(8, 256);
         let mut hall = self.shared.hall.lock();
-        self.shared.gone.wait_while(&mut hall, |hall| hall.leaving() >= MAX_LEAVING);
-        let entered = hall.enter(from.ip(), self.shared.opened.elapsed());
+        self.shared.gone.wait_while(&mut hall, |hall| hall.leaving() >= most_leaving);
+        let entered = hall.enter(from.ip(), stage, self.shared.opened.elapsed());
         drop(hall);
         let Some((id, evicted)) = entered else {
             self.shared.say_farewell(&socket);
@@ -112,6 +118,18 @@ impl Drop for Lobby {
 }
 
 impl Shared {
+    /// Looks at what has come on `socket`, and leaves it there.
+    fn first_word(&self, socket: impl AsFd) -> io::Result<Stage> {
+        let mut bytes = [0; FIRST_WORD_BYTES];
+        let (len, _) = rustix::net::recv(socket, &mut bytes, RecvFlags::PEEK)?;
+        let shows = |badge: [u8; 16]| bytes[..len].windows(badge.len()).any(|part| part == badge);
+        match len {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ if self.limits.badge.is_some_and(shows) => Ok(Stage::Vouched),
+            _ => Ok(Stage::Speaking),
+        }
+    }
+
     fn say_farewell(&self, socket: impl AsFd) {
         if self.tls.is_none() && !self.limits.farewell.is_empty() {
             // It may have gone already.
@@ -196,8 +214,8 @@ async fn in_turns<F: Future + Unpin>(ticket: &Ticket, begin: impl FnOnce() -> F)
     loop {
         let turns = ticket.shared.hall.lock().turns(ticket.id);
         let mut held = [None, None];
-        for (turn, held) in turns.iter().flatten().zip(&mut held) {
-            *held = turn.acquire().await.ok();
+        for (turns, held) in turns.into_iter().flatten().zip(&mut held) {
+            *held = Some(turns.take(ticket.id).await);
         }
         // The others that are ready now find the turn taken, and line up for it.
         tokio::task::yield_now().await;

@@ -15,8 +15,10 @@ const LIMITS: Limits = Limits {
     patience: Duration::from_secs(600),
     threads: 1,
     farewell: b"full",
+    badge: Some(BADGE),
 };
 
+const BADGE: [u8; 16] = *b"one of your own!";
 const HOME: u32 = 1;
 
 /// A hall whose clock moves 100 µs with each caller, and whose guests go when they are told to.
@@ -33,7 +35,8 @@ impl Scene {
 
     fn call(&mut self, address: u32, stage: Stage, read: usize) -> u64 {
         self.now += Duration::from_micros(100);
-        let guest = self.hall.enter(Ipv4Addr::from(address).into(), self.now).unwrap();
+        let guest =
+            self.hall.enter(Ipv4Addr::from(address).into(), Stage::Silent, self.now).unwrap();
         let id = guest.0;
         self.guests.push(guest);
         self.hall.note(id, stage, (read, 0), self.now);
@@ -60,8 +63,7 @@ impl Scene {
 
 #[test]
 fn a_flood_displaces_only_itself_if_anything_sets_it_apart() {
-    let (home, one, three, many): (fn(u32) -> u32, fn(u32) -> u32, fn(u32) -> u32, fn(u32) -> u32) =
-        (|_| HOME, |_| 2, |n| 2 + n % 3, |n| 2 + n);
+    let [home, one, three, many]: [fn(u32) -> u32; 4] = [|_| HOME, |_| 2, |n| 2 + n % 3, |n| 2 + n];
     for (case, (addresses, flood, honest, is_known)) in [
         (home, Stage::Silent, Stage::Answered, true),
         (home, Stage::Speaking, Stage::Answered, true),
@@ -122,12 +124,13 @@ fn those_who_send_much_are_held_to_the_memory_and_leave_a_burst_alone() {
 fn a_newcomer_is_refused_only_if_the_admitted_have_every_place() {
     let (mut hall, now) = (Hall::new(Limits { places: 2, ..LIMITS }), Duration::ZERO);
     let address: IpAddr = Ipv4Addr::LOCALHOST.into();
-    let [first, second, third] = [(); 3].map(|()| hall.enter(address, now).unwrap().0);
+    let [first, second, third] =
+        [(); 3].map(|()| hall.enter(address, Stage::Silent, now).unwrap().0);
     assert_eq!([first, second, third].map(|id| hall.admit(id)), [false, true, true]);
     hall.leave(first);
-    assert!(hall.enter(address, now).is_none());
+    assert!(hall.enter(address, Stage::Silent, now).is_none());
     hall.leave(second);
-    assert!(hall.enter(address, now).is_some());
+    assert!(hall.enter(address, Stage::Silent, now).is_some());
 }
 
 /// Calls `lobby` as if from `address`.
@@ -138,27 +141,37 @@ fn call(lobby: &Lobby, address: u32) -> (TcpStream, Arrival<'_>) {
     (socket, lobby.receive(listener.accept().unwrap().0, from).unwrap())
 }
 
-#[test]
-fn a_guest_does_not_wait_for_all_the_work_of_another_address() {
+/// These call and speak while the lobby's one thread is held up. Says how many are served before the
+/// one at `place`.
+fn served_before(place: usize, callers: &[(u32, &[u8])]) -> usize {
     let lobby = Lobby::new("test", LIMITS, None).unwrap();
-    // The one thread is held up until all are ready.
     let (go, held) = mpsc::channel::<()>();
     lobby.runtime.as_ref().unwrap().spawn(async move { held.recv() });
     let (served, order) = mpsc::channel();
-    let speak = |address| {
+    let speak = |(number, &(address, words)): (usize, &(u32, &[u8]))| {
         let ((mut socket, arrival), served) = (call(&lobby, address), served.clone());
-        socket.write_all(b"x").unwrap();
+        socket.write_all(words).unwrap();
         arrival.greet(move |_| async move {
-            // Long enough for the runtime to have seen who else is ready, as a handshake is.
+            // As a handshake does.
             std::thread::sleep(Duration::from_millis(1));
-            served.send(address).map_err(io::Error::other)
+            served.send(number).map_err(io::Error::other)
         });
         socket
     };
-    let _sockets: Vec<_> = [2; 150].into_iter().chain([HOME]).map(speak).collect();
+    let _sockets: Vec<_> = callers.iter().enumerate().map(speak).collect();
     drop(go);
-    let before = order.iter().position(|address| address == HOME).unwrap();
-    assert!(before < 30, "{before}");
+    order.iter().position(|number| number == place).unwrap()
+}
+
+#[test]
+fn a_guest_does_not_wait_for_all_the_work_of_a_flood() {
+    let flood = [(2, &b"hello"[..]); 90];
+    let badged = [b"hello, I am ", &BADGE[..]].concat();
+    for honest in [(HOME, &b"hello"[..]), (2, &badged)] {
+        let before = served_before(90, &[&flood[..], &[honest], &flood].concat());
+        assert!(before < 30, "{before}");
+    }
+    assert!(served_before(179, &flood.repeat(2)) < 30, "with nothing else to go by, the newest");
 }
 
 #[test]

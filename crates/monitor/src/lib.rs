@@ -45,10 +45,11 @@ pub fn start(
     let limits = Limits {
         places: share_of_descriptors(24).clamp(*CONNECTIONS.start(), *CONNECTIONS.end()),
         bytes: 16 << 20,
-        bytes_each: if tls.is_some() { 28 << 10 } else { 20 << 10 },
+        bytes_each: if tls.is_some() { 20 << 10 } else { 12 << 10 },
         patience: CONNECTION_LIMIT,
         threads: if tls.is_some() { 2 } else { 1 },
         farewell: b"",
+        badge: None,
     };
     let lobby = Lobby::new("http", limits, tls)?;
     let router = routes::router(node.clone(), budget, History::record(node)?, users);

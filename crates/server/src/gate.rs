@@ -30,10 +30,11 @@ pub(crate) fn lobby(options: &Options) -> io::Result<Option<Lobby>> {
     let limits = abreast_lobby::Limits {
         places: options.max_clients,
         bytes: LOBBY_BYTES.max(options.memory as usize / 100),
-        bytes_each: if options.tls.is_some() { 8 << 10 } else { 5 << 10 },
+        bytes_each: 8 << 10,
         patience: PATIENCE,
-        threads: (options.threads / 4).max(2),
+        threads: (options.threads / 2).max(2),
         farewell: NO_ROOM,
+        badge: None,
     };
     let is_needed = options.tls.is_some() || options.users.anonymous().is_none();
     is_needed.then(|| Lobby::new("gate", limits, options.tls.clone())).transpose()
@@ -83,6 +84,10 @@ async fn sign_in(client: &mut Client, input: &mut Input, guest: &mut Guest) -> i
             Some(true) => {
                 input.pop();
                 requests += 1;
+                if client.role.is_none() && !bytes.is_empty() {
+                    // One reply a turn.
+                    tokio::task::yield_now().await;
+                }
             }
             Some(false) => return Ok(false),
             None if guest.read_buf(input.buffer()).await? == 0 => return Ok(false),

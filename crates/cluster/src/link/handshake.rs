@@ -116,6 +116,14 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// What a member shows as TLS begins, so as not to wait behind strangers' handshakes. Whoever
+    /// overhears it gains no more than that, and learns nothing of any secret.
+    pub(crate) fn badge(&self) -> [u8; 16] {
+        let known = [self.cluster, self.hash_fingerprint].map(u64::to_le_bytes);
+        let hash = blake3::derive_key("abreast 2027 peer badge", known.as_flattened());
+        *hash.first_chunk().expect("it is longer")
+    }
+
     /// Connects to the member `to`.
     pub(crate) async fn call(&self, to: Name, address: &str, purpose: Purpose) -> io::Result<Link> {
         let Self { cluster, hash_fingerprint, name: from, .. } = *self;
@@ -124,10 +132,11 @@ impl Identity {
             let stream = TcpStream::connect(address).await?;
             let socket = Socket::of(&stream)?;
             socket.give_up_after(purpose.patience())?;
-            let transport = Transport::call(stream, address, self.tls.as_ref()).await?;
+            let transport =
+                Transport::call(stream, address, self.tls.as_ref(), &self.badge()).await?;
             let secret = self.secret.bound_to(&transport.binding);
             let mut link = Link::new(&socket, transport);
-            link.sender.send(&VERSION).await?;
+            link.sender.put(&VERSION);
             link.sender.send(&hello).await?;
             let challenge = link.receiver.receive::<Answer<u128>>().await?.map_err(refused)?;
             link.sender.send(secret.prove("caller", &hello, challenge).as_bytes()).await?;
@@ -193,7 +202,7 @@ impl Call {
 }
 
 /// Where calls wait until their handshake is over.
-pub(crate) fn lobby(tls: Option<&PeerTls>) -> io::Result<Lobby> {
+pub(crate) fn lobby(tls: Option<&PeerTls>, badge: Option<[u8; 16]>) -> io::Result<Lobby> {
     let limits = Limits {
         // A node that runs out of descriptors has to stop.
         places: share_of_descriptors(16).clamp(192, 8192),
@@ -202,6 +211,7 @@ pub(crate) fn lobby(tls: Option<&PeerTls>) -> io::Result<Lobby> {
         patience: TIMEOUT,
         threads: if tls.is_some() { 2 } else { 1 },
         farewell: b"",
+        badge,
     };
     Lobby::new("peer-lobby", limits, tls.map(|tls| tls.acceptor.clone()))
 }

@@ -46,17 +46,20 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    /// The caller's end of `stream`, which was made to `address`.
+    /// The caller's end of `stream`, which was made to `address`. TLS carries `badge` as the name of a
+    /// protocol, which the other end's TLS ignores.
     pub(super) async fn call(
         stream: TcpStream,
         address: &str,
         tls: Option<&PeerTls>,
+        badge: &[u8],
     ) -> io::Result<Self> {
         let Some(tls) = tls else { return Ok(Self::plain(stream)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
         let stream = BufReader::with_capacity(CIPHERTEXT_BUFFER_SIZE, stream);
-        let stream = tls.connector.connect(name.to_owned(), stream).await?;
+        let stream =
+            tls.connector.with_alpn(vec![badge.into()]).connect(name.to_owned(), stream).await?;
         Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
     }
 

@@ -39,7 +39,7 @@ async fn relayed(tls: Option<PeerTls>) -> (bool, Vec<u8>) {
     let mut overheard = Vec::new();
     let relay = async {
         let mut near = Transport::answer(front.accept().await?.0, tls.as_ref()).await?;
-        let mut far = Transport::call(onward, &address, tls.as_ref()).await?;
+        let mut far = Transport::call(onward, &address, tls.as_ref(), &a.badge()).await?;
         let forth = async {
             let mut chunk = [0; 256];
             while let length @ 1.. = near.reading.read(&mut chunk).await? {

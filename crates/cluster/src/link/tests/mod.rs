@@ -12,7 +12,7 @@ async fn in_lobby<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 
     tls: Option<&PeerTls>,
     talk: impl FnOnce(Guest) -> F + Send + 'static,
 ) -> io::Result<T> {
-    let (lobby, (tell, told)) = (lobby(tls)?, tokio::sync::oneshot::channel());
+    let (lobby, (tell, told)) = (lobby(tls, None)?, tokio::sync::oneshot::channel());
     let from = stream.peer_addr()?;
     lobby.receive(stream.into_std()?, from).unwrap().greet(|guest| async {
         _ = tell.send(talk(guest).await);
