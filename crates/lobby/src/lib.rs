@@ -97,7 +97,7 @@ impl Lobby {
     pub fn receive(&self, socket: TcpStream, from: SocketAddr) -> Option<Arrival<'_>> {
         socket.set_nonblocking(true).and_then(|()| socket.set_nodelay(true)).ok()?;
         let stage = self.shared.first_word(&socket).unwrap_or(Stage::Silent);
-        let most_leaving = (self.shared.limits.places / 8).clamp(8, 256);
+        let most_leaving = (self.shared.limits.places / 64).clamp(8, 256);
         let mut hall = self.shared.hall.lock();
         self.shared.gone.wait_while(&mut hall, |hall| hall.leaving() >= most_leaving);
         let entered = hall.enter(from.ip(), stage, self.shared.opened.elapsed());
