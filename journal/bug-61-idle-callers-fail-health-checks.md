@@ -1,4 +1,4 @@
-# B61: idle callers make health checks time out (open)
+# B61: idle callers make health checks time out
 
 ## How it showed
 
@@ -6,12 +6,16 @@
 
 ## Cause
 
-The HTTP port serves 128 connections for up to 5 s each, and the rest wait in line.
+The HTTP port served 128 connections for up to 5 s each, and the rest waited in line.
 
 ## Fix
 
-None has been tried. See [B59](bug-59-strangers-exhaust-memory.md).
+The port accepts every call at once, into [B59](bug-59-strangers-exhaust-memory.md)'s lobby. Checks take no password, so no caller leaves it. An address that has finished a request is favoured afterwards, as a balancer's has.
 
 ## Test
 
-That script, which is expected to fail.
+That script, and `strangers_on_every_port.py plain 1024`, in which the nodes have 1,024 descriptors. Both fail with 37dc8b3.
+
+## Cost
+
+One or two more threads, and up to a twenty-fourth of the descriptors.

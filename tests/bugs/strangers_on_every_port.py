@@ -142,7 +142,7 @@ try:
     most, processes = resource.getrlimit(resource.RLIMIT_NOFILE)[1], multiprocessing.get_context("fork")
     assert most > 2 * BURST
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    keys = tempfile.mkdtemp(dir="/tmp")
+    keys = tempfile.mkdtemp()
     atexit.register(shutil.rmtree, keys)
     make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=a -keyout a.key -out a.pem"
     make += " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
