@@ -13,6 +13,8 @@ use std::time::Duration;
 const RESTARTS: &str = "ABREAST_RESTARTS_FOR_DAMAGE";
 /// Each sets a store aside, so a disk that damages every copy must not go on for ever.
 const MAX_RESTARTS: u32 = 3;
+/// A log may be restored in steps, as the nodes that have its records come back.
+const MAX_RESTORATIONS: u32 = 16;
 /// A run of this length shows that the last repair held.
 const SOUND_RUN: Duration = Duration::from_secs(3600);
 
@@ -32,7 +34,8 @@ pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> any
     }
     let earlier = env::var(RESTARTS).ok().filter(|_| ran_for < SOUND_RUN);
     let earlier: u32 = earlier.and_then(|count| count.parse().ok()).unwrap_or(0);
-    if earlier >= MAX_RESTARTS {
+    let is_restoration = matches!(error.downcast_ref(), Some(abreast_cluster::Error::LogIsBack));
+    if earlier >= if is_restoration { MAX_RESTORATIONS } else { MAX_RESTARTS } {
         return error
             .context("damage keeps coming back: check this disk, and run `abreast verify`");
     }

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::link::{Call, PeerTls, Purpose, lobby, put_off};
 use crate::shared::Shared;
 use crate::worker::{Worker, block_on};
-use crate::{callback, intake, peers, relay, requests, transfer};
+use crate::{callback, intake, peers, relay, requests, restoring, transfer};
 
 /// Each has a thread. Members need four apiece at most.
 const MAX_CALLERS: usize = 256;
@@ -142,6 +142,7 @@ async fn answer(shared: &Arc<Shared>, call: Call, latest: &Latest) -> io::Result
             Purpose::Checkpoint => transfer::receive::take(shared, link).await,
             Purpose::Relay => relay::hub::serve(shared, link).await,
             Purpose::Callback(flow) => callback::answer(shared, from, flow, link).await,
+            Purpose::Search => restoring::answer(shared, link).await,
             Purpose::Request => requests::answer(shared, link).await,
         }
     };

@@ -78,6 +78,9 @@ pub enum Error {
     /// The next start goes on with a store that had been set aside.
     #[error("the store that was set aside as damaged can be read again, and is taken back")]
     StoreIsBack,
+    /// The next start appends records that damage had cost the log.
+    #[error("sound copies were found of records that damage had cost the log, which is restored")]
+    LogIsBack,
     /// The rules of replication say that this process must stop.
     #[error(transparent)]
     Halted(#[from] Halt),
@@ -92,7 +95,7 @@ impl Error {
         match self {
             Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
             Self::Store(error) => error.is_damage(),
-            Self::StoreIsBack => true,
+            Self::StoreIsBack | Self::LogIsBack => true,
             _ => false,
         }
     }

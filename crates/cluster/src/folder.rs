@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use abreast_log::Batch;
 use abreast_replication::{Name, Seen, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::digests::{Case, Coverage, Lineage, Verdict};
+use crate::restoring::Loss;
 use crate::{Error, clock, format, reserve};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
@@ -22,6 +24,8 @@ const LOCK: &str = "lock";
 const SEEN: &str = "seen.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
+/// Which records the log had, before it was ended at its damage.
+const LOSS: &str = "loss.json";
 const STORE: &str = "store";
 /// A whole checkpoint that is taking the store's place.
 const NEW_STORE: &str = "store.new";
@@ -386,20 +390,75 @@ impl Folder {
     }
 
     /// Puts a loss on record in the same way, and gives an empty folder for what the log loses.
-    pub(crate) fn note_loss(&self) -> io::Result<PathBuf> {
-        self.forget_loss()?;
-        let aside = self.dir.join(DAMAGED_LOG);
+    pub(crate) fn note_loss(&self, loss: &Loss) -> io::Result<PathBuf> {
+        self.set_loss(loss)?;
+        self.keep_damaged_log()?;
+        let aside = self.damaged_log();
         self.vfs.create_dir(&aside)?;
         self.vfs.sync_dir(&self.dir)?;
         Ok(aside)
     }
 
     pub(crate) fn has_loss(&self) -> io::Result<bool> {
-        self.has(DAMAGED_LOG)
+        Ok(self.has(DAMAGED_LOG)? || self.has(LOSS)?)
+    }
+
+    /// What the loss is of. None if there is none, or that is not known.
+    pub(crate) fn loss(&self) -> io::Result<Option<Loss>> {
+        let file = match read_json::<(Loss, u64)>(&self.vfs, &self.dir.join(LOSS)) {
+            Err(Error::Format(_)) => None,
+            read => read.map_err(io::Error::other)?,
+        };
+        Ok(file.filter(|(loss, checksum)| *checksum == checksum_of(loss)).map(|(loss, _)| loss))
+    }
+
+    pub(crate) fn set_loss(&self, loss: &Loss) -> io::Result<()> {
+        write_json(&self.vfs, &self.dir.join(LOSS), &(loss, checksum_of(loss)))
     }
 
     pub(crate) fn forget_loss(&self) -> io::Result<()> {
-        if self.has_loss()? { self.keep(DAMAGED_LOG) } else { Ok(()) }
+        self.keep_damaged_log()?;
+        if self.has(LOSS)? {
+            self.vfs.remove_file(&self.dir.join(LOSS))?;
+            self.vfs.sync_dir(&self.dir)?;
+        }
+        Ok(())
+    }
+
+    fn keep_damaged_log(&self) -> io::Result<()> {
+        if self.has(DAMAGED_LOG)? { self.keep(DAMAGED_LOG) } else { Ok(()) }
+    }
+
+    /// Sets the log aside and leaves an empty one, while the loss on record stays as it is.
+    pub(crate) fn keep_log(&self) -> io::Result<()> {
+        self.keep_as(&self.log(), DAMAGED_LOG)?;
+        self.vfs.ensure_dir(&self.log())
+    }
+
+    pub(crate) fn damaged_log(&self) -> PathBuf {
+        self.dir.join(DAMAGED_LOG)
+    }
+
+    /// Every folder of log that was set aside, newest first. The first may not be there.
+    pub(crate) fn old_logs(&self) -> io::Result<Vec<PathBuf>> {
+        let kept = self.dir.join(KEPT);
+        let names = names_in(&self.vfs, &kept)?.unwrap_or_default();
+        let old = names.iter().rev().filter(|name| name.starts_with(DAMAGED_LOG));
+        Ok([self.damaged_log()].into_iter().chain(old.map(|name| kept.join(name))).collect())
+    }
+
+    /// Adds other nodes' copies to what was set aside, unless the loss has been forgotten. It writes
+    /// through `vfs`, since the folder's own waits for room on a full disk.
+    pub(crate) fn add_to_damaged_log(
+        &self,
+        vfs: &Arc<dyn Vfs>,
+        batches: &[Batch],
+    ) -> io::Result<()> {
+        if !self.has(LOSS)? {
+            return Ok(());
+        }
+        vfs.ensure_dir(&self.damaged_log())?;
+        abreast_log::save_finds(&**vfs, &self.damaged_log(), batches)
     }
 
     /// Whether a store was set aside before, and is still there.
@@ -451,7 +510,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             SCRATCH => |name| name.starts_with(".tmp"),
             KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
-            OWNER | SEEN | "seen.new" | reserve::FILE if has_lock => continue,
+            OWNER | SEEN | "seen.new" | LOSS | "loss.new" | reserve::FILE if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,
             _ => return Ok(Some(entry.into())),

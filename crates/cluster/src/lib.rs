@@ -23,6 +23,7 @@
 //! | replayer | `replayer` | feeds committed batches to replay |
 //! | ticker | `driver`, `admission`, `coordination` | time, backpressure and the coordinator; it never waits for a disk |
 //! | chores | `chores` | measures the room on the disk, trims the log, and compares digests |
+//! | restorer | `restoring` | looks for what damage has cost the log, while no primary can be elected |
 //! | auditor | `auditing` | works out from the log whose digest is right, where they differ |
 //! | herald | `chores`, `slow_disk` | tells the others its digests, and compares disks, whatever its own is doing |
 //!
@@ -63,6 +64,7 @@ mod relay;
 mod replayer;
 mod requests;
 mod reserve;
+mod restoring;
 mod room;
 mod sealing;
 mod second_look;

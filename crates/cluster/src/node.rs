@@ -28,8 +28,8 @@ use crate::{
     Verification,
 };
 use crate::{
-    auditing, callers, chores, clock, coordination, evidence, sealing, second_look, slow_disk,
-    writing,
+    auditing, callers, chores, clock, coordination, evidence, restoring, sealing, second_look,
+    slow_disk, writing,
 };
 
 /// How long a stopping primary tries to hand over.
@@ -80,6 +80,7 @@ impl Node {
             proven: proven && is_judged,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
+            had: folder.loss()?.map(|loss| loss.end()),
             store: folder.health()?,
             seen,
             epoch_id: EpochId(rand::random()),
@@ -131,6 +132,7 @@ impl Node {
             shared.spawn("deputy-sealer", sealing::run_deputy),
             shared.spawn("scribe", evidence::keep_remembering),
             shared.spawn("chores", chores::run),
+            shared.spawn("restorer", restoring::keep_searching),
             shared.spawn("auditor", auditing::keep_auditing),
             shared.spawn("herald", async |shared| {
                 tokio::join!(

@@ -18,6 +18,7 @@ use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
 use crate::folder::Folder;
+use crate::restoring::Loss;
 
 /// The start of a node on a folder that it has claimed.
 pub(crate) struct Recovery<'a> {
@@ -78,6 +79,15 @@ impl Recovery<'_> {
     /// foreign or does not reach the checkpoint is set aside for an empty one. None if it is the
     /// store that is foreign.
     fn open_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
+        let Some((writer, proven)) = self.judge_log(checkpoint)? else { return Ok(None) };
+        let Some(loss) = self.folder.loss()?.filter(Loss::is_due) else {
+            return Ok(Some((writer, proven)));
+        };
+        loss.restore(self.folder, self.config, writer, || self.open_writer(checkpoint))?;
+        self.judge_log(checkpoint)
+    }
+
+    fn judge_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
         let is_recorded = self.config.has_written(checkpoint);
         if is_recorded == Some(false) {
             return Ok(None);
@@ -164,7 +174,10 @@ impl Recovery<'_> {
             tracing::error!("{error}");
             let aside = match &aside {
                 Some(aside) => aside,
-                None => &*aside.insert(self.folder.note_loss()?),
+                None => {
+                    let loss = Loss::survey(self.folder, checkpoint.position)?;
+                    &*aside.insert(self.folder.note_loss(&loss)?)
+                }
             };
             if !abreast_log::end_at_damage(&**self.folder.vfs(), path, *offset, aside)? {
                 return opened;

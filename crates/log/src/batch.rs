@@ -143,7 +143,7 @@ impl BatchHeader {
         self.body_len < self.unpacked_len
     }
 
-    fn encoded_size(&self) -> usize {
+    pub(crate) fn encoded_size(&self) -> usize {
         Self::SIZE + self.body_len as usize
     }
 }

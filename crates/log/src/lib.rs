@@ -19,7 +19,8 @@ pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
 pub use blocks::Blocks;
-pub use disk::{DiskError, History, Log, Writer, end_at_damage, is_log_file};
+pub use disk::{DiskError, Finds, History, Log, Outline, Writer};
+pub use disk::{end_at_damage, is_log_file, save_finds};
 pub use packing::{Packer, pack, unpack};
 pub use position::{Epoch, EpochId, Mark, Position, Totals};
 pub use record::{MAX_RECORD_BYTES, Record, RecordBuilder, Write};

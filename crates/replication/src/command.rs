@@ -78,6 +78,9 @@ pub enum CommandError {
     /// A node has gone away since the operator looked.
     #[error("more would be lost than was shown: any write after position {0}")]
     GreaterLoss(Position),
+    /// A damaged log may yet be restored, which would make the loss smaller.
+    #[error("the nodes are still looking for sound copies of damaged log: try again shortly")]
+    Searching,
     /// It ran out of time or was overtaken by a failover.
     #[error("the command did not finish, and may or may not take effect: see the status")]
     Unfinished,

@@ -235,7 +235,7 @@ impl Config {
     }
 
     /// The last position before leaders of later epochs than `epoch` wrote, as far as is on record.
-    pub(crate) fn limit_of(&self, epoch: Epoch) -> Position {
+    pub fn limit_of(&self, epoch: Epoch) -> Position {
         let later = self.floors().filter(|floor| floor.epoch > epoch);
         later.map(|floor| Position(floor.position.0 - 1)).min().unwrap_or(Position::MAX)
     }

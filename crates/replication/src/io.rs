@@ -6,8 +6,8 @@ use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandError, Config, Edition, Envelope, History, LogId, Name, StoreHealth, StreamId, Time,
-    Timing,
+    CommandError, Config, Edition, Envelope, History, Incarnation, LogId, Name, StoreHealth,
+    StreamId, Time, Timing,
 };
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
@@ -64,6 +64,9 @@ pub struct Start {
     pub checkpoint: Position,
     /// Damage was found, and data that had been synced was dropped. A torn last write is no damage.
     pub damaged: bool,
+    /// Where the log ended before that, if the driver knows which records it had. It looks for them
+    /// when [`Node::search`](crate::Node::search) says so.
+    pub had: Option<LogId>,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
     /// The last [`Output::Remember`] that reached the disk, or the default.
@@ -72,6 +75,16 @@ pub struct Start {
     pub epoch_id: EpochId,
     /// Normally the default.
     pub timing: Timing,
+}
+
+/// Where to look for the records that damage has cost the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Search {
+    /// The processes that answer. Give [`Input::Searched`] for each, unless something was found.
+    /// Then stop, and start again with the longer log.
+    pub peers: Vec<(Name, Incarnation)>,
+    /// One has not been asked yet, and an election may be waiting for that.
+    pub is_awaited: bool,
 }
 
 /// Something that happened.
@@ -137,6 +150,8 @@ pub enum Input {
     /// The disk has no room for more log, but it has for a copy of the primary's store, and would
     /// have enough with that in the place of its own. Give it again for as long as that is so.
     CopyWouldFit,
+    /// This process has nothing that would make the log longer, or could not be asked.
+    Searched(Incarnation),
     /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
     DiskFailed,
 }

@@ -49,7 +49,7 @@ mod weakening;
 pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId};
-pub use io::{Halt, Input, Install, Output, Seen, Start, StorePace};
+pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
 pub use status::{Ailment, Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};

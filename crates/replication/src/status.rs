@@ -92,6 +92,8 @@ pub struct Report {
     pub trusted: bool,
     /// Its disk is known to have lost some of that.
     pub lost: bool,
+    /// It may get its log back through this record, from a node that it has not asked yet.
+    pub searching: Option<LogId>,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
     /// What else keeps it from making progress.

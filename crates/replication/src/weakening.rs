@@ -36,6 +36,10 @@ pub enum Weakening {
     IgnoreDoubt,
     /// Force an election among whichever nodes answer at that moment.
     ForceAtOnce,
+    /// Force an election while a damaged log may yet be restored.
+    ForceBeforeSearch,
+    /// Let restarted nodes elect a log that is shorter than one that may yet be restored.
+    ElectBeforeSearch,
     /// A member that is still opening its data counts as gone.
     IgnoreOpening,
     /// Forget at a start what the members' disks were known to hold.
@@ -78,7 +82,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 34] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -93,6 +97,8 @@ impl Weakening {
         Self::IgnorePause,
         Self::IgnoreDoubt,
         Self::ForceAtOnce,
+        Self::ForceBeforeSearch,
+        Self::ElectBeforeSearch,
         Self::IgnoreOpening,
         Self::ForgetHoldings,
         Self::ServeOnOldValue,

@@ -1,6 +1,6 @@
 //! A machine's disk: a log behind a page cache, and a checkpoint.
 
-use abreast_log::Position;
+use abreast_log::{Outline, Position};
 use abreast_replication::{Config, History, LogId, Seen, StoreHealth};
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,10 @@ pub(crate) struct Disk {
     pub(crate) seen: Seen,
     /// The next start will find that synced records are missing.
     pub(crate) damaged: bool,
+    /// What the log had before it got holes, until the node has all that again, or is trusted.
+    pub(crate) loss: Option<Outline>,
+    /// The sound records of every such log.
+    pub(crate) aside: Vec<Record>,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.
     pub(crate) unproven: bool,
     /// Read only by the weakening that takes its promise from the disk.

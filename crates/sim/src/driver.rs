@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use abreast_log::{Epoch, EpochId, Position};
+use abreast_log::{Epoch, EpochId, Outline, Position};
 use abreast_replication::{
-    Halt, Input, Install, LogId, Node, Output, Seen, Start, StoreHealth, StorePace, StreamId, Time,
-    Timing,
+    Halt, Input, Install, LogId, Node, Output, Search, Seen, Start, StoreHealth, StorePace,
+    StreamId, Time, Timing,
 };
 
 use crate::checker::Expectation;
@@ -31,6 +31,7 @@ pub(crate) struct Process {
     pub(crate) store: State,
     committed: Position,
     replay_due: bool,
+    is_searching: bool,
     /// While it takes writes: its epoch and the last position given out.
     sequencer: Option<LogId>,
     unsealed: Vec<Record>,
@@ -73,6 +74,7 @@ pub(crate) enum Step {
     Installed,
     Remember(Seen),
     Replay,
+    Search(Search),
     Read(Expectation),
     Write,
 }
@@ -85,13 +87,15 @@ impl World {
     pub(crate) fn start(&mut self, index: usize) {
         let (clock, floor) = (self.clock(index), self.config().floor);
         let machine = &mut self.machines[index];
+        let had = machine.disk.loss.as_ref().map(Outline::end);
         let start = Start {
             name: machine.name,
             client_address: String::new(),
             history: machine.disk.recover(),
             proven: !machine.disk.unproven || machine.disk.end() >= floor,
             checkpoint: machine.disk.checkpoint.id.position,
-            damaged: std::mem::take(&mut machine.disk.damaged),
+            damaged: std::mem::take(&mut machine.disk.damaged) || machine.disk.loss.is_some(),
+            had: had.map(|(epoch, position)| LogId { epoch, position }),
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
@@ -113,6 +117,7 @@ impl World {
             store: machine.disk.checkpoint,
             committed: machine.disk.checkpoint.id.position,
             replay_due: false,
+            is_searching: false,
             sequencer: None,
             unsealed: Vec::new(),
             unanswered: VecDeque::new(),
@@ -146,6 +151,7 @@ impl World {
                 };
                 self.tell(machine, Input::StorePace(pace));
                 self.tell(machine, Input::Tick);
+                self.see_to_loss(machine);
                 self.after(self.settings.tick, self.for_process(machine, Step::Tick));
             }
             Step::Input(input) => self.tell(machine, input),
@@ -166,10 +172,30 @@ impl World {
                 process.replay_due = false;
                 self.replay(machine);
             }
+            Step::Search(search) => {
+                process.is_searching = false;
+                self.search(machine, search);
+            }
             Step::Read(expectation) => self.serve_read(machine, expectation),
             Step::Write => self.serve_write(machine),
         }
         self.carry_out(machine);
+    }
+
+    fn see_to_loss(&mut self, machine: usize) {
+        if self.machines[machine].disk.loss.is_none() {
+            return;
+        }
+        let process = self.process(machine);
+        let status = process.node.status();
+        let own = status.members.iter().find(|member| member.name == status.name);
+        if own.and_then(|own| own.report).is_some_and(|report| report.trusted) {
+            self.machines[machine].disk.loss = None;
+        } else if let Some(search) = process.node.search().filter(|_| !process.is_searching) {
+            process.is_searching = true;
+            let delay = ms(300) + self.up_to(ms(1000));
+            self.after(delay, self.for_process(machine, Step::Search(search)));
+        }
     }
 
     pub(crate) fn watch_for_pauses(&mut self, machine: usize) {
@@ -180,7 +206,7 @@ impl World {
         }
     }
 
-    fn tell(&mut self, machine: usize, input: Input) {
+    pub(crate) fn tell(&mut self, machine: usize, input: Input) {
         let clock = self.clock(machine);
         self.process(machine).node.handle(clock, input);
     }
@@ -360,7 +386,7 @@ impl World {
         }
     }
 
-    fn sync(&mut self, machine: usize, through: Position) {
+    pub(crate) fn sync(&mut self, machine: usize, through: Position) {
         let disk = &mut self.machines[machine].disk;
         for record in disk.between(disk.synced, through) {
             self.checker.synced(machine, record.write);

@@ -101,6 +101,16 @@ pub enum Loss {
     Old,
     /// With its log cut short by damage that the node notices.
     Damaged,
+    /// With up to three records after the checkpoint damaged. The log ends at the first, and what is
+    /// sound behind that is set aside.
+    Holes {
+        /// Their positions are even (0) or odd (1).
+        parity: u64,
+        /// So many at the end are sound. Damage to the last would pass for a torn write.
+        spared: u64,
+    },
+    /// With damage to the last write, of this many records, which passes for a torn one.
+    Last(u64),
     /// With its log, and an empty store in the place of a damaged one.
     Store,
     /// Without the record of what its node had seen.
@@ -237,8 +247,13 @@ impl World {
             Loss::Damaged => {
                 let disk = &mut machine.disk;
                 disk.cut(Position(self.rng.random_range(disk.start.position.0..=disk.synced.0)));
-                disk.damaged = true;
+                (disk.damaged, disk.loss) = (true, None);
             }
+            Loss::Last(count) => {
+                let disk = &mut machine.disk;
+                disk.cut(Position(disk.synced.0.saturating_sub(count)).max(disk.start.position));
+            }
+            Loss::Holes { parity, spared } => self.make_holes(index, parity, spared),
             Loss::Store => {
                 (machine.disk.checkpoint, machine.disk.health) = Default::default();
             }

@@ -28,6 +28,7 @@ mod disk;
 mod driver;
 mod fault;
 mod network;
+mod restoring;
 mod run;
 mod schedule;
 mod settings;

@@ -37,7 +37,7 @@ struct Stream {
 }
 
 impl Network {
-    fn passes(&self, from: usize, to: usize) -> bool {
+    pub(crate) fn passes(&self, from: usize, to: usize) -> bool {
         !self.cuts.iter().any(|(senders, receivers)| senders >> from & receivers >> to & 1 != 0)
     }
 }

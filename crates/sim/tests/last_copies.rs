@@ -140,3 +140,60 @@ fn a_forced_election_takes_such_data_only_if_there_is_no_other() {
         });
     }
 }
+
+/// Machine 2 misses the last writes, which span `switchovers`, and both of their holders get holes.
+fn damage_both_logs(world: &mut World, switchovers: usize) -> Outcome {
+    world.inject(Kill(2));
+    world.run_until(|world| world.config().sync_set.len() == 2)?;
+    for to in (1..=switchovers).map(|count| Some(name_of(count % 2))) {
+        world.run_until(|world| world.primary().is_some())?;
+        world.run_for(ms(50))?;
+        world.inject(Command(world.primary().unwrap(), Command::Switchover { to }));
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome.take(), Some(Ok(())));
+    }
+    world.run_for(ms(100))?;
+    (0..2).for_each(|machine| {
+        world.inject(LoseDisk(machine, Loss::Holes { parity: machine as u64, spared: 1 }))
+    });
+    (0..3).for_each(|machine| world.inject(Start(machine)));
+    Ok(())
+}
+
+#[test]
+fn two_logs_with_different_holes_are_restored_with_no_operator() {
+    for switchovers in 0..3 {
+        story(None, |world| {
+            damage_both_logs(world, switchovers)?;
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn no_loss_is_accepted_before_they_have_had_their_chance() {
+    story(Some((Weakening::ForceBeforeSearch, &[Promise::Saved])), |world| {
+        damage_both_logs(world, 0)?;
+        let offer = |world: &World| world.status(2)?.troubles.iter().find_map(Trouble::loss_after);
+        world.run_until(|world| offer(world).is_some())?;
+        world.inject(Command(2, Command::AcceptLoss { after: offer(world).unwrap() }));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_last_write_that_passed_for_torn_is_taken_from_behind_the_holes_of_another_log() {
+    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+        world.inject(Kill(2));
+        world.run_for(ms(200))?;
+        // Nothing else shows that the last records were saved.
+        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
+        world.inject(LoseDisk(1, Loss::Last(10)));
+        for machine in 0..3 {
+            world.inject(LoseDisk(machine, Loss::Seen));
+            world.inject(Start(machine));
+        }
+        world.run_until_whole().map(drop)
+    });
+}

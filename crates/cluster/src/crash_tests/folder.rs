@@ -272,6 +272,88 @@ fn damage_after_the_checkpoint_costs_only_the_log_from_there() {
     }
 }
 
+/// Has the next start restore the log, with `copies` from other nodes.
+fn have_found(member: &Member, disk: &SimDisk, copies: &[Batch], start: Option<Mark>) {
+    let folder = member.start(&disk.vfs()).unwrap().folder;
+    folder.add_to_damaged_log(&disk.vfs(), copies).unwrap();
+    folder.set_loss(&folder.loss().unwrap().unwrap().due_from(start)).unwrap();
+}
+
+fn assert_restores(member: &Member, disk: &SimDisk, log: [u64; 2], has_loss: bool) {
+    crash_during_recovery(disk, &(), |vfs, ()| {
+        let node = member.start(vfs)?;
+        let history = node.writer.log().history();
+        assert_eq!([history.start.position.0, history.end.position.0], log);
+        assert_eq!((node.checkpoint, node.folder.has_loss()?), (mark(3), has_loss));
+        for after in log[0]..log[1] {
+            assert!(node.writer.log().read(Position(after))?[0] == batch(after + 1, Point::Plain));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_log_is_restored_through_any_crash_and_its_loss_is_undone_only_if_that_was_all() {
+    // Records 5 and 8 are damaged, and a header, and perhaps the last record.
+    let cases: [(&[u64], bool, u64, bool); 4] = [
+        (&[5, 8], false, 10, false),
+        (&[5], false, 7, true),
+        (&[8], false, 4, true),
+        (&[5, 8], true, 9, true),
+    ];
+    for (copies, is_last_damaged, end, has_loss) in cases {
+        let (member, disk) = stopped_at(10);
+        let places = [(5, 6000), (7, 14_000), (9, 10), (9, 14_000)];
+        for (segment, offset) in &places[..3 + usize::from(is_last_damaged)] {
+            spoil(&disk, &format!("log/{segment:020}.log"), *offset);
+        }
+        let copies: Vec<_> = copies.iter().map(|at| batch(*at, Point::Plain)).collect();
+        have_found(&member, &disk, &copies, None);
+        assert_restores(&member, &disk, [0, end], has_loss);
+    }
+}
+
+#[test]
+fn no_crash_while_a_log_is_ended_keeps_it_from_being_restored() {
+    let (member, disk) = stopped_at(10);
+    ["5", "7"].iter().for_each(|name| spoil(&disk, &format!("log/{name:0>20}.log"), 6000));
+    crash_during_recovery(&disk, &false, |vfs, _| {
+        let Started { folder, writer, .. } = member.start(vfs)?;
+        if let Some(loss) = folder.loss()? {
+            folder.add_to_damaged_log(vfs, &[5, 7].map(|at| batch(at, Point::Plain)))?;
+            folder.set_loss(&loss.due_from(None))?;
+        }
+        drop((folder, writer));
+        let node = member.start(vfs)?;
+        assert_eq!((node.writer.end(), node.folder.has_loss()?), (mark(10), false));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_log_can_be_restored_from_where_another_node_ends() {
+    let (member, disk) = stopped_at(10);
+    spoil(&disk, "log/00000000000000000005.log", 6000);
+    have_found(&member, &disk, &[], Some(mark(7)));
+    assert_restores(&member, &disk, [7, 10], false);
+}
+
+#[test]
+fn restoring_a_log_undoes_no_earlier_loss_and_brings_back_nothing_that_was_replaced() {
+    // The log had 10, and is damaged again while it has only 6.
+    let (mut member, disk) = stopped_at(10);
+    spoil(&disk, "log/00000000000000000007.log", 6000);
+    drop(member.start(&disk.vfs()).unwrap());
+    spoil(&disk, "log/00000000000000000005.log", 6000);
+    have_found(&member, &disk, &[batch(5, Point::Plain)], None);
+    assert_restores(&member, &disk, [0, 6], true);
+
+    have_found(&member, &disk, &[batch(7, Point::Plain)], None);
+    assert_restores(&member, &disk, [0, 10], false);
+    member.config.floor = LogId { epoch: Epoch(2), position: Position(9) };
+    assert_restores(&member, &disk, [0, 8], true);
+}
+
 #[test]
 fn a_damaged_store_leaves_what_is_sound_of_the_log() {
     let (member, disk) = stopped_node();

@@ -76,6 +76,8 @@ pub(crate) enum Purpose {
     Relay,
     /// As one of the first three, but the caller receives, since the sender could not call.
     Callback(Flow),
+    /// The caller looks for records that damage has cost its log.
+    Search,
 }
 
 impl Purpose {
@@ -85,7 +87,7 @@ impl Purpose {
             Self::Control => 2,
             Self::Log | Self::Request | Self::Relay => 5,
             Self::Callback(flow) => return flow.purpose().patience(),
-            Self::Checkpoint => 60,
+            Self::Checkpoint | Self::Search => 60,
         })
     }
 }

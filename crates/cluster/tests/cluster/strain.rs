@@ -289,3 +289,79 @@ fn a_point_that_does_not_commit_is_neither_verified_nor_backed_up() {
     assert!(verified.is_err(), "{verified:?}");
     assert!(matches!(archived, Err(BackupError::Request(_))), "{archived:?}");
 }
+
+/// Nodes 0 and 1 alone have the last writes, none of which is in a checkpoint. All are stopped.
+fn two_holders() -> Cluster {
+    let rarely = Duration::from_secs(3600);
+    let tuning = Tuning { checkpoint_interval: rarely, ..Tuning::default() };
+    let mut cluster = Cluster::start_with(Tuning { scrub_interval: rarely, ..tuning }, None);
+    cluster.write(10);
+    cluster.runtime.block_on(cluster.node(0).verify()).unwrap();
+    (2..4).for_each(|index| cluster.kill(index));
+    eventually(|| (cluster.stored()["config"]["sync_set"].as_array()?.len() == 2).then_some(()));
+    (0..40).for_each(|_| cluster.write(1));
+    (0..2).for_each(|index| cluster.kill(index));
+    cluster
+}
+
+fn last_segment(cluster: &Cluster, index: usize) -> std::path::PathBuf {
+    let files = fs::read_dir(cluster.dir(index).join("log")).unwrap().map(|it| it.unwrap().path());
+    files.filter(|path| path.extension().unwrap() == "log").max().unwrap()
+}
+
+/// Flips a bit in each of those groups, counted from the last but one.
+fn flip_groups(segment: &std::path::Path, groups: &[usize]) {
+    let mut bytes = fs::read(segment).unwrap();
+    let is_group = |at: &usize| bytes[at + 8..at + 16] == (*at as u64).to_le_bytes();
+    let starts: Vec<_> = (BLOCK..bytes.len()).step_by(BLOCK).filter(is_group).collect();
+    groups.iter().for_each(|back| bytes[starts[starts.len() - 2 - back] + 121] ^= 1);
+    fs::write(segment, bytes).unwrap();
+}
+
+/// Starts nodes again as the command line does, until there is a primary, and checks every write.
+fn check_once_restored(mut cluster: Cluster) {
+    eventually(|| {
+        for index in 0..2 {
+            let failed = async {
+                tokio::time::timeout(Duration::from_millis(100), cluster.node(index).failed()).await
+            };
+            if let Ok(error) = cluster.runtime.block_on(failed) {
+                assert!(error.is_damage(), "{error}");
+                cluster.kill(index);
+                cluster.launch(index);
+            }
+        }
+        cluster.node(2).status().primary
+    });
+    for index in 0..2 {
+        cluster.kill(index);
+        cluster.launch(index);
+    }
+    cluster.write(10);
+    cluster.check();
+}
+
+#[test]
+fn two_logs_with_damage_in_different_records_lose_nothing() {
+    let mut cluster = two_holders();
+    flip_groups(&last_segment(&cluster, 0), &[1, 9, 10, 25]);
+    flip_groups(&last_segment(&cluster, 1), &[5, 17, 30]);
+    (0..4).for_each(|index| cluster.launch(index));
+    check_once_restored(cluster);
+}
+
+#[test]
+fn logs_that_every_holder_has_ended_are_restored_once_they_can_be_read() {
+    let mut cluster = two_holders();
+    let segments = [0, 1].map(|index| last_segment(&cluster, index));
+    let sound = segments.each_ref().map(|path| fs::read(path).unwrap());
+    segments.iter().for_each(|path| flip_groups(path, &[3, 4, 5, 6, 7, 8]));
+    (0..4).for_each(|index| cluster.launch(index));
+    eventually(|| cluster.node(0).status().loss_after);
+    for index in 0..2 {
+        let aside =
+            cluster.dir(index).join("log.damaged").join(segments[index].file_name().unwrap());
+        File::options().write(true).open(aside).unwrap().write_all_at(&sound[index], 0).unwrap();
+    }
+    check_once_restored(cluster);
+}

@@ -20,6 +20,11 @@ impl BlockFile {
         vfs.open(path, Open::Direct).map(Self)
     }
 
+    /// Opens a file that another thread may be about to remove.
+    pub(super) fn open_to_read(vfs: &dyn Vfs, path: &Path) -> io::Result<Self> {
+        vfs.open(path, Open::Read).map(Self)
+    }
+
     /// The size of the whole blocks in the file.
     pub(super) fn size(&self) -> io::Result<u64> {
         Ok(self.0.size()? / BLOCK as u64 * BLOCK as u64)

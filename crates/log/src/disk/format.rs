@@ -37,6 +37,11 @@ impl SegmentHeader {
         let (version, salt) = (rest.get_u32_le(), rest.get_u64_le());
         Some(Self { version, salt, start: Mark::decode(&mut rest) })
     }
+
+    /// What a damaged header has in the salt's place. A group's checksum shows whether it is right.
+    pub(super) fn unchecked_salt(bytes: &[u8]) -> Option<u64> {
+        bytes.get(20..)?.try_get_u64_le().ok()
+    }
 }
 
 /// How many bytes a group of `batches` takes, with its header and padding.
@@ -75,7 +80,18 @@ pub(super) fn decode_group_header(bytes: &[u8], salt: u64, offset: u64) -> Optio
 
 /// The batches of the group at the front of `bytes`, and its size, if it is whole.
 pub(super) fn decode_group(bytes: &Bytes, salt: u64, offset: u64) -> Option<(Vec<Batch>, usize)> {
-    let (body_size, expected) = decode_group_header(bytes, salt, offset)?;
+    decode_group_body(bytes, decode_group_header(bytes, salt, offset)?)
+}
+
+/// The same, of whichever use of the file.
+pub(super) fn decode_unsalted_group(bytes: &Bytes, offset: usize) -> Option<(Vec<Batch>, usize)> {
+    let mut rest = bytes.get(8..GROUP_HEADER_SIZE)?;
+    let is_in_place = rest.get_u64_le() == offset as u64;
+    decode_group_body(bytes, is_in_place.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))?)
+}
+
+fn decode_group_body(bytes: &Bytes, header: (usize, u64)) -> Option<(Vec<Batch>, usize)> {
+    let (body_size, expected) = header;
     let end = GROUP_HEADER_SIZE.checked_add(body_size).filter(|end| *end <= bytes.len())?;
     let batches = Batch::decode_all(bytes.slice(GROUP_HEADER_SIZE..end)).ok()?;
     (fingerprint(&batches) == expected).then(|| (batches, end.next_multiple_of(BLOCK)))

@@ -25,6 +25,7 @@
 mod file;
 mod format;
 mod recover;
+mod remains;
 mod spares;
 mod writer;
 
@@ -40,6 +41,7 @@ use parking_lot::Mutex;
 
 use self::file::BlockFile;
 pub use self::recover::end_at_damage;
+pub use self::remains::{Finds, Outline, save_finds};
 use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, Mark, Position};
@@ -323,7 +325,9 @@ pub fn is_log_file(name: &str) -> bool {
         text.len() == len && text.chars().all(|digit| digit.is_digit(radix))
     };
     name.strip_suffix(".log").is_some_and(|position| is_number(position, 20, 10))
-        || name.strip_suffix(".spare").is_some_and(|salt| is_number(salt, 16, 16))
+        || name.split_once('.').is_some_and(|(salt, extension)| {
+            is_number(salt, 16, 16) && ["spare", remains::FOUND].contains(&extension)
+        })
 }
 
 fn segment_path(dir: &Path, start: Mark) -> PathBuf {

@@ -151,14 +151,18 @@ fn unreadable_segment(
     path: &Path,
     end: Mark,
 ) -> Result<Segment, DiskError> {
-    let first = path.file_stem().and_then(|name| name.to_str()?.parse::<u64>().ok());
-    let start = first.and_then(|first| first.checked_sub(1)).map(Position);
+    let start = first_of(path).and_then(|first| first.0.checked_sub(1)).map(Position);
     let start = start.map(|position| Mark { position, ..Mark::default() });
     let start = start.filter(|start| segment_path(dir, *start) == path);
     let start = start.ok_or_else(|| DiskError::Damaged { path: path.to_owned(), offset: 0 })?;
     let file = BlockFile::open(vfs, path)?;
     let unscanned = Some(file.size()?);
     Ok(Segment { end, unscanned, ..Segment::new(file.into(), vfs.nonce(), start) })
+}
+
+/// The position that a segment is named for.
+pub(super) fn first_of(path: &Path) -> Option<Position> {
+    path.file_stem()?.to_str()?.parse().ok().map(Position)
 }
 
 /// Reads only the header.
@@ -234,7 +238,10 @@ fn skip_to(segment: &mut Segment, offset: u64, first: &Batch) -> Option<Gap> {
 }
 
 /// The offset, the batches and the size of each whole group in a segment's `bytes`.
-fn whole_groups(bytes: &Bytes, salt: u64) -> impl Iterator<Item = (u64, Vec<Batch>, usize)> {
+pub(super) fn whole_groups(
+    bytes: &Bytes,
+    salt: u64,
+) -> impl Iterator<Item = (u64, Vec<Batch>, usize)> {
     let mut next = BLOCK;
     std::iter::from_fn(move || {
         (next..bytes.len()).step_by(BLOCK).find_map(|offset| {

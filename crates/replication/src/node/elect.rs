@@ -282,7 +282,10 @@ impl Node {
         let best = self.best(present());
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
         let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
-        if lost.len() >= 2 || best.1 < self.floor() {
+        // A second disk may have lost its last write unnoticed, since that looks like a torn one.
+        let may_grow = present().any(|(_, report)| report.searching > Some(best.1))
+            && !self.is_weakened(Weakening::ElectBeforeSearch);
+        if lost.len() >= 2 || best.1 < self.floor() || may_grow {
             return Err(Trouble::DisksLost { lost, after });
         }
         let saved = self.saved();

@@ -64,14 +64,20 @@ impl Node {
         Ok(())
     }
 
-    /// Whether there is a backup, and every member that does not answer has had time to.
+    /// Whether there is a backup, and every member that does not answer has had time to. So must
+    /// a damaged log have had, to be restored.
     pub(super) fn has_heard_all_there_are(&self) -> bool {
-        let has_answered_or_gone = |peer: &Peer| {
-            self.live_report(peer).is_some()
-                || !self.is_within(self.timing.patience / 2, peer.heard.max(self.stirred))
-        };
-        (self.usable_reports().len() >= 2 && self.peers.iter().all(has_answered_or_gone))
+        let has_answered_or_gone =
+            |peer: &Peer| self.live_report(peer).is_some() || self.is_gone(peer);
+        (self.usable_reports().len() >= 2
+            && self.peers.iter().all(has_answered_or_gone)
+            && !self.is_search_awaited())
             || self.is_weakened(Weakening::ForceAtOnce)
+    }
+
+    pub(super) fn is_gone(&self, peer: &Peer) -> bool {
+        self.live_report(peer).is_none()
+            && !self.is_within(self.timing.patience / 2, peer.heard.max(self.stirred))
     }
 
     /// This node, unless it may be unable to go on with the best log. Then it is the one with a

@@ -12,6 +12,7 @@
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
 //! | `evidence` | what shows that disks or the coordinator have gone back |
 //! | `loss` | what an operator is told may be lost, and going on without it |
+//! | `search` | when to look for what damage has cost the log |
 //! | `lead` | taking office, commit, the lease, stepping down |
 //! | `progress` | giving way to a node that would do better |
 //! | `sync_set` | which backups count, and changing that |
@@ -33,6 +34,7 @@ mod loss;
 mod operate;
 mod peers;
 mod progress;
+mod search;
 mod sync_set;
 
 use std::collections::VecDeque;
@@ -54,8 +56,8 @@ use self::progress::Progress;
 use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
-    Config, Footing, Halt, Incarnation, Input, Name, Output, Report, Start, StoreHealth, Time,
-    Timing,
+    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Start, StoreHealth,
+    Time, Timing,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
@@ -107,6 +109,10 @@ pub struct Node {
     trusted: bool,
     /// It is known not to. Never with `trusted`.
     lost: bool,
+    /// See [`Start::had`].
+    had: Option<LogId>,
+    /// See [`Report::searching`].
+    searching: Option<LogId>,
     freshness: Freshness,
 
     /// The last number given to a report or a stream.
@@ -173,6 +179,8 @@ impl Node {
             footing,
             trusted: false,
             lost: start.damaged,
+            had: start.had,
+            searching: start.had,
             freshness: Freshness::default(),
             numbered: 0,
             is_only_doubted: false,
@@ -222,6 +230,7 @@ impl Node {
             Input::Store(health) => self.on_store_judged(health),
             Input::StorePace(pace) => self.progress.store = pace,
             Input::CopyWouldFit => self.begin_copy(),
+            Input::Searched(process) => self.on_searched(process),
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
         if !routine || self.is_changing_hands() {
@@ -240,6 +249,7 @@ impl Node {
             self.heed_doubt();
             self.expire_feeds();
             self.advance_evidence();
+            self.advance_search();
             self.advance_election();
             self.advance_acceptance();
             self.advance_leader();

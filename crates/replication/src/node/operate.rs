@@ -112,8 +112,11 @@ impl Node {
         };
         match outcome {
             Some(outcome) => self.finish_operation(outcome),
-            None if !self.is_within(self.timing.patience, began) => self.abandon_operation(),
-            None => {}
+            None if self.is_within(self.timing.patience, began) => {}
+            None if self.is_accepting_loss() && same_epoch && self.is_search_awaited() => {
+                self.finish_operation(Err(CommandError::Searching));
+            }
+            None => self.abandon_operation(),
         }
     }
 
@@ -237,6 +240,11 @@ impl Node {
     /// lately shown that it has.
     pub fn primary(&self) -> Option<Name> {
         if self.has_lease() { Some(self.name) } else { self.serving_source() }
+    }
+
+    /// The newest that this process has seen.
+    pub fn config(&self) -> &Config {
+        &self.config
     }
 
     /// Why no election is safe, if no node in reach has a leader.

@@ -14,7 +14,7 @@ use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, S
 #[derive(Debug)]
 pub(super) struct Peer {
     pub(super) name: Name,
-    incarnation: Option<Incarnation>,
+    pub(super) incarnation: Option<Incarnation>,
     /// When its last message came.
     pub(super) heard: Time,
     /// Its connection has broken since.
@@ -32,6 +32,8 @@ pub(super) struct Peer {
     pub(super) needs: Position,
     /// On a primary: its confirmations count, for commit and for the lease.
     pub(super) counts: bool,
+    /// The driver has looked there for what damage has cost the log.
+    pub(super) is_searched: bool,
 }
 
 impl Peer {
@@ -49,6 +51,7 @@ impl Peer {
             pinged: Time::ZERO,
             needs: Position::MAX,
             counts: false,
+            is_searched: false,
         }
     }
 }
@@ -208,6 +211,7 @@ impl Node {
             resigned: self.resigned,
             trusted: self.trusted,
             lost: self.lost,
+            searching: self.searching,
             stalled: self.is_stalled(),
             ailment: self.ailment(),
             steady: self.is_steady(),

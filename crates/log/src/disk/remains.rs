@@ -1,0 +1,270 @@
+//! What can be had from damaged segments.
+//!
+//! One process writes all the records of an epoch, so an epoch, its id and a position name one record
+//! wherever it is found, and two logs that share a record are the same up to it. An [`Outline`] says
+//! which records a log had. [`Finds`] then takes them from any bytes at all, of any node, by their own
+//! checksums. A tail that was cut is in no later outline, so it is never taken.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use abreast_vfs::{Open, Vfs};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::file::{BLOCK, BlockFile};
+use super::format::{SegmentHeader, decode_group_header, decode_unsalted_group};
+use super::recover::{first_of, list, whole_groups};
+use super::{Log, segment_path};
+use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
+
+/// The extension of a file of batches that [`save_finds`] has written.
+pub(super) const FOUND: &str = "found";
+
+/// Records that one log is known to have had: of each epoch, all that there are through a position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline(BTreeMap<Epoch, (EpochId, Position)>);
+
+impl Outline {
+    /// Of the segments in `dir`, however damaged, from about `after` on. It also says whether that
+    /// is sure to be the end of all that was synced there.
+    pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, bool)> {
+        let (mut outline, mut is_complete) = (Self::default(), None);
+        for path in segments_from(vfs, dir, after)?.iter().rev() {
+            let (segment, is_whole) = Self::of_segment(vfs, dir, path)?;
+            is_complete.get_or_insert(is_whole);
+            // A segment may end in a tail that was cut, and only those after it show that.
+            if outline.0.is_empty() { outline = segment } else { outline.learn(&segment) }
+        }
+        Ok((outline, is_complete == Some(true)))
+    }
+
+    fn of_segment(vfs: &dyn Vfs, dir: &Path, path: &Path) -> io::Result<(Self, bool)> {
+        let file = BlockFile::open_to_read(vfs, path)?;
+        let (bytes, lost) = file.read_with_losses(0, file.size()? as usize)?;
+        let mut outline = Self::default();
+        let salt = match SegmentHeader::decode(&bytes) {
+            Some(header) if segment_path(dir, header.start) != path => None,
+            Some(header) => {
+                outline.note(header.start);
+                Some(header.salt)
+            }
+            None => SegmentHeader::unchecked_salt(&bytes),
+        };
+        let mut end = BLOCK;
+        for (offset, batches, size) in salt.iter().flat_map(|salt| whole_groups(&bytes, *salt)) {
+            batches.iter().for_each(|batch| outline.note(batch.end()));
+            end = offset as usize + size;
+        }
+        let Some(salt) = salt.filter(|_| !outline.0.is_empty()) else {
+            return Ok((Self::of_unsalted(&bytes, first_of(path)), false));
+        };
+        let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
+        let may_go_on =
+            lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun);
+        Ok((outline, !may_go_on))
+    }
+
+    /// Without the salt, only their positions tell a segment's groups from those of an earlier use
+    /// of its file. So it goes as far as each follows the last.
+    fn of_unsalted(bytes: &Bytes, first: Option<Position>) -> Self {
+        let (mut outline, mut offset, mut last) = (Self::default(), BLOCK, None::<Mark>);
+        let mut unsure = Vec::new();
+        while offset < bytes.len()
+            && let Some((batches, size)) = decode_unsalted_group(&bytes.slice(offset..), offset)
+        {
+            for batch in batches {
+                if !last.map_or(Some(batch.header().first()) == first, |end| batch.follows(end)) {
+                    return outline;
+                }
+                // A leader's first record may be one that was cut, and have followed other records.
+                // So it counts only once a second of its epoch has come.
+                unsure.push(batch.end());
+                if batch.header().records > 1
+                    || last.is_some_and(|it| it.epoch == batch.end().epoch)
+                {
+                    unsure.drain(..).for_each(|mark| outline.note(mark));
+                }
+                last = Some(batch.end());
+            }
+            offset += size;
+        }
+        outline
+    }
+
+    /// Adds a record of this log.
+    pub fn note(&mut self, mark: Mark) {
+        let (_, last) = self.0.entry(mark.epoch).or_insert((mark.epoch_id, mark.position));
+        *last = mark.position.max(*last);
+    }
+
+    /// Adds what another log shows of this one. They agree on all before an epoch that both have.
+    pub fn learn(&mut self, other: &Self) {
+        let is_shared = |(epoch, (id, _)): &(&Epoch, &(EpochId, Position))| {
+            self.0.get(epoch).is_some_and(|(ours, _)| ours == id)
+        };
+        let Some((shared, _)) = other.0.iter().rfind(is_shared) else { return };
+        for (&epoch, &(epoch_id, position)) in other.0.range(..shared) {
+            self.note(Mark { epoch, epoch_id, position, ..Mark::default() });
+        }
+    }
+
+    /// Leaves out each epoch's records after its `limit`.
+    pub fn limit(&mut self, limit: impl Fn(Epoch) -> Position) {
+        self.0.iter_mut().for_each(|(epoch, (_, last))| *last = limit(*epoch).min(*last));
+    }
+
+    /// Whether the log had this record. Every log has the empty one for a prefix.
+    pub fn holds(&self, mark: Mark) -> bool {
+        let has = |(id, last): &(EpochId, Position)| *id == mark.epoch_id && mark.position <= *last;
+        mark.position == Position::ZERO || self.0.get(&mark.epoch).is_some_and(has)
+    }
+
+    /// The last record.
+    pub fn end(&self) -> (Epoch, Position) {
+        self.0.last_key_value().map(|(epoch, (_, last))| (*epoch, *last)).unwrap_or_default()
+    }
+}
+
+impl Log {
+    /// As far as it can be read, from about `after` on.
+    pub fn outline(&self, after: Position) -> Outline {
+        let (history, mut outline) = (self.history(), Outline::default());
+        let ends = history.epochs.iter().map(|(_, first)| Position(first.0 - 1));
+        let ends = ends.filter(|end| *end >= after).filter_map(|end| self.mark_at(end).ok());
+        ends.chain([history.start, history.end]).for_each(|mark| outline.note(mark));
+        outline
+    }
+}
+
+/// Where the sound batches of an outline lie.
+#[derive(Debug, Default)]
+pub struct Finds {
+    files: Vec<BlockFile>,
+    /// By the position before each.
+    places: BTreeMap<Position, Place>,
+}
+
+#[derive(Debug)]
+struct Place {
+    through: Position,
+    file: usize,
+    offset: usize,
+    size: usize,
+}
+
+impl Finds {
+    /// Looks in the files of `dirs` for the batches that follow `after`. They may be in use.
+    pub fn search(
+        vfs: &dyn Vfs,
+        dirs: &[PathBuf],
+        outline: &Outline,
+        after: Position,
+    ) -> io::Result<Self> {
+        let mut finds = Self::default();
+        for dir in dirs {
+            let mut paths = unless_gone(segments_from(vfs, dir, after))?.unwrap_or_default();
+            paths.retain(|path| first_of(path) <= Some(outline.end().1));
+            paths.extend(unless_gone(list(vfs, dir, FOUND))?.unwrap_or_default());
+            for path in paths {
+                if let Some(file) = unless_gone(BlockFile::open_to_read(vfs, &path))? {
+                    finds.search_file(file, outline, after)?;
+                }
+            }
+        }
+        Ok(finds)
+    }
+
+    fn search_file(
+        &mut self,
+        file: BlockFile,
+        outline: &Outline,
+        after: Position,
+    ) -> io::Result<()> {
+        let (bytes, count) = (file.read(0, file.size()? as usize)?, self.places.len());
+        let mut offset = 0;
+        // Damage may have struck whatever says where the next batch begins. Bytes that only look like
+        // one, in a client's value, would need the epoch's id, which clients are never told.
+        while offset < bytes.len() {
+            let header = BatchHeader::decode(&bytes[offset..]).ok();
+            let end = header.map(|it| offset + it.encoded_size()).filter(|end| *end <= bytes.len());
+            let Some(batch) = end.and_then(|end| Batch::decode(bytes.slice(offset..end)).ok())
+            else {
+                offset += 1;
+                continue;
+            };
+            let (before, size) = (Position(batch.header().first().0 - 1), batch.bytes().len());
+            if before >= after && outline.holds(batch.end()) {
+                let (through, file) = (batch.end().position, self.files.len());
+                self.places.entry(before).or_insert(Place { through, file, offset, size });
+            }
+            offset += size;
+        }
+        self.files.extend((self.places.len() > count).then_some(file));
+        Ok(())
+    }
+
+    /// How far a log that ends at `end` can go on.
+    pub fn reach(&self, mut end: Position) -> Position {
+        while let Some(place) = self.places.get(&end) {
+            end = place.through;
+        }
+        end
+    }
+
+    /// What is missing from `after` to `end`: the position before each gap, and its last.
+    pub fn gaps(&self, mut after: Position, end: Position) -> Vec<(Position, Position)> {
+        let mut gaps = Vec::new();
+        while self.reach(after) < end {
+            let from = self.reach(after);
+            after = self.places.range(from..).next().map_or(end, |(before, _)| *before);
+            gaps.push((from, after));
+        }
+        gaps
+    }
+
+    /// The batches after `after`, through `through`, in order. Some may be missing, and more if a
+    /// file has changed since the search.
+    pub fn read<'a>(
+        &'a self,
+        outline: &'a Outline,
+        (after, through): (Position, Position),
+    ) -> impl Iterator<Item = io::Result<Batch>> {
+        let places = self.places.range(after..).take_while(move |(_, it)| it.through <= through);
+        places.filter_map(|(_, &Place { through, file, offset, size })| {
+            let (from, skip) = (offset / BLOCK * BLOCK, offset % BLOCK);
+            let blocks = self.files[file].read(from as u64, (skip + size).next_multiple_of(BLOCK));
+            let is_it =
+                |batch: &Batch| batch.end().position == through && outline.holds(batch.end());
+            let decode = |it: Bytes| Batch::decode(it.slice(skip..skip + size)).ok().filter(is_it);
+            blocks.map(decode).transpose()
+        })
+    }
+}
+
+/// Puts `batches` in a new file in `dir`, where [`Finds`] will find them.
+pub fn save_finds(vfs: &(dyn Vfs + 'static), dir: &Path, batches: &[Batch]) -> io::Result<()> {
+    let mut bytes = batches.iter().map(|batch| &batch.bytes()[..]).collect::<Vec<_>>().concat();
+    bytes.resize(bytes.len().next_multiple_of(BLOCK), 0);
+    // A crash may leave any part of it, which does no harm.
+    let file = vfs.open(&dir.join(format!("{:016x}.{FOUND}", vfs.nonce())), Open::Write)?;
+    file.write_all_at(&bytes, 0)?;
+    file.sync()?;
+    vfs.sync_dir(dir)
+}
+
+/// The segment that has the record after `after`, and the later ones. The one before it comes too,
+/// since a start leaves there a last group that it has taken for torn.
+fn segments_from(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<Vec<PathBuf>> {
+    let mut paths = list(vfs, dir, "log")?;
+    let begun = paths.iter().filter(|path| first_of(path) <= Some(after.next())).count();
+    Ok(paths.split_off(begun.saturating_sub(2)))
+}
+
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

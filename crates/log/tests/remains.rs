@@ -1,0 +1,124 @@
+//! What is taken from damaged segments: all that is sound of a log, and nothing that was cut from it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use abreast_log::{
+    Batch, Epoch, EpochId, Finds, Mark, Outline, Point, Position, RecordBuilder, Write, Writer,
+};
+use abreast_vfs::sim::SimDisk;
+use abreast_vfs::{Open, Vfs};
+
+const DIR: &str = "/log";
+const BLOCK: u64 = 4096;
+
+fn batch(epoch: u64, position: u64) -> Batch {
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"k", field: b"", value: Some(&[epoch as u8; 100]) });
+    let (epoch, epoch_id) = (Epoch(epoch), EpochId(epoch + 100));
+    let end = Mark { position: Position(position), epoch, epoch_id, ..Mark::default() };
+    Batch::new([record.record()], end, Point::Plain)
+}
+
+fn open(vfs: &Arc<dyn Vfs>) -> Writer {
+    Writer::open_after(vfs, DIR.as_ref(), 1 << 20, Position::ZERO).unwrap()
+}
+
+/// Each takes a block of its own.
+fn append(writer: &mut Writer, epoch: u64, positions: impl Iterator<Item = u64>) {
+    positions.for_each(|position| writer.append(&[batch(epoch, position)]).unwrap());
+}
+
+fn segment(first: u64) -> PathBuf {
+    Path::new(DIR).join(format!("{first:020}.log"))
+}
+
+fn overwrite(vfs: &Arc<dyn Vfs>, first: u64, offset: u64, bytes: &[u8]) {
+    vfs.open(&segment(first), Open::Write).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+fn outline(vfs: &Arc<dyn Vfs>) -> (Outline, bool) {
+    Outline::read(&**vfs, DIR.as_ref(), Position::ZERO).unwrap()
+}
+
+/// The epoch and the position of each batch.
+fn found(vfs: &Arc<dyn Vfs>, outline: &Outline) -> Vec<(u64, u64)> {
+    let finds = Finds::search(&**vfs, &[DIR.into()], outline, Position::ZERO).unwrap();
+    let ends = finds.read(outline, (Position::ZERO, Position::MAX)).map(|it| it.unwrap().end());
+    ends.map(|end| (end.epoch.0, end.position.0)).collect()
+}
+
+#[test]
+fn a_damaged_byte_costs_at_most_its_own_batch() {
+    let size = batch(1, 1).bytes().len() as u64;
+    for offset in (0..100).chain(BLOCK..BLOCK + 32 + 3 * size) {
+        let vfs = SimDisk::new(0).vfs();
+        let mut writer = open(&vfs);
+        writer.append(&[1, 2, 3].map(|position| batch(1, position))).unwrap();
+        append(&mut writer, 1, 4..=5);
+        overwrite(&vfs, 1, offset, &[!vfs.read(&segment(1)).unwrap()[offset as usize]]);
+        let (outline, is_complete) = outline(&vfs);
+        let is_salt = (20..28).contains(&offset);
+        assert_eq!((outline.end(), is_complete), ((Epoch(1), Position(5)), !is_salt), "{offset}");
+        let struck = offset.checked_sub(BLOCK + 32).map(|within| within / size + 1);
+        let sound: Vec<_> = (1..=5).filter(|at| Some(*at) != struck).map(|at| (1, at)).collect();
+        assert_eq!(found(&vfs, &outline), sound, "{offset}");
+    }
+}
+
+#[test]
+fn an_end_that_cannot_be_read_is_not_taken_for_the_end() {
+    for (block, end, is_complete) in [(0, 5, false), (3, 5, true), (5, 4, false), (6, 5, false)] {
+        let disk = SimDisk::new(0);
+        append(&mut open(&disk.vfs()), 1, 1..=5);
+        disk.spoil(&segment(1), block * BLOCK);
+        let (outline, found) = outline(&disk.vfs());
+        assert_eq!((outline.end().1.0, found), (end, is_complete), "{block}");
+    }
+}
+
+/// Epoch 1 has 1 to 9, and is cut after 3. Epoch 2 has 4 to 7, with a new segment from 6.
+fn cut_log() -> Arc<dyn Vfs> {
+    let vfs = SimDisk::new(0).vfs();
+    let mut writer = open(&vfs);
+    append(&mut writer, 1, 1..=9);
+    writer.cut(Position(3)).unwrap();
+    append(&mut writer, 2, 4..=6);
+    append(&mut open(&vfs), 2, 7..=7);
+    vfs
+}
+
+#[test]
+fn a_tail_that_was_cut_never_fills_a_hole() {
+    let vfs = cut_log();
+    overwrite(&vfs, 4, BLOCK, &[0; 2 * BLOCK as usize]);
+    assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (1, 2), (1, 3), (2, 6), (2, 7)]);
+
+    // Without the segment that made the cut, only another node can tell where that was.
+    vfs.remove_file(&segment(4)).unwrap();
+    let (mut ours, _) = outline(&vfs);
+    assert_eq!(found(&vfs, &ours), [(2, 6), (2, 7)]);
+    let mut stale = Outline::default();
+    stale.note(batch(1, 9).end());
+    stale.note(Mark { epoch_id: EpochId(0), ..batch(2, 10).end() });
+    ours.learn(&stale);
+    assert_eq!(found(&vfs, &ours), [(2, 6), (2, 7)]);
+    ours.learn(&open(&cut_log()).log().outline(Position::ZERO));
+    assert_eq!(found(&vfs, &ours), [(1, 1), (1, 2), (1, 3), (2, 6), (2, 7)]);
+}
+
+#[test]
+fn without_its_header_a_segment_is_read_as_far_as_its_groups_follow_each_other() {
+    let vfs = SimDisk::new(0).vfs();
+    let mut writer = open(&vfs);
+    append(&mut writer, 1, 1..=2);
+    append(&mut writer, 2, 3..=3);
+    append(&mut writer, 3, 4..=5);
+    append(&mut writer, 4, 6..=6);
+    overwrite(&vfs, 1, 0, &[0; BLOCK as usize]);
+    assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (1, 2), (2, 3), (3, 4), (3, 5)]);
+
+    // So a file that was used before under another name gives nothing.
+    vfs.rename(&segment(1), &segment(2)).unwrap();
+    assert_eq!(outline(&vfs), (Outline::default(), false));
+}
