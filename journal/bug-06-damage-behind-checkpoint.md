@@ -28,7 +28,7 @@ No format changes. A start looks at one header for each block behind the last gr
 
 ## What remains
 
-The sound records behind such damage are still set aside: [B87](bug-87-records-behind-damage.md).
+The sound records behind such damage were still set aside, until [B87](bug-87-records-behind-damage.md).
 
 ## Attack
 Damage after the checkpoint, or in a header, cost the sound log before it too. It now ends the log there (`end_at_damage`), with a loss on record, and the files that this costs are kept as they were.

@@ -90,9 +90,10 @@ impl Loss {
         Ok(())
     }
 
-    /// The records to bring back: none in whose place a later primary has written.
+    /// The records to bring back: none of a fork, or in whose place a later primary has written.
     fn wanted(&self, config: &Config) -> Outline {
         let mut outline = self.outline.clone();
+        outline.end_before(|epoch, id| config.epoch_ids.get(&epoch).is_some_and(|own| *own != id));
         outline.limit(|epoch| config.limit_of(epoch));
         outline
     }
@@ -213,8 +214,10 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
         }
     }
     // What one shows may be what links this log to another's.
-    let outlines = || offers.iter().flat_map(|offer| &offer.outlines);
-    outlines().flat_map(|_| outlines()).for_each(|outline| loss.outline.learn(outline));
+    let outlines: Vec<_> = offers.iter().flat_map(|offer| &offer.outlines).collect();
+    for _ in &outlines {
+        outlines.iter().for_each(|outline| loss.outline.learn(outline));
+    }
 
     let wanted = loss.wanted(shared.driver.lock().machine.config());
     if !wanted.holds(end) {

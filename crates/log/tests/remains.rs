@@ -8,6 +8,8 @@ use abreast_log::{
 };
 use abreast_vfs::sim::SimDisk;
 use abreast_vfs::{Open, Vfs};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 const DIR: &str = "/log";
 const BLOCK: u64 = 4096;
@@ -98,9 +100,8 @@ fn a_tail_that_was_cut_never_fills_a_hole() {
     vfs.remove_file(&segment(4)).unwrap();
     let (mut ours, _) = outline(&vfs);
     assert_eq!(found(&vfs, &ours), [(2, 6), (2, 7)]);
-    let mut stale = Outline::default();
-    stale.note(batch(1, 9).end());
-    stale.note(Mark { epoch_id: EpochId(0), ..batch(2, 10).end() });
+    let stale =
+        Outline::of([batch(1, 9).end(), Mark { epoch_id: EpochId(0), ..batch(2, 10).end() }]);
     ours.learn(&stale);
     assert_eq!(found(&vfs, &ours), [(2, 6), (2, 7)]);
     ours.learn(&open(&cut_log()).log().outline(Position::ZERO));
@@ -108,7 +109,7 @@ fn a_tail_that_was_cut_never_fills_a_hole() {
 }
 
 #[test]
-fn without_its_header_a_segment_is_read_as_far_as_its_groups_follow_each_other() {
+fn without_its_header_a_segment_is_read_by_the_order_of_its_groups() {
     let vfs = SimDisk::new(0).vfs();
     let mut writer = open(&vfs);
     append(&mut writer, 1, 1..=2);
@@ -118,7 +119,67 @@ fn without_its_header_a_segment_is_read_as_far_as_its_groups_follow_each_other()
     overwrite(&vfs, 1, 0, &[0; BLOCK as usize]);
     assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (1, 2), (2, 3), (3, 4), (3, 5)]);
 
+    overwrite(&vfs, 1, 2 * BLOCK, &[0; BLOCK as usize]);
+    assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (2, 3), (3, 4), (3, 5)]);
+
     // So a file that was used before under another name gives nothing.
     vfs.rename(&segment(1), &segment(2)).unwrap();
     assert_eq!(outline(&vfs), (Outline::default(), false));
+    let (from_checkpoint, _) = Outline::read(&*vfs, DIR.as_ref(), Position(3)).unwrap();
+    assert_eq!(from_checkpoint.end(), (Epoch(3), Position(5)));
+}
+
+#[test]
+fn a_cut_holds_though_the_segment_that_made_it_has_lost_its_header() {
+    let vfs = SimDisk::new(0).vfs();
+    let mut writer = open(&vfs);
+    append(&mut writer, 1, 1..=5);
+    writer.cut(Position(3)).unwrap();
+    overwrite(&vfs, 4, 0, &[0; BLOCK as usize]);
+    assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (1, 2), (1, 3)]);
+}
+
+/// A log of small segments, with cuts, restarts and reused files, and its records.
+fn random_log(rng: &mut StdRng) -> (Arc<dyn Vfs>, Vec<(u64, u64)>) {
+    let vfs = SimDisk::new(rng.random()).vfs();
+    let open = || Writer::open_after(&vfs, DIR.as_ref(), 5 * BLOCK, Position::ZERO).unwrap();
+    let (mut writer, mut records, mut epoch) = (open(), Vec::new(), 1);
+    for _ in 0..rng.random_range(1..40) {
+        match rng.random_range(0..10) {
+            0 => writer = open(),
+            1 => epoch += 1,
+            2 => {
+                records.truncate(records.len().saturating_sub(rng.random_range(0..12)));
+                writer.cut(Position(records.len() as u64)).unwrap();
+                epoch += 1;
+            }
+            _ => {
+                let first = records.len() as u64 + 1;
+                let positions = first..first + rng.random_range(1..4);
+                records.extend(positions.clone().map(|at| (epoch, at)));
+                writer.append(&positions.map(|at| batch(epoch, at)).collect::<Vec<_>>()).unwrap();
+            }
+        }
+    }
+    (vfs, records)
+}
+
+#[test]
+fn no_damage_brings_back_what_a_log_had_given_up() {
+    for seed in 0..500 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (vfs, records) = random_log(rng);
+        let (whole, is_complete) = outline(&vfs);
+        assert_eq!((&found(&vfs, &whole), is_complete), (&records, true), "{seed}");
+
+        let mut names = vfs.list(DIR.as_ref()).unwrap();
+        names.retain(|name| name.ends_with(".log"));
+        for _ in 0..rng.random_range(1..6) {
+            let first = names[rng.random_range(0..names.len())][..20].parse().unwrap();
+            let (block, skip) = (rng.random_range(0..5), rng.random_range(0..200));
+            overwrite(&vfs, first, block * BLOCK + skip, &vec![0xff; rng.random_range(1..100)]);
+        }
+        let found = found(&vfs, &outline(&vfs).0);
+        assert!(found.iter().all(|it| records.contains(it)), "{seed}: {found:?} of {records:?}");
+    }
 }

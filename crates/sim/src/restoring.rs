@@ -13,9 +13,7 @@ fn mark(LogId { epoch, position }: LogId) -> Mark {
 }
 
 fn outline(ids: impl Iterator<Item = LogId>) -> Outline {
-    let mut outline = Outline::default();
-    ids.for_each(|id| outline.note(mark(id)));
-    outline
+    Outline::of(ids.map(mark))
 }
 
 impl World {

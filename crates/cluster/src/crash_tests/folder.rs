@@ -355,6 +355,21 @@ fn restoring_a_log_undoes_no_earlier_loss_and_brings_back_nothing_that_was_repla
 }
 
 #[test]
+fn a_tail_from_a_fork_is_not_restored() {
+    let (mut member, disk) = stopped_at(10);
+    let (epoch, epoch_id) = (Epoch(2), EpochId(8));
+    let mut writer = member.start(&disk.vfs()).unwrap().writer;
+    let records = batch(11, Point::Plain);
+    let end = Mark { epoch, epoch_id, ..mark(11) };
+    writer.append(&[Batch::new(records.records().map(|it| it.1), end, Point::Plain)]).unwrap();
+    drop(writer);
+    member.config.epoch_ids.insert(epoch, EpochId(9));
+    spoil(&disk, "log/00000000000000000005.log", 6000);
+    have_found(&member, &disk, &[batch(5, Point::Plain)], None);
+    assert_restores(&member, &disk, [0, 10], true);
+}
+
+#[test]
 fn a_damaged_store_leaves_what_is_sound_of_the_log() {
     let (member, disk) = stopped_node();
     spoil(&disk, "store/manifest", 20);

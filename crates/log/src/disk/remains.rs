@@ -27,74 +27,33 @@ pub(super) const FOUND: &str = "found";
 pub struct Outline(BTreeMap<Epoch, (EpochId, Position)>);
 
 impl Outline {
-    /// Of the segments in `dir`, however damaged, from about `after` on. It also says whether that
+    /// Of the segments in `dir`, however damaged, from about the record `after` on. It also says whether that
     /// is sure to be the end of all that was synced there.
     pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, bool)> {
-        let (mut outline, mut is_complete) = (Self::default(), None);
+        let (mut outline, mut is_complete, mut next) = (Self::default(), None, Position::MAX);
         for path in segments_from(vfs, dir, after)?.iter().rev() {
-            let (segment, is_whole) = Self::of_segment(vfs, dir, path)?;
+            let (marks, is_whole) = marks_of(vfs, dir, path, after)?;
+            // From where the next segment begins, it may have a tail that was cut.
+            let uncut = Self::of(marks.iter().copied().filter(|mark| mark.position < next));
+            if is_complete != Some(true) && uncut.end() > outline.end() {
+                outline = uncut;
+            } else {
+                outline.learn(&Self::of(marks));
+            }
             is_complete.get_or_insert(is_whole);
-            // A segment may end in a tail that was cut, and only those after it show that.
-            if outline.0.is_empty() { outline = segment } else { outline.learn(&segment) }
+            next = first_of(path).unwrap_or(next);
         }
         Ok((outline, is_complete == Some(true)))
     }
 
-    fn of_segment(vfs: &dyn Vfs, dir: &Path, path: &Path) -> io::Result<(Self, bool)> {
-        let file = BlockFile::open_to_read(vfs, path)?;
-        let (bytes, lost) = file.read_with_losses(0, file.size()? as usize)?;
+    /// Of a log that has these records.
+    pub fn of(marks: impl IntoIterator<Item = Mark>) -> Self {
         let mut outline = Self::default();
-        let salt = match SegmentHeader::decode(&bytes) {
-            Some(header) if segment_path(dir, header.start) != path => None,
-            Some(header) => {
-                outline.note(header.start);
-                Some(header.salt)
-            }
-            None => SegmentHeader::unchecked_salt(&bytes),
-        };
-        let mut end = BLOCK;
-        for (offset, batches, size) in salt.iter().flat_map(|salt| whole_groups(&bytes, *salt)) {
-            batches.iter().for_each(|batch| outline.note(batch.end()));
-            end = offset as usize + size;
-        }
-        let Some(salt) = salt.filter(|_| !outline.0.is_empty()) else {
-            return Ok((Self::of_unsalted(&bytes, first_of(path)), false));
-        };
-        let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
-        let may_go_on =
-            lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun);
-        Ok((outline, !may_go_on))
-    }
-
-    /// Without the salt, only their positions tell a segment's groups from those of an earlier use
-    /// of its file. So it goes as far as each follows the last.
-    fn of_unsalted(bytes: &Bytes, first: Option<Position>) -> Self {
-        let (mut outline, mut offset, mut last) = (Self::default(), BLOCK, None::<Mark>);
-        let mut unsure = Vec::new();
-        while offset < bytes.len()
-            && let Some((batches, size)) = decode_unsalted_group(&bytes.slice(offset..), offset)
-        {
-            for batch in batches {
-                if !last.map_or(Some(batch.header().first()) == first, |end| batch.follows(end)) {
-                    return outline;
-                }
-                // A leader's first record may be one that was cut, and have followed other records.
-                // So it counts only once a second of its epoch has come.
-                unsure.push(batch.end());
-                if batch.header().records > 1
-                    || last.is_some_and(|it| it.epoch == batch.end().epoch)
-                {
-                    unsure.drain(..).for_each(|mark| outline.note(mark));
-                }
-                last = Some(batch.end());
-            }
-            offset += size;
-        }
+        marks.into_iter().for_each(|mark| outline.note(mark));
         outline
     }
 
-    /// Adds a record of this log.
-    pub fn note(&mut self, mark: Mark) {
+    fn note(&mut self, mark: Mark) {
         let (_, last) = self.0.entry(mark.epoch).or_insert((mark.epoch_id, mark.position));
         *last = mark.position.max(*last);
     }
@@ -115,6 +74,14 @@ impl Outline {
         self.0.iter_mut().for_each(|(epoch, (_, last))| *last = limit(*epoch).min(*last));
     }
 
+    /// Leaves out the first epoch that `is_foreign`, and all later ones.
+    pub fn end_before(&mut self, is_foreign: impl Fn(Epoch, EpochId) -> bool) {
+        let first = self.0.iter().find(|(epoch, (id, _))| is_foreign(**epoch, *id));
+        if let Some((&first, _)) = first {
+            self.0.split_off(&first);
+        }
+    }
+
     /// Whether the log had this record. Every log has the empty one for a prefix.
     pub fn holds(&self, mark: Mark) -> bool {
         let has = |(id, last): &(EpochId, Position)| *id == mark.epoch_id && mark.position <= *last;
@@ -127,14 +94,66 @@ impl Outline {
     }
 }
 
+/// A segment's start and the ends of its batches, as far as they can be read. It also says whether
+/// nothing was synced there after them.
+fn marks_of(
+    vfs: &dyn Vfs,
+    dir: &Path,
+    path: &Path,
+    held: Position,
+) -> io::Result<(Vec<Mark>, bool)> {
+    let file = BlockFile::open_to_read(vfs, path)?;
+    let (bytes, lost) = file.read_with_losses(0, file.size()? as usize)?;
+    let (salt, mut marks) = match SegmentHeader::decode(&bytes) {
+        Some(header) if segment_path(dir, header.start) != path => (None, vec![]),
+        Some(header) => (Some(header.salt), vec![header.start]),
+        None => (SegmentHeader::unchecked_salt(&bytes), vec![]),
+    };
+    let mut end = BLOCK;
+    for (offset, batches, size) in salt.iter().flat_map(|salt| whole_groups(&bytes, *salt)) {
+        marks.extend(batches.iter().map(Batch::end));
+        end = offset as usize + size;
+    }
+    let Some(salt) = salt.filter(|_| !marks.is_empty()) else {
+        return Ok((unsalted_marks(&bytes, first_of(path), held), false));
+    };
+    let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
+    let may_go_on = lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun);
+    Ok((marks, !may_go_on))
+}
+
+/// Without the salt, only their marks tell a segment's groups from those of an earlier use of its
+/// file. It begins with the record that the file is named for, or with the one at `held`, and then
+/// takes what comes later in both epoch and position. What was trimmed or cut does not.
+fn unsalted_marks(bytes: &Bytes, first: Option<Position>, held: Position) -> Vec<Mark> {
+    let (mut marks, mut sure) = (Vec::<Mark>::new(), 0);
+    let group_at = |offset| decode_unsalted_group(&bytes.slice(offset..), offset);
+    for batch in (BLOCK..bytes.len()).step_by(BLOCK).filter_map(group_at).flat_map(|it| it.0) {
+        let (header, last) = (batch.header(), marks.last().copied());
+        let is_later = |last: Mark| {
+            let position = Position(header.first().0 - 1);
+            position >= last.position && batch.follows(Mark { position, ..last })
+        };
+        if last.map_or(Some(header.first()) == first || header.end.position == held, is_later) {
+            marks.push(header.end);
+            // A leader's first record may be one that was cut, and have followed other records.
+            // So it counts only once a second of its epoch has come.
+            if header.records > 1 || last.is_some_and(|last| last.epoch == header.end.epoch) {
+                sure = marks.len();
+            }
+        }
+    }
+    marks.truncate(sure);
+    marks
+}
+
 impl Log {
     /// As far as it can be read, from about `after` on.
     pub fn outline(&self, after: Position) -> Outline {
-        let (history, mut outline) = (self.history(), Outline::default());
+        let history = self.history();
         let ends = history.epochs.iter().map(|(_, first)| Position(first.0 - 1));
         let ends = ends.filter(|end| *end >= after).filter_map(|end| self.mark_at(end).ok());
-        ends.chain([history.start, history.end]).for_each(|mark| outline.note(mark));
-        outline
+        Outline::of(ends.chain([history.start, history.end]))
     }
 }
 
@@ -187,7 +206,9 @@ impl Finds {
         // Damage may have struck whatever says where the next batch begins. Bytes that only look like
         // one, in a client's value, would need the epoch's id, which clients are never told.
         while offset < bytes.len() {
-            let header = BatchHeader::decode(&bytes[offset..]).ok();
+            // Most of what is not a batch is padding.
+            let rest = Some(&bytes[offset..]).filter(|rest| !rest.starts_with(&[0; 8]));
+            let header = rest.and_then(|rest| BatchHeader::decode(rest).ok());
             let end = header.map(|it| offset + it.encoded_size()).filter(|end| *end <= bytes.len());
             let Some(batch) = end.and_then(|end| Batch::decode(bytes.slice(offset..end)).ok())
             else {
