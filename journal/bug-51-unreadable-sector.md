@@ -30,6 +30,7 @@ A thread that meets `EIO` waits 8 to 16 s, where it used to fail at once. No for
 ## What remains
 
 - A fault that fails single blocks of every node's *log* for over 8 s, while all else works, counts as damage to those logs.
+  Since [B87](bug-87-records-behind-damage.md) they are restored once they can be read (`tests/bugs/shared_storage_fails_one_log_block.py`, which fails without that).
 - A bad sector just after the log's last group counts as damage to the log, though it may never have held anything.
 - `EIO` from a folder's listing or a file's opening still only stops the node.
 

@@ -1,17 +1,45 @@
 # B87: damage costs the sound records behind it
 
 ## How it showed
-Both holders of the newest writes had one flipped bit after the checkpoint, in different records. The cluster stopped and said so. `accept-loss` went on without the writes from the later damage on, though each had a sound copy.
+A review of the fix for B6 gave both holders of the newest writes one flipped bit after the checkpoint, in different records. The cluster stopped and said so.
+`accept-loss` went on without the writes from the later damage on, though each had a sound copy.
 
 ## Cause
-A log has no holes, so damage ends it. The rest goes to `log.damaged/` and then `kept/`. This is what remains of B6.
+A log has no holes, so damage ends it. The rest went to `log.damaged/` and then `kept/`, and nothing read it again.
 
 ## Fix
-None yet. Keeping the log up to the damage was built, and saves the writes before it. Keeping the part behind it instead was thought through and dropped: the node could then not use its own store.
-A fix is possible, but needs logs with holes, and an election that fills one from several nodes.
+Logs with holes, and elections that fill them, would have touched every rule of replication. Instead the disk is put back as it was, and replication sees a restart.
+
+- Before a start ends its log, it saves the log's *outline* in `loss.json`: for each epoch, its id and last position (`log/src/disk/remains.rs`).
+  One process writes an epoch, so that names every record, and leaves out any tail that was cut.
+- While no election is possible, the node looks for those batches in its own set-aside files and on the other nodes, by their own checksums (`cluster/src/restoring.rs`).
+  It leaves out epochs that the coordinator knows for a fork's, and whatever lies past a later primary's floor.
+- It saves what it has found, and starts again to append it. The loss is forgotten only if the log's end could be read, and has been reached and synced.
+- If a record is in no log any more, but another node's store is past it, the node begins its log anew at that node's end, and offers the rest without a store.
+- Reports say that a search is due. `accept-loss` waits for it, and so does an election of a shorter log among restarted nodes (`replication/src/node/search.rs`).
+
+Keeping the part behind the damage in the place of the part before it was thought through and dropped: the node could then not use its own store.
 
 ## Test
-`tests/bugs/two_damaged_logs_lose_sound_records.py`, which is expected to fail.
+- `tests/bugs/two_damaged_logs_lose_sound_records.py`, unchanged, and `damaged_logs_are_restored.py`, with several damages, several epochs, kills and a hasty operator. Both fail without the fix.
+- `sim/tests/last_copies.rs` has three stories, which catch the weakenings `ForceBeforeSearch` and `ElectBeforeSearch`. Random runs have holes too.
+- `crash_tests::folder` crashes the ending and the restoring of a log at every step. `log/tests/remains.rs` damages every byte of a group, and random logs with cuts and reused files.
+- `two_logs_with_damage_in_different_records_lose_nothing` in `cluster/tests/cluster/strain.rs`.
+
+## Attack
+A second engineer read the first version, and found four faults, each of which now has a test.
+
+- If the empty segment that makes a cut had lost its header, the cut tail of the one before counted as the log's.
+- So did an earlier use of that segment's file, if it had had the same name. The random logs found this.
+- A fork's tail was restored, and the next check then set aside the whole log, with the cluster's own records before it.
+- A segment without its header was read only up to its first hole.
+
+## What remains
+- A record with no sound copy still costs all that follow it, since they may depend on it.
+- Damage to a log's very last group looks like a torn write. If both logs have that, its batches are not looked for, even sound ones.
+- A node that cannot open connections cannot search, though others can search it.
+- If a segment's header and the end of the one before are both lost, a reused file's old groups can pass for the log's. Only the floors keep those out then, as with a node that comes back with an old tail.
 
 ## Cost
-None, since it is open.
+Peer protocol 8, and two new kinds of file. A start that finds damage reads the log after the checkpoint once more. A restoration takes a restart, and room for a second copy of those records.
+While the cluster is stopped, a node with a loss reads its set-aside files again, for up to half of the time, and has the others read theirs. `accept-loss` waits for a search, which a bad sector holds up by 8 s for each reading.
