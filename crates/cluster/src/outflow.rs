@@ -20,6 +20,7 @@ const MAX_AT_ONCE: usize = 32 << 10;
 
 /// What a stream carries besides batches.
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each commit an allocation")]
 pub(crate) enum Aside {
     Notice(Notice),
     Commit(Envelope),
