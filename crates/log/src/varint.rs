@@ -3,6 +3,12 @@
 /// The most bytes that a number takes.
 pub(crate) const MAX_SIZE: usize = 10;
 
+/// The bytes that `value` takes.
+#[inline]
+pub fn size(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
 /// Appends `value`, seven bits a byte, lowest first.
 #[inline]
 pub fn put(out: &mut Vec<u8>, value: u64) {

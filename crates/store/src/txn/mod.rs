@@ -1,8 +1,10 @@
 //! The two views that commands run on: transactions, which lock and write, and snapshots.
 
+mod compact;
 pub(crate) mod hot_keys;
 pub(crate) mod reservations;
 pub(crate) mod scope;
 pub(crate) mod snapshot;
+mod table;
 pub(crate) mod transaction;
 pub(crate) mod writes;

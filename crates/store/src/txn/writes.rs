@@ -1,25 +1,37 @@
 //! What a transaction has written so far. It is charged to the request's memory budget as it grows.
+//!
+//! The form here is quick, and takes some hundreds of bytes for each key and member. A record can
+//! hold ten million, so a transaction that has written very many moves to the [compact](super::compact) one.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use abreast_budget::{Charge, FREE_BYTES, OverBudget};
 use abreast_log::{MAX_RECORD_BYTES, Position, RecordBuilder, Refusal, Write};
-use abreast_view::HEADER;
+use abreast_view::{Direction, HEADER, HashSecret};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use smallvec::SmallVec;
 
 use crate::key::Key;
 use crate::mvcc::install::apply;
-use crate::mvcc::pages::Field;
+use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
+use crate::txn::compact::Compact;
 use crate::txn::scope::Locks;
+
+#[cfg(test)]
+mod tests;
 
 /// Buffers are kept for the next transaction unless this one had more keys, or a larger record.
 const KEEP_KEYS: usize = 16;
 const KEEP_BYTES: usize = 16 << 10;
+
+/// After this many writes it moves to the compact form.
+const MOST_LOOSE: usize = 32 << 10;
+/// A header's buffer that is larger is not kept for a much smaller value.
+const KEEP_HEADER_BYTES: usize = 1 << 10;
 
 /// The memory that a key takes in the table of keys, and then in the order of installing.
 const KEY_BYTES: usize = 40;
@@ -29,31 +41,36 @@ const NODE_MEMBERS: usize = 11;
 const NODE_BYTES: usize = NODE_MEMBERS * size_of::<(Field, Value)>();
 
 /// A member's final value; `None` is a deletion.
-pub(crate) type Value = Option<SmallVec<[u8; 16]>>;
+type Value = Option<SmallVec<[u8; 16]>>;
+
+/// A field, and its value unless it is deleted.
+pub(crate) type Member<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// What was written to one key.
 #[derive(Default)]
-pub(crate) struct KeyWrites {
+struct KeyWrites {
     key: Vec<u8>,
     hash: u64,
     /// If the header has been written, whether there is one. If so, it is `header_value`.
-    pub(crate) has_header: Option<bool>,
+    has_header: Option<bool>,
     header_value: Vec<u8>,
+    /// The part of its capacity that an earlier transaction left, which is not charged.
+    spare_bytes: usize,
     /// A header has been put, even if it was deleted afterwards.
     was_put: bool,
     /// The members that the key had before the transaction are gone.
-    pub(crate) cleared: bool,
-    pub(crate) members: BTreeMap<Field, Value>,
+    cleared: bool,
+    members: BTreeMap<Field, Value>,
 }
 
 impl KeyWrites {
-    pub(crate) fn key(&self) -> Key<'_> {
+    fn key(&self) -> Key<'_> {
         Key { bytes: &self.key, hash: self.hash }
     }
 
     /// The object's value, if the transaction has settled it.
     #[inline]
-    pub(crate) fn get(&self, field: &[u8]) -> Option<Option<&[u8]>> {
+    fn get(&self, field: &[u8]) -> Option<Option<&[u8]>> {
         if field == HEADER {
             return self.has_header.map(|has| has.then_some(&self.header_value[..]));
         }
@@ -63,6 +80,10 @@ impl KeyWrites {
     #[inline]
     fn set_header(&mut self, value: Option<&[u8]>, charge: &mut Charge) -> Result<(), OverBudget> {
         self.header_value.clear();
+        if self.header_value.capacity() > KEEP_HEADER_BYTES + 2 * value.map_or(0, <[u8]>::len) {
+            let freed = std::mem::take(&mut self.header_value).capacity();
+            charge.release(freed.saturating_sub(std::mem::take(&mut self.spare_bytes)));
+        }
         charge.reserve(&mut self.header_value, value.map_or(0, <[u8]>::len))?;
         self.header_value.extend_from_slice(value.unwrap_or_default());
         self.has_header = Some(value.is_some());
@@ -116,7 +137,7 @@ impl KeyWrites {
     fn reset(&mut self, key: Key<'_>) {
         key.bytes.clone_into(&mut self.key);
         (self.hash, self.has_header, self.cleared) = (key.hash, None, false);
-        self.was_put = false;
+        (self.was_put, self.spare_bytes) = (false, self.header_value.capacity());
         if self.members.len() > NODE_MEMBERS {
             self.members.clear();
         }
@@ -134,6 +155,10 @@ pub(crate) struct Writes {
     /// The first `places.len()` are in use.
     keys: Vec<KeyWrites>,
     places: HashTable<usize>,
+    /// How many writes those have taken.
+    count: usize,
+    /// If there is one it has all the writes, and no key is in use.
+    compact: Option<Box<Compact>>,
     pub(crate) record: RecordBuilder,
     charge: Charge,
 }
@@ -149,10 +174,11 @@ impl Writes {
     pub(crate) fn give_back(mut self: Box<Self>) {
         let is_small = |key: &KeyWrites| key.key.len() + key.header_value.capacity() <= KEEP_BYTES;
         if self.keys.len() <= KEEP_KEYS
+            && self.compact.is_none()
             && self.record.record().size() <= KEEP_BYTES
-            && self.keys().iter().all(is_small)
+            && self.loose().iter().all(is_small)
         {
-            self.wiped = false;
+            (self.wiped, self.count) = (false, 0);
             self.charge = Charge::default();
             self.places.clear();
             self.record.clear();
@@ -160,12 +186,18 @@ impl Writes {
         }
     }
 
-    pub(crate) fn keys(&self) -> &[KeyWrites] {
+    fn loose(&self) -> &[KeyWrites] {
         &self.keys[..self.places.len()]
     }
 
+    /// Each key that has been written and, if its header has, whether there is one.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = (Key<'_>, Option<bool>)> + Clone {
+        let loose = self.loose().iter().map(|writes| (writes.key(), writes.has_header));
+        loose.chain(self.compact.iter().flat_map(|compact| compact.keys()))
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
-        !self.wiped && self.places.is_empty()
+        !self.wiped && self.places.is_empty() && self.compact.is_none()
     }
 
     pub(crate) fn wipe(&mut self) {
@@ -173,17 +205,26 @@ impl Writes {
     }
 
     pub(crate) fn least_encoded_bytes(&self) -> usize {
-        self.keys().iter().map(KeyWrites::least_encoded_bytes).sum()
+        match &self.compact {
+            Some(compact) => compact.encoded_bytes().least,
+            None => self.loose().iter().map(KeyWrites::least_encoded_bytes).sum(),
+        }
     }
 
     /// The memory that they take. Unlike their encoded size, it is known without counting.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.charge.bytes()
+        self.charge.bytes() + self.compact.as_ref().map_or(0, |compact| compact.memory_bytes())
     }
 
     /// Fills in `record`.
     pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
-        if self.charge.bytes() > FREE_BYTES {
+        if let Some(compact) = &self.compact {
+            let bytes = compact.encoded_bytes().exact + usize::from(self.wiped);
+            if bytes > MAX_RECORD_BYTES || abreast_budget::admit(bytes).is_err() {
+                return Err(Refusal::TooLarge);
+            }
+            self.record = RecordBuilder::with_capacity(bytes);
+        } else if self.charge.bytes() > FREE_BYTES {
             let least = self.least_encoded_bytes();
             if least > MAX_RECORD_BYTES || abreast_budget::admit(least).is_err() {
                 return Err(Refusal::TooLarge);
@@ -195,13 +236,19 @@ impl Writes {
         for key in &self.keys[..self.places.len()] {
             key.each(|write| self.record.push(write));
         }
+        if let Some(compact) = &self.compact {
+            compact.each(|write| self.record.push(write));
+        }
         Ok(())
     }
 
     /// Applies the writes of the record at `position`, and unlocks every shard.
     pub(crate) fn install(&self, locks: &mut Locks<'_>, position: Position, context: Context<'_>) {
+        if let Some(compact) = &self.compact {
+            return compact.install(locks, position, context);
+        }
         let mut keys = SmallVec::<[_; 8]>::new();
-        self.keys().iter().for_each(|writes| keys.push((writes.key().shard(), writes)));
+        self.loose().iter().for_each(|writes| keys.push((writes.key().shard(), writes)));
         keys.sort_unstable_by_key(|(shard, _)| *shard);
         assert!(keys.iter().all(|(index, _)| locks.holds(*index)));
         locks.release(|index, shard| {
@@ -219,8 +266,35 @@ impl Writes {
         });
     }
 
+    /// The object's value, if the transaction has settled it.
     #[inline]
-    pub(crate) fn of(&self, key: Key<'_>) -> Option<&KeyWrites> {
+    pub(crate) fn get(&self, key: Key<'_>, field: &[u8]) -> Option<Option<&[u8]>> {
+        match &self.compact {
+            Some(compact) => compact.get(key, field),
+            None => self.of(key)?.get(field),
+        }
+    }
+
+    /// Whether the members that `key` had before are gone, and the writes to those in `window`, which
+    /// must not be empty.
+    #[inline]
+    pub(crate) fn members<'a>(
+        &'a self,
+        key: Key<'_>,
+        window: &'a Window,
+        direction: Direction,
+    ) -> (bool, Members<'a>) {
+        if let Some(compact) = &self.compact {
+            let (cleared, members) = compact.members(key, window, direction);
+            return (cleared, Members::Compact(members));
+        }
+        let writes = self.of(key);
+        let range = writes.map(|it| it.members.range::<[u8], _>(window.bounds()));
+        (writes.is_some_and(|it| it.cleared), Members::Loose(range.unwrap_or_default(), direction))
+    }
+
+    #[inline]
+    fn of(&self, key: Key<'_>) -> Option<&KeyWrites> {
         let place = self.places.find(key.hash, |place| self.keys[*place].key == key.bytes)?;
         Some(&self.keys[*place])
     }
@@ -229,10 +303,18 @@ impl Writes {
     #[inline]
     pub(crate) fn set(
         &mut self,
+        secret: &HashSecret,
         key: Key<'_>,
         field: &[u8],
         value: Option<&[u8]>,
     ) -> Result<(), OverBudget> {
+        self.count += 1;
+        if self.count == MOST_LOOSE {
+            self.make_compact(secret)?;
+        }
+        if let Some(compact) = &mut self.compact {
+            return compact.set(key, field, value);
+        }
         let (writes, charge) = self.of_mut(key)?;
         if field == HEADER {
             writes.set_header(value, charge)
@@ -242,10 +324,40 @@ impl Writes {
     }
 
     pub(crate) fn clear_members(&mut self, key: Key<'_>) -> Result<(), OverBudget> {
+        if let Some(compact) = &mut self.compact {
+            return compact.clear_members(key);
+        }
         let (writes, charge) = self.of_mut(key)?;
         writes.cleared = true;
         for (field, value) in std::mem::take(&mut writes.members) {
             charge.release(member_bytes(&field, value.as_deref()));
+        }
+        Ok(())
+    }
+
+    /// Each part is given back as soon as it has been moved, since some may be very large.
+    #[cold]
+    fn make_compact(&mut self, secret: &HashSecret) -> Result<(), OverBudget> {
+        let in_use = std::mem::take(&mut self.places).len();
+        let mut charge = std::mem::take(&mut self.charge);
+        let compact = self.compact.insert(Box::new(Compact::new(*secret)));
+        for mut writes in std::mem::take(&mut self.keys).into_iter().take(in_use) {
+            let members = std::mem::take(&mut writes.members);
+            let key = writes.key();
+            if writes.cleared {
+                compact.clear_members(key)?;
+            }
+            for (field, value) in members {
+                compact.set(key, &field, value.as_deref())?;
+                charge.release(member_bytes(&field, value.as_deref()));
+            }
+            if writes.was_put {
+                compact.set(key, HEADER, Some(&[]))?;
+            }
+            if let Some(value) = writes.get(HEADER) {
+                compact.set(key, HEADER, value)?;
+            }
+            charge.release(writes.header_value.capacity().saturating_sub(writes.spare_bytes));
         }
         Ok(())
     }
@@ -264,6 +376,26 @@ impl Writes {
             keys[next].reset(key);
         }
         Ok((&mut keys[*entry.or_insert(next).get()], charge))
+    }
+}
+
+/// A transaction's writes to some of a key's members, in the order of a scan.
+pub(crate) enum Members<'a> {
+    Loose(btree_map::Range<'a, Field, Value>, Direction),
+    Compact(Box<dyn Iterator<Item = Member<'a>> + 'a>),
+}
+
+impl<'a> Iterator for Members<'a> {
+    type Item = Member<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Member<'a>> {
+        let (field, value) = match self {
+            Self::Loose(range, Direction::Forward) => range.next()?,
+            Self::Loose(range, Direction::Backward) => range.next_back()?,
+            Self::Compact(members) => return members.next(),
+        };
+        Some((field, value.as_deref()))
     }
 }
 

@@ -1,0 +1,295 @@
+//! An ordered map of byte strings that takes little more memory than its entries' own bytes.
+//!
+//! It is a B+ tree of a fixed height. Entries lie end to end, in order, in *pages* of about a
+//! kilobyte, which are searched from their start. An entry that is larger than a page has one to
+//! itself, so it is never moved. Pages are not merged.
+
+use std::ops::Range;
+
+use abreast_budget::{Charge, OverBudget};
+use abreast_log::varint;
+
+/// A page with more is split.
+const PAGE_BYTES: usize = 1024;
+/// A page's buffer grows by this much at a time.
+const STEP_BYTES: usize = 64;
+/// A group with more is split.
+const GROUP_PAGES: usize = if cfg!(test) { 4 } else { 256 };
+
+/// What entries are ordered by: the number of a *space*, and a name within it.
+pub(super) type Name<'a> = (u32, &'a [u8]);
+pub(super) type Entry<'a> = (Name<'a>, Option<&'a [u8]>);
+
+/// Each entry is its space, its name after its length, and then zero if it has no value, or else one
+/// more than the value's length, and the value.
+struct Page {
+    /// Of the first entry. It spares most searches a look at the bytes.
+    head: (u32, u64),
+    /// Never empty.
+    bytes: Vec<u8>,
+}
+
+#[inline]
+fn head_of((space, name): Name<'_>) -> (u32, u64) {
+    let (mut bytes, len) = ([0; 8], name.len().min(8));
+    bytes[..len].copy_from_slice(&name[..len]);
+    (space, u64::from_be_bytes(bytes))
+}
+
+#[inline(always)]
+fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let name = (varint::take(rest)? as u32, varint::take_bytes(rest)?);
+    let len = (varint::take(rest)? as usize).checked_sub(1);
+    Some((name, len.and_then(|len| rest.split_off(..len))))
+}
+
+impl Page {
+    fn new(mut bytes: Vec<u8>) -> Option<Self> {
+        bytes.shrink_to_fit();
+        Some(Self { head: head_of(take_entry(&mut &bytes[..])?.0), bytes })
+    }
+
+    /// Its memory, with its place in a group that may be half empty.
+    fn cost(&self) -> usize {
+        self.bytes.capacity() + 2 * size_of::<Self>()
+    }
+
+    /// Each entry, and where it lies.
+    #[inline]
+    fn entries(&self) -> impl Iterator<Item = (Entry<'_>, Range<usize>)> {
+        let (mut rest, len) = (&self.bytes[..], self.bytes.len());
+        std::iter::from_fn(move || {
+            let start = len - rest.len();
+            Some((take_entry(&mut rest)?, start..len - rest.len()))
+        })
+    }
+
+    #[inline]
+    fn first(&self) -> (Name<'_>, Range<usize>) {
+        self.entries().next().map(|((name, _), place)| (name, place)).expect("no page is empty")
+    }
+
+    /// Whether it is one entry's own.
+    fn is_large(&self) -> bool {
+        self.first().1.len() > PAGE_BYTES
+    }
+
+    #[inline]
+    fn starts_by(&self, name: Name<'_>, head: (u32, u64)) -> bool {
+        self.head < head || self.head == head && self.first().0 <= name
+    }
+
+    /// Where the entry of `name` lies, or the empty place where it would.
+    #[inline]
+    fn find(&self, name: Name<'_>) -> Range<usize> {
+        // Names are short, and this spares a call for each.
+        let reaches =
+            |other: Name<'_>| other.0.cmp(&name.0).then_with(|| other.1.iter().cmp(name.1)).is_ge();
+        match self.entries().find(|((other, _), _)| reaches(*other)) {
+            Some(((other, _), place)) if other == name => place,
+            Some((_, place)) => place.start..place.start,
+            None => self.bytes.len()..self.bytes.len(),
+        }
+    }
+}
+
+/// A group, and a page in it. The end is the first page of the group after the last.
+type At = (usize, usize);
+
+/// It is charged to the request's memory budget.
+#[derive(Default)]
+pub(super) struct Table {
+    /// No group is empty.
+    groups: Vec<Vec<Page>>,
+    /// The entry that is being set, unless it is large.
+    scratch: Vec<u8>,
+    /// The cost of all the pages. The charge follows it after each change, which cannot fail half done.
+    bytes: usize,
+    charge: Charge,
+}
+
+impl Table {
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+
+    /// The last page that starts by `name`, or else the first.
+    fn locate(&self, name: Name<'_>) -> At {
+        let head = head_of(name);
+        let group = self.groups.partition_point(|pages| pages[0].starts_by(name, head));
+        let Some(group) = group.checked_sub(1) else { return (0, 0) };
+        (group, self.groups[group].partition_point(|page| page.starts_by(name, head)) - 1)
+    }
+
+    fn page(&self, (group, page): At) -> Option<&Page> {
+        self.groups.get(group).map(|pages| &pages[page])
+    }
+
+    fn after(&self, (group, page): At) -> At {
+        if page + 1 < self.groups[group].len() { (group, page + 1) } else { (group + 1, 0) }
+    }
+
+    pub(super) fn get(&self, name: Name<'_>) -> Option<Option<&[u8]>> {
+        let page = self.page(self.locate(name))?;
+        take_entry(&mut &page.bytes[page.find(name)]).map(|(_, value)| value)
+    }
+
+    /// The entries from `start` on, in order.
+    pub(super) fn from<'a>(
+        &'a self,
+        start: Name<'_>,
+    ) -> impl Iterator<Item = Entry<'a>> + Clone + use<'a> {
+        let mut at = self.locate(start);
+        let mut rest = self.page(at).map_or(&[][..], |page| &page.bytes[page.find(start).start..]);
+        std::iter::from_fn(move || {
+            if rest.is_empty() && self.page(at).is_some() {
+                at = self.after(at);
+                rest = &self.page(at)?.bytes;
+            }
+            take_entry(&mut rest)
+        })
+    }
+
+    /// The entries before `end`, last first.
+    pub(super) fn before<'a>(&'a self, end: Name<'_>) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        let at @ (group, place) = self.locate(end);
+        let last = self.page(at).map(|page| &page.bytes[..page.find(end).start]);
+        let near = self.groups.get(group).map_or(&[][..], |pages| &pages[..place]);
+        let earlier = self.groups[..group].iter().flatten().chain(near).rev();
+        last.into_iter().chain(earlier.map(|page| &page.bytes[..])).flat_map(|mut bytes| {
+            std::iter::from_fn(|| take_entry(&mut bytes)).collect::<Vec<_>>().into_iter().rev()
+        })
+    }
+
+    /// Gives `name` the value that is these parts joined, or none.
+    pub(super) fn set(
+        &mut self,
+        name: Name<'_>,
+        value: Option<[&[u8]; 2]>,
+    ) -> Result<(), OverBudget> {
+        let value_len = value.map(|[front, back]| front.len() + back.len());
+        let least = name.1.len() + value_len.unwrap_or(0);
+        abreast_budget::admit(least + 4 * PAGE_BYTES)?;
+        let mut entry = std::mem::take(&mut self.scratch);
+        entry.clear();
+        entry.reserve_exact(least + STEP_BYTES);
+        varint::put(&mut entry, name.0.into());
+        varint::put_bytes(&mut entry, name.1);
+        varint::put(&mut entry, value_len.map_or(0, |len| len as u64 + 1));
+        value.into_iter().flatten().for_each(|part| entry.extend_from_slice(part));
+        self.place(name, entry);
+        self.update_charge()
+    }
+
+    fn update_charge(&mut self) -> Result<(), OverBudget> {
+        self.charge.release(self.charge.bytes().saturating_sub(self.bytes));
+        self.charge.add(self.bytes - self.charge.bytes())
+    }
+
+    fn place(&mut self, name: Name<'_>, entry: Vec<u8>) {
+        let mut at = self.locate(name);
+        let mut place = self.page(at).map_or(0..0, |page| page.find(name));
+        if place.is_empty() && place.start > 0 && self.page(at).is_some_and(Page::is_large) {
+            (at, place) = (self.after(at), 0..0);
+        }
+        if place.is_empty() && self.page(at).is_none_or(Page::is_large) {
+            return self.insert(at, entry);
+        }
+        if entry.len() > PAGE_BYTES {
+            let back = self.edit(at, |bytes| {
+                let back = bytes[place.end..].to_vec();
+                bytes.truncate(place.start);
+                back
+            });
+            let at = self.settle(at);
+            self.insert(at, back);
+            // That may have split the group.
+            let at = self.locate(name);
+            let is_later = self.page(at).is_some_and(|page| page.first().0 < name);
+            return self.insert(if is_later { self.after(at) } else { at }, entry);
+        }
+        self.edit(at, |bytes| splice(bytes, place, &entry));
+        self.scratch = entry;
+        let page = &mut self.groups[at.0][at.1];
+        page.head = head_of(page.first().0);
+        if page.bytes.len() > PAGE_BYTES {
+            let starts = page.entries().map(|(_, place)| place.start).skip(1);
+            let middle = starts.min_by_key(|start| start.abs_diff(page.bytes.len() / 2));
+            let middle = middle.expect("no one entry here is as large as a page");
+            let back = self.edit(at, |bytes| bytes.split_off(middle));
+            let at = self.settle(at);
+            self.insert(at, back);
+        }
+    }
+
+    /// Removes every entry of a space.
+    pub(super) fn remove_space(&mut self, space: u32) -> Result<(), OverBudget> {
+        let mut at = self.locate((space, &[]));
+        while let Some(page) = self.page(at).filter(|page| page.head.0 <= space) {
+            let place = page.find((space, &[])).start..page.find((space + 1, &[])).start;
+            self.edit(at, |bytes| drop(bytes.drain(place)));
+            at = self.settle(at);
+        }
+        self.update_charge()
+    }
+
+    /// Changes a page's bytes.
+    #[inline]
+    fn edit<T>(&mut self, at: At, change: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        let bytes = &mut self.groups[at.0][at.1].bytes;
+        let before = bytes.capacity();
+        let result = change(bytes);
+        self.bytes = self.bytes - before + bytes.capacity();
+        result
+    }
+
+    /// Tidies a page that has lost entries, or removes it if it has none. Returns the next.
+    fn settle(&mut self, at @ (group, place): At) -> At {
+        self.edit(at, Vec::shrink_to_fit);
+        let pages = &mut self.groups[group];
+        if !pages[place].bytes.is_empty() {
+            pages[place].head = head_of(pages[place].first().0);
+            return self.after(at);
+        }
+        self.bytes -= pages.remove(place).cost();
+        if pages.is_empty() {
+            self.groups.remove(group);
+            return at;
+        }
+        if place < pages.len() { at } else { (group + 1, 0) }
+    }
+
+    /// Puts a page of `bytes`, if there are any, before the one `at`.
+    fn insert(&mut self, mut at: At, bytes: Vec<u8>) {
+        let Some(page) = Page::new(bytes) else { return };
+        self.bytes += page.cost();
+        if at.0 == self.groups.len() {
+            let Some(last) = self.groups.last() else {
+                self.groups.push(vec![page]);
+                return;
+            };
+            at = (at.0 - 1, last.len());
+        }
+        let pages = &mut self.groups[at.0];
+        pages.insert(at.1, page);
+        if pages.len() >= GROUP_PAGES {
+            let back = pages.split_off(GROUP_PAGES / 2);
+            self.groups.insert(at.0 + 1, back);
+        }
+    }
+}
+
+#[inline]
+fn splice(bytes: &mut Vec<u8>, place: Range<usize>, new: &[u8]) {
+    let (old_len, len) = (bytes.len(), bytes.len() - place.len() + new.len());
+    if len > bytes.capacity() {
+        bytes.reserve_exact(len.next_multiple_of(STEP_BYTES) - old_len);
+    }
+    bytes.resize(len.max(old_len), 0);
+    bytes.copy_within(place.end..old_len, place.start + new.len());
+    bytes[place.start..][..new.len()].copy_from_slice(new);
+    bytes.truncate(len);
+    if len + 2 * STEP_BYTES < bytes.capacity() {
+        bytes.shrink_to_fit();
+    }
+}
