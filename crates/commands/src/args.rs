@@ -10,6 +10,26 @@ use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, Outcome, SYNTAX, error, format
 /// A command's name and then its arguments, of which there are as many as its arity allows.
 pub(crate) type Args<'a> = &'a [&'a [u8]];
 
+/// Arguments that can be gone through any number of times, though they may not be in a list.
+pub trait Words<'a>: ExactSizeIterator<Item = &'a [u8]> + Clone {}
+
+impl<'a, T: ExactSizeIterator<Item = &'a [u8]> + Clone> Words<'a> for T {}
+
+/// The arguments from this one on.
+#[inline]
+pub(crate) fn from<'a>(args: Args<'a>, first: usize) -> impl Words<'a> {
+    args[first..].iter().copied()
+}
+
+/// The words two by two, unless one would be left over.
+#[inline]
+pub(crate) fn pairs<'a>(
+    mut words: impl Words<'a>,
+) -> Option<impl Iterator<Item = [&'a [u8]; 2]> + Clone> {
+    let is_even = words.len().is_multiple_of(2);
+    is_even.then(|| std::iter::from_fn(move || Some([words.next()?, words.next()?])))
+}
+
 /// An option's name in lower case, to match on. What is too long to be one is empty.
 pub(crate) fn keyword(arg: &[u8]) -> SmallVec<[u8; 16]> {
     let word = if arg.len() <= 16 { arg } else { &[] };

@@ -3,8 +3,9 @@
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::{HashSecret, Interrupted, View};
 
-use crate::args::Args;
+use crate::args::{Args, Words};
 use crate::failure::{Failure, Outcome, arity_text};
+use crate::handlers::streamed;
 use crate::layout::{Hint, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 
@@ -74,14 +75,19 @@ impl Command {
     /// Passes on each key that `args` name, perhaps more than once.
     #[inline]
     pub fn keys<'a>(&self, args: &[&'a [u8]], each: impl FnMut(&'a [u8])) {
-        let after_name = args.iter().copied().skip(1);
+        self.keys_among(args.iter().copied(), each);
+    }
+
+    #[inline]
+    fn keys_among<'a>(&self, mut args: impl Words<'a>, each: impl FnMut(&'a [u8])) {
+        let after_name = args.clone().skip(1);
         match self.keys {
             Keys::None | Keys::Whole => {}
             Keys::Leading(count) => after_name.take(count).for_each(each),
             Keys::Every(step) => after_name.step_by(step).for_each(each),
             Keys::CountedAt(at) => {
                 // Given a bad count, the handler fails before it touches a key.
-                let count = args.get(at).and_then(|arg| parse_integer(arg)).unwrap_or(0);
+                let count = args.nth(at).and_then(parse_integer).unwrap_or(0);
                 let counted = after_name.clone().skip(at).take(count.try_into().unwrap_or(0));
                 after_name.take(at - 1).chain(counted).for_each(each);
             }
@@ -92,6 +98,17 @@ impl Command {
     #[inline]
     pub fn stored_keys(&self, args: &[&[u8]], mut each: impl FnMut(&[u8])) {
         self.keys(args, |name| each(&stored_key(name)));
+    }
+
+    /// Whether it can be [run](Self::run_streamed) with no list of its arguments.
+    pub fn is_streamed(&self) -> bool {
+        streamed::NAMES.contains(&self.name)
+    }
+
+    /// As [`stored_keys`](Self::stored_keys), for any command, with no list of its arguments.
+    #[inline]
+    pub fn stored_keys_streamed<'a>(&self, args: impl Words<'a>, mut each: impl FnMut(&[u8])) {
+        self.keys_among(args, |name| each(&stored_key(name)));
     }
 
     /// Passes on a stored key and a field for the first members that it will probably touch, if its
@@ -143,18 +160,43 @@ impl Command {
         reply: &mut Reply,
     ) -> Result<(), Interrupted> {
         let handler = self.handler.expect("the server answers its own commands");
+        self.run_by(args.iter().copied(), reply, |reply| handler(view, args, reply))
+    }
+
+    /// As [`run`](Self::run), for a request that has too many arguments to list.
+    ///
+    /// # Panics
+    /// Unless it [is streamed](Self::is_streamed).
+    pub fn run_streamed<'a>(
+        &self,
+        view: &mut dyn View,
+        args: impl Words<'a>,
+        reply: &mut Reply,
+    ) -> Result<(), Interrupted> {
+        self.run_by(args.clone(), reply, |reply| {
+            streamed::run(self.name, view, args.skip(1), reply)
+        })
+    }
+
+    #[inline]
+    fn run_by<'a>(
+        &self,
+        args: impl Words<'a>,
+        reply: &mut Reply,
+        handler: impl FnOnce(&mut Reply) -> Outcome,
+    ) -> Result<(), Interrupted> {
         if !self.accepts(args.len()) {
             wrong_arity(self.name, reply);
             return Ok(());
         }
         let mut longest_key = 0;
-        self.keys(args, |key| longest_key = longest_key.max(key.len()));
+        self.keys_among(args, |key| longest_key = longest_key.max(key.len()));
         if longest_key > MAX_KEY_BYTES {
             reply.error(KEY_TOO_LONG);
             return Ok(());
         }
         let start = reply.mark();
-        let outcome = handler(view, args, reply);
+        let outcome = handler(reply);
         // Replies and writes do not fail when they go over the memory budget: they are left out.
         let Err(failure) = abreast_budget::step().map_err(Failure::from).and(outcome) else {
             return Ok(());

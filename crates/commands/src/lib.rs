@@ -18,6 +18,7 @@ mod lookup;
 mod reference;
 mod table;
 
+pub use args::Words;
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
 pub use describe::describe;
 pub use glob::Glob;

@@ -7,5 +7,5 @@ mod parser;
 mod reply;
 
 pub use number::{Double, parse_integer};
-pub use parser::{Limits, Parser, ProtocolError};
+pub use parser::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
 pub use reply::{Aggregate, Pending, Protocol, Reply};

@@ -18,6 +18,13 @@ const MAX_LENGTH_LINE_BYTES: usize = 23;
 /// Room for this many arguments is kept between requests.
 const KEPT_ARGS: usize = 1024;
 
+/// The places of a request's later arguments may be [left out](Parser::unlisting). An inline request
+/// cannot have so many.
+pub const MOST_LISTED_ARGS: usize = MAX_INLINE_BYTES;
+
+/// Is shown a request so far and its arguments' places, and says whether to leave out the others.
+type Unlisting = fn(&[u8], &[Range<usize>]) -> bool;
+
 /// Bounds on one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -65,12 +72,38 @@ pub struct Parser {
     missing: usize,
     /// Where the last argument that had not all arrived was to end. Zero between requests.
     declared: usize,
+    unlisting: Unlisting,
+    /// How many arguments of the current request, or else of the last, are not in `args`.
+    unlisted: usize,
 }
 
 impl Parser {
     /// A parser that stands before a request.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, args: Vec::new(), whole_args: 0, scanned: 0, missing: 0, declared: 0 }
+        let (args, whole_args, scanned, missing, declared, unlisted) = Default::default();
+        Self {
+            limits,
+            args,
+            whole_args,
+            scanned,
+            missing,
+            declared,
+            unlisting: |_, _| false,
+            unlisted,
+        }
+    }
+
+    /// Has it list no more than [`MOST_LISTED_ARGS`] arguments of the requests that `unlisting`
+    /// chooses. A place takes more memory than a short argument. See [`take_unlisted`].
+    #[must_use]
+    pub fn unlisting(self, unlisting: Unlisting) -> Self {
+        Self { unlisting, ..self }
+    }
+
+    /// How many arguments were left out of the request that it has just finished.
+    #[inline]
+    pub fn unlisted(&self) -> usize {
+        self.unlisted
     }
 
     /// Changes the limits, as when a client has authenticated.
@@ -129,7 +162,7 @@ impl Parser {
             self.missing = (usize::try_from(count.max(0)).ok())
                 .filter(|&count| count <= self.limits.max_args)
                 .ok_or(ProtocolError::InvalidCount)?;
-            self.scanned = len;
+            (self.scanned, self.unlisted) = (len, 0);
         }
         while self.missing > 0 {
             let rest = &input[self.scanned..];
@@ -154,7 +187,14 @@ impl Parser {
                 Some(b"\r\n") => {}
                 Some(_) => return Err(ProtocolError::MissingLineEnd),
             }
-            self.args.push(start..next - 2);
+            let listed = &self.args[self.whole_args..];
+            if self.unlisted > 0
+                || listed.len() == MOST_LISTED_ARGS && (self.unlisting)(input, listed)
+            {
+                self.unlisted += 1;
+            } else {
+                self.args.push(start..next - 2);
+            }
             self.scanned = next;
             self.missing -= 1;
         }
@@ -163,6 +203,7 @@ impl Parser {
 
     #[cold]
     fn parse_inline(&mut self, input: &mut [u8]) -> Result<Option<usize>, ProtocolError> {
+        self.unlisted = 0;
         let limit = MAX_INLINE_BYTES.min(self.limits.max_request_bytes);
         let allowed = input.len().min(limit);
         let from = self.scanned.min(allowed);
@@ -176,6 +217,16 @@ impl Parser {
         }
         Ok(Some(from + offset + 1))
     }
+}
+
+/// Takes an argument that was not listed off `rest`, which starts where the one before it ends.
+#[inline]
+pub fn take_unlisted<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let line = rest.get(2..)?;
+    let (length, len) = length_line(line, ProtocolError::InvalidLength).ok()??;
+    let arg;
+    (arg, *rest) = line[len..].split_at_checked(length as usize)?;
+    Some(arg)
 }
 
 /// Reads a line such as `$12\r\n`, if it is whole: its number and its length.

@@ -35,7 +35,7 @@ impl Client {
         // No data command's role depends on its arguments.
         request.command.is_some_and(|command| {
             command.access != Access::Server
-                && command.accepts(request.places.len())
+                && command.accepts(request.count())
                 && self.may(command, &[])
         })
     }

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
 use abreast_commands::Command;
-use abreast_resp::{Limits, Parser, ProtocolError};
+use abreast_log::varint;
+use abreast_resp::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
 use arrayvec::ArrayVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -50,6 +51,46 @@ pub(crate) struct Request<'a> {
     pub(crate) bytes: &'a [u8],
     /// Where its name and arguments lie in `bytes`.
     pub(crate) places: &'a [Range<usize>],
+    /// How many more arguments come after those. With no places, each is in `bytes` after its length.
+    /// Otherwise they are as on the wire.
+    pub(crate) unlisted: usize,
+}
+
+/// A request's arguments, found one at a time.
+#[derive(Clone)]
+pub(crate) struct Args<'a> {
+    /// What is left of it.
+    request: Request<'a>,
+    /// Where the arguments that have no places are.
+    rest: &'a [u8],
+    is_packed: bool,
+}
+
+impl<'a> Iterator for Args<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        if let Some(place) = self.request.places.split_off_first() {
+            return Some(&self.request.bytes[place.clone()]);
+        }
+        self.request.unlisted = self.request.unlisted.checked_sub(1)?;
+        let take = if self.is_packed { varint::take_bytes } else { take_unlisted };
+        Some(take(&mut self.rest).expect("the request has been parsed"))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.request.count(), Some(self.request.count()))
+    }
+}
+
+impl ExactSizeIterator for Args<'_> {}
+
+/// Whether a request that starts with these arguments can do without a list of them all.
+fn needs_no_list(bytes: &[u8], places: &[Range<usize>]) -> bool {
+    let command = Command::find(&bytes[places[0].clone()]);
+    let request = Request { command, bytes, places, unlisted: 0 };
+    request.inside_at().unwrap_or(request).command.is_some_and(Command::is_streamed)
 }
 
 impl<'a> Request<'a> {
@@ -59,11 +100,33 @@ impl<'a> Request<'a> {
         self.bytes.len() + self.places.len() * ARG_BYTES
     }
 
+    /// How many arguments it has, with its name.
+    #[inline]
+    pub(crate) fn count(&self) -> usize {
+        self.places.len() + self.unlisted
+    }
+
+    /// Whether it has so many that it is [run](Command::run_streamed) with no list of them.
+    #[inline]
+    pub(crate) fn is_streamed(&self) -> bool {
+        self.count() > MOST_LISTED_ARGS / 2 && self.command.is_some_and(Command::is_streamed)
+    }
+
+    pub(crate) fn args(&self) -> Args<'a> {
+        let rest = &self.bytes[self.places.last().map_or(0, |last| last.end)..];
+        Args { request: *self, rest, is_packed: self.places.is_empty() }
+    }
+
+    /// Shows `take` a list of its arguments. That may lack the later ones, if it is streamed or
+    /// [wraps](Self::inside_at) a request that is.
     #[inline(always)]
     pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
         let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
         let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
-        take(if self.places.len() <= USUAL_ARGS {
+        take(if self.places.is_empty() && !self.is_streamed() {
+            many = self.args().collect();
+            &many
+        } else if self.places.len() <= USUAL_ARGS {
             few = ArrayVec::new();
             args.for_each(|arg| few.push(arg));
             &few
@@ -89,6 +152,7 @@ struct Parsed {
     len: usize,
     /// Which of the parser's arguments are its own.
     args: Range<usize>,
+    unlisted: usize,
 }
 
 #[derive(Debug)]
@@ -113,7 +177,8 @@ pub(crate) struct Input {
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
         let (bytes, start, parsed_to, group, answered, error) = Default::default();
-        let (parser, behind_since, read_much) = (Parser::new(limits), None, false);
+        let (parser, behind_since, read_much) =
+            (Parser::new(limits).unlisting(needs_no_list), None, false);
         Self { bytes, start, parsed_to, parser, group, answered, error, behind_since, read_much }
     }
 
@@ -134,9 +199,14 @@ impl Input {
         let args = self.group.last().map_or(0, |last| last.args.end)..self.parser.args().len();
         let places = &self.parser.args()[args.clone()];
         let command = places.first().and_then(|name| Command::find(&bytes[name.clone()]));
-        self.group.push(Parsed { command, len, args });
+        let (start, unlisted) = (self.parsed_to, self.parser.unlisted());
+        self.group.push(Parsed { command, len, args, unlisted });
         self.parsed_to += len;
-        Some(Request { command, bytes: &bytes[..len], places })
+        if unlisted > 0 {
+            // Its record needs the room that the buffer grew by in vain.
+            self.bytes.shrink_to(self.bytes.len() + READ_BYTES);
+        }
+        Some(Request { command, bytes: &self.bytes[start..][..len], places, unlisted })
     }
 
     /// Whether every request that has been parsed has been answered.
@@ -147,20 +217,25 @@ impl Input {
     /// The requests that have been parsed and not answered.
     pub(crate) fn group(&self) -> impl Iterator<Item = Request<'_>> {
         let mut rest = &self.bytes[self.start..];
-        self.group[self.answered..].iter().map(move |Parsed { command, len, args }| {
+        self.group[self.answered..].iter().map(move |Parsed { command, len, args, unlisted }| {
             let bytes;
             (bytes, rest) = rest.split_at(*len);
-            Request { command: *command, bytes, places: &self.parser.args()[args.clone()] }
+            Request {
+                command: *command,
+                bytes,
+                places: &self.parser.args()[args.clone()],
+                unlisted: *unlisted,
+            }
         })
     }
 
     /// The current request, if it has been parsed.
     #[inline]
     pub(crate) fn peek(&self) -> Option<Request<'_>> {
-        let Parsed { command, len, args } = self.group.get(self.answered)?;
+        let Parsed { command, len, args, unlisted } = self.group.get(self.answered)?;
         let (bytes, places) =
             (&self.bytes[self.start..][..*len], &self.parser.args()[args.clone()]);
-        Some(Request { command: *command, bytes, places })
+        Some(Request { command: *command, bytes, places, unlisted: *unlisted })
     }
 
     /// Why no more requests can be parsed, if that is for ever.

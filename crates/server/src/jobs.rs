@@ -1,10 +1,10 @@
-//! The three kinds of [`Job`]: one command, a `WATCH`, and a `MULTI`…`EXEC` block.
+//! The kinds of [`Job`]: one command, with or without a list of its arguments, a `WATCH`, and a `MULTI`…`EXEC` block.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use abreast_commands::{Access, Command, stored_key};
-use abreast_log::Position;
+use abreast_log::{Position, varint};
 use abreast_resp::Reply;
 use abreast_store::{Scope, Store, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
@@ -51,6 +51,38 @@ impl Job for Single<'_> {
 
     fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
         self.command.run(view, self.args, reply)
+    }
+}
+
+/// One write that [is streamed](Request::is_streamed).
+pub(crate) struct Streamed<'a> {
+    pub(crate) command: &'static Command,
+    pub(crate) request: Request<'a>,
+}
+
+impl Job for Streamed<'_> {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        true
+    }
+
+    fn only_deletes(&self) -> bool {
+        self.command.only_deletes
+    }
+
+    fn scope(&self, store: &Store) -> Scope {
+        let mut scope = store.scope();
+        self.keys(&mut |key| scope.add(key));
+        scope
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.command.stored_keys_streamed(self.request.args(), visit);
+    }
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        self.command.run_streamed(view, self.request.args(), reply)
     }
 }
 
@@ -161,6 +193,82 @@ impl Job for Watch<'_> {
     }
 }
 
+/// Once a block takes this much memory, its further commands are packed.
+const UNPACKED_BYTES: usize = 1 << 20;
+/// They are kept in pieces of this size, unless one is larger.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// The later commands of a long block, in about the bytes of their arguments. Each is its number of
+/// arguments, the length of the rest, and each argument after its length.
+#[derive(Debug, Default)]
+struct Packed {
+    pieces: Vec<Vec<u8>>,
+    count: usize,
+    /// The capacity of the pieces.
+    bytes: usize,
+    /// The most arguments that have to be listed to run one.
+    most_listed: usize,
+}
+
+impl Packed {
+    /// The length of a request's arguments, and that of all its entry.
+    fn lengths(request: &Request<'_>) -> (usize, usize) {
+        let len: usize = request.args().map(|arg| varint::size(arg.len() as u64) + arg.len()).sum();
+        (len, varint::size(request.count() as u64) + varint::size(len as u64) + len)
+    }
+
+    /// The capacity of the new piece that an entry needs, or zero.
+    fn piece_for(&self, len: usize) -> usize {
+        match self.pieces.last() {
+            Some(last) if len <= last.capacity() - last.len() => 0,
+            _ => len.max(PIECE_BYTES),
+        }
+    }
+
+    fn listed_with(&self, request: &Request<'_>) -> usize {
+        self.most_listed.max(if request.is_streamed() { 0 } else { request.count() })
+    }
+
+    fn size(&self) -> usize {
+        self.bytes + self.most_listed * size_of::<&[u8]>()
+    }
+
+    fn growth(&self, request: &Request<'_>) -> usize {
+        let more_listed = self.listed_with(request) - self.most_listed;
+        self.piece_for(Self::lengths(request).1) + more_listed * size_of::<&[u8]>()
+    }
+
+    fn push(&mut self, request: &Request<'_>) {
+        let (args_len, len) = Self::lengths(request);
+        if let capacity @ 1.. = self.piece_for(len) {
+            if let Some(full) = self.pieces.last_mut() {
+                self.bytes -= full.capacity() - full.len();
+                full.shrink_to_fit();
+            }
+            self.pieces.push(Vec::with_capacity(capacity));
+            self.bytes += capacity;
+        }
+        let piece = self.pieces.last_mut().expect("one has room");
+        varint::put(piece, request.count() as u64);
+        varint::put(piece, args_len as u64);
+        request.args().for_each(|arg| varint::put_bytes(piece, arg));
+        (self.count, self.most_listed) = (self.count + 1, self.listed_with(request));
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
+        self.pieces.iter().flat_map(|piece| {
+            let mut rest = &piece[..];
+            std::iter::from_fn(move || {
+                let (unlisted, bytes) =
+                    (varint::take(&mut rest)? as usize, varint::take_bytes(&mut rest)?);
+                let command = varint::take_bytes(&mut &*bytes).and_then(Command::find);
+                let request = Request { command, bytes, places: &[], unlisted };
+                Some((command.expect("it was found when it was queued"), request))
+            })
+        })
+    }
+}
+
 /// The commands since `MULTI`, copied out of the input.
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
@@ -168,25 +276,46 @@ pub(crate) struct Queue {
     places: Vec<Range<usize>>,
     /// Each command, and which of `bytes` and of `places` are its own.
     commands: Vec<(&'static Command, Range<usize>, Range<usize>)>,
+    /// Those that come after `commands`.
+    packed: Packed,
     writes: bool,
 }
 
 impl Queue {
+    #[inline]
+    fn packs(&self, request: &Request<'_>) -> bool {
+        self.packed.count > 0
+            || request.unlisted > 0
+            || self.size() + request.size() > UNPACKED_BYTES
+    }
+
+    /// About what `request` would add to its size.
+    #[inline]
+    pub(crate) fn growth(&self, request: &Request<'_>) -> usize {
+        if self.packs(request) { self.packed.growth(request) } else { request.size() }
+    }
+
     pub(crate) fn push(&mut self, command: &'static Command, request: &Request<'_>) {
+        self.writes |= command.access == Access::Write;
+        if self.packs(request) {
+            return self.packed.push(request);
+        }
         let (bytes, places) = (self.bytes.len(), self.places.len());
         self.bytes.extend_from_slice(request.bytes);
         self.places.extend_from_slice(request.places);
         self.commands.push((command, bytes..self.bytes.len(), places..self.places.len()));
-        self.writes |= command.access == Access::Write;
     }
 
     /// The memory that it takes.
     pub(crate) fn size(&self) -> usize {
-        self.bytes.len() + self.places.len() * ARG_BYTES + size_of_val(&self.commands[..])
+        self.bytes.len()
+            + self.places.len() * ARG_BYTES
+            + size_of_val(&self.commands[..])
+            + self.packed.size()
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.commands.len()
+        self.commands.len() + self.packed.count
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -197,7 +326,7 @@ impl Queue {
         self.bytes.clear();
         self.places.clear();
         self.commands.clear();
-        self.writes = false;
+        (self.packed, self.writes) = Default::default();
         self.trim(KEEP_BYTES);
     }
 
@@ -214,10 +343,11 @@ impl Queue {
     }
 
     fn iter(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
-        self.commands.iter().map(|(command, bytes, places)| {
+        let first = self.commands.iter().map(|(command, bytes, places)| {
             let (bytes, places) = (&self.bytes[bytes.clone()], &self.places[places.clone()]);
-            (*command, Request { command: Some(command), bytes, places })
-        })
+            (*command, Request { command: Some(command), bytes, places, unlisted: 0 })
+        });
+        first.chain(self.packed.iter())
     }
 }
 
@@ -248,7 +378,10 @@ impl Job for Block<'_> {
         let mut scope = store.scope();
         self.watched.keys.keys().for_each(|key| scope.add(&stored_key(key)));
         for (command, request) in self.queue.iter() {
-            request.with_args(|args| declare(&mut scope, command, args));
+            if command.needs_whole_keyspace() {
+                scope.add_everything();
+            }
+            command.stored_keys_streamed(request.args(), |key| scope.add(key));
         }
         scope
     }
@@ -256,7 +389,7 @@ impl Job for Block<'_> {
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
         self.watched.keys.keys().for_each(|key| visit(&stored_key(key)));
         for (command, request) in self.queue.iter() {
-            request.with_args(|args| command.stored_keys(args, &mut *visit));
+            command.stored_keys_streamed(request.args(), &mut *visit);
         }
     }
 
@@ -276,7 +409,7 @@ impl Job for Block<'_> {
         let mut early = Early::default();
         while !transaction.has_locked_all() {
             // The watched keys say whether anything is to run.
-            if self.watched.keys.is_empty() {
+            if self.watched.keys.is_empty() && self.queue.packed.count == 0 {
                 self.run_early(transaction, &mut early)?;
             }
             transaction.lock_more()?;
@@ -337,11 +470,15 @@ impl Block<'_> {
                 return Ok(None);
             }
         }
-        reply.array(self.queue.commands.len());
+        reply.array(self.queue.count());
         let mut draft = self.client.draft();
         for (nth, (command, request)) in self.queue.iter().enumerate() {
             if let Some(Some(place)) = early.places.get(nth) {
                 reply.encoded(&early.bytes[place.clone()]);
+                continue;
+            }
+            if request.is_streamed() {
+                command.run_streamed(view, request.args(), reply)?;
                 continue;
             }
             request.with_args(|args| match command.access {

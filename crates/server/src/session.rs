@@ -17,7 +17,7 @@ use crate::backoff::{SHORTEST_PAUSE, poll_interval};
 use crate::client::Client;
 use crate::copies::Question;
 use crate::input::{Input, Request};
-use crate::jobs::{Block, Queue, Seen, Single, Watch, Watched};
+use crate::jobs::{Block, Queue, Seen, Single, Streamed, Watch, Watched};
 use crate::misses::{DryRuns, MAX_PARKS};
 use crate::output::Output;
 use crate::registry::Activity;
@@ -264,7 +264,7 @@ impl Session {
         };
         let requests = (self.queue.requests().chain(input.group()))
             .map(|request| request.inside_at().unwrap_or(request))
-            .filter(|request| request.places.len() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
+            .filter(|request| request.count() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
         for request in requests {
             match request.command {
                 _ if dry_runs.misses.is_full() || abreast_budget::check().is_err() => break,
@@ -608,7 +608,7 @@ impl Session {
 
     fn enqueue(&mut self, command: &'static Command, request: &Request<'_>) -> Handled {
         if self.multi == Multi::Open {
-            if let Err(why) = self.grow_block(request.size()) {
+            if let Err(why) = self.grow_block(self.queue.growth(request)) {
                 let error = wait_or_refuse(&self.account, why)?;
                 self.multi = Multi::Spoiled;
                 self.queue.clear();
@@ -681,7 +681,11 @@ impl Session {
         args: &[&[u8]],
         manner: Manner,
     ) -> Handled {
-        let ran = self.runner().run(&Single { command, args }, load_of(request), manner)?;
+        let (runner, load) = (self.runner(), load_of(request));
+        let ran = match request.is_streamed() {
+            true => runner.run(&Streamed { command, request: *request }, load, manner)?,
+            false => runner.run(&Single { command, args }, load, manner)?,
+        };
         self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
         Ok(())
     }
@@ -743,6 +747,6 @@ impl Session {
 
 #[inline]
 fn load_of(request: &Request<'_>) -> Load {
-    let large = request.places.len() > QUICK_ARGS || request.bytes.len() > QUICK_BYTES;
+    let large = request.count() > QUICK_ARGS || request.bytes.len() > QUICK_BYTES;
     Load { bytes: request.size(), large }
 }

@@ -73,7 +73,7 @@ fn add(
     request: Request<'_>,
 ) -> Option<Edge> {
     let request = request.inside_at().unwrap_or(request);
-    let count = request.places.len();
+    let count = request.count();
     let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
     if command.access == Access::Server {
         return match command.name {

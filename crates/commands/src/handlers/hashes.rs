@@ -7,23 +7,28 @@ use abreast_view::View;
 
 use super::answer;
 use super::maps::{HASH, open};
-use crate::args::{self, Args, integer};
+use crate::args::{self, Args, Words, integer};
 use crate::failure::{NOT_A_FLOAT, OVERFLOW, Outcome, arity, error};
 use crate::float::Extended;
 
 pub(crate) fn hset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, set_all(view, args)?)
+    answer(reply, set_all(view, "hset", args[1], args::from(args, 2))?)
 }
 
 pub(crate) fn hmset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    set_all(view, args)?;
+    set_all(view, "hmset", args[1], args::from(args, 2))?;
     reply.ok();
     Ok(())
 }
 
-fn set_all(view: &mut dyn View, args: Args) -> Outcome<usize> {
-    let (pairs, []) = args[2..].as_chunks() else { return Err(arity(&args::name(args))) };
-    let mut hash = open::<HASH>(view, args[1])?;
+pub(super) fn set_all<'a>(
+    view: &mut dyn View,
+    name: &str,
+    key: &[u8],
+    rest: impl Words<'a>,
+) -> Outcome<usize> {
+    let pairs = args::pairs(rest).ok_or_else(|| arity(name))?;
+    let mut hash = open::<HASH>(view, key)?;
     let mut added = 0;
     for [field, value] in pairs {
         added += usize::from(hash.insert(view, field, value)?);

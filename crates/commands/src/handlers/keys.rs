@@ -4,14 +4,22 @@ use abreast_resp::Reply;
 use abreast_view::View;
 
 use super::answer;
-use crate::args::{Args, integer, keyword, value};
+use crate::args::{self, Args, Words, integer, keyword, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, error};
 use crate::layout::Entry;
 
 /// Also `UNLINK`.
 pub(crate) fn del(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    delete_all(view, args::from(args, 1), reply)
+}
+
+pub(super) fn delete_all<'a>(
+    view: &mut dyn View,
+    keys: impl Words<'a>,
+    reply: &mut Reply,
+) -> Outcome {
     let mut deleted = 0;
-    for key in &args[1..] {
+    for key in keys {
         let mut entry = Entry::load(view, key)?;
         deleted += usize::from(entry.exists());
         entry.delete(view);

@@ -8,12 +8,17 @@ use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
 use super::{Shown, answer};
-use crate::args::{self, Args, at_least, integer, keyword, multi_pop, pop_count, span, value};
+use crate::args::{
+    self, Args, Words, at_least, integer, keyword, multi_pop, pop_count, span, value,
+};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
 use crate::layout::{List, Rows};
 
-const LEFT: Direction = Direction::Forward;
-const RIGHT: Direction = Direction::Backward;
+pub(super) const LEFT: Direction = Direction::Forward;
+pub(super) const RIGHT: Direction = Direction::Backward;
+
+/// How many elements are pushed at a time, of those that are not in a list.
+const PART: usize = 1024;
 
 fn end(arg: &[u8]) -> Outcome<Direction> {
     match &keyword(arg)[..] {
@@ -51,6 +56,23 @@ fn push_all(view: &mut dyn View, args: Args, end: Direction, create: bool) -> Ou
     let mut list = List::open(view, args[1])?;
     if create || list.len() > 0 {
         push(view, &mut list, end, &args[2..])?;
+    }
+    let len = list.len();
+    list.save(view)?;
+    Ok(len)
+}
+
+pub(super) fn push_in_parts<'a>(
+    view: &mut dyn View,
+    key: &[u8],
+    mut elements: impl Words<'a>,
+    end: Direction,
+    create: bool,
+) -> Outcome<usize> {
+    let mut list = List::open(view, key)?;
+    while elements.len() > 0 && (create || list.len() > 0) {
+        abreast_budget::step()?;
+        push(view, &mut list, end, &elements.by_ref().take(PART).collect::<Vec<_>>())?;
     }
     let len = list.len();
     list.save(view)?;

@@ -5,7 +5,7 @@ use abreast_resp::Reply;
 use abreast_view::View;
 
 use super::{Shown, answer};
-use crate::args::{Args, signed_count};
+use crate::args::{self, Args, Words, signed_count};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Kind, Map};
 use crate::limits::MAX_DRAWS;
@@ -32,9 +32,18 @@ pub(crate) fn remove<const KIND: u8>(
     args: Args,
     reply: &mut Reply,
 ) -> Outcome {
-    let mut map = open::<KIND>(view, args[1])?;
+    remove_all::<KIND>(view, args[1], args::from(args, 2), reply)
+}
+
+pub(super) fn remove_all<'a, const KIND: u8>(
+    view: &mut dyn View,
+    key: &[u8],
+    members: impl Words<'a>,
+    reply: &mut Reply,
+) -> Outcome {
+    let mut map = open::<KIND>(view, key)?;
     let mut removed = 0;
-    for member in &args[2..] {
+    for member in members {
         removed += usize::from(map.remove(view, member)?);
     }
     map.save(view)?;

@@ -7,13 +7,22 @@ use abreast_view::View;
 
 use super::answer;
 use super::maps::{SET, open};
-use crate::args::{Args, pop_count};
+use crate::args::{self, Args, Words, pop_count};
 use crate::failure::{Outcome, SYNTAX};
 
 pub(crate) fn sadd(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let mut set = open::<SET>(view, args[1])?;
+    add_all(view, args[1], args::from(args, 2), reply)
+}
+
+pub(super) fn add_all<'a>(
+    view: &mut dyn View,
+    key: &[u8],
+    members: impl Words<'a>,
+    reply: &mut Reply,
+) -> Outcome {
+    let mut set = open::<SET>(view, key)?;
     let mut added = 0;
-    for member in &args[2..] {
+    for member in members {
         added += usize::from(set.insert(view, member, &[])?);
     }
     set.save(view)?;

@@ -1,12 +1,13 @@
 //! Sorted sets, a member at a time and from their ends.
 
+use abreast_budget::Charge;
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{Direction, View};
 use smallvec::SmallVec;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
-use crate::args::{self, Args, float, keyword, multi_pop, pop_count};
+use crate::args::{self, Args, Words, float, keyword, multi_pop, pop_count};
 use crate::failure::{MEMBER_TOO_LONG, Outcome, SYNTAX, arity, error};
 use crate::layout::{Interval, Map, Rows, Score, Selection};
 use crate::limits::sizes;
@@ -22,9 +23,9 @@ struct AddOptions {
 }
 
 impl AddOptions {
-    /// Reads options for as long as there are some, and returns the scores and members after them.
-    fn parse<'a>(&mut self, mut rest: Args<'a>) -> Outcome<&'a [[&'a [u8]; 2]]> {
-        while let Some(option) = rest.first().filter(|option| option.len() <= 4) {
+    /// Takes options for as long as there are some, which leaves the scores and members.
+    fn parse<'a>(&mut self, rest: &mut impl Words<'a>) -> Outcome {
+        while let Some(option) = rest.clone().next().filter(|option| option.len() <= 4) {
             match &keyword(option)[..] {
                 b"nx" => self.nx = true,
                 b"xx" => self.xx = true,
@@ -34,19 +35,21 @@ impl AddOptions {
                 b"incr" => self.increment = true,
                 _ => break,
             }
-            rest = &rest[1..];
+            rest.next();
         }
-        let (pairs @ [_, ..], []) = rest.as_chunks() else { return Err(SYNTAX) };
+        if rest.len() == 0 || !rest.len().is_multiple_of(2) {
+            return Err(SYNTAX);
+        }
         if self.nx && self.xx {
             return Err(error("ERR XX and NX options at the same time are not compatible"));
         }
         if u8::from(self.nx) + u8::from(self.gt) + u8::from(self.lt) > 1 {
             return Err(error("ERR GT, LT, and/or NX options at the same time are not compatible"));
         }
-        if self.increment && pairs.len() > 1 {
+        if self.increment && rest.len() > 2 {
             return Err(error("ERR INCR option supports a single increment-element pair"));
         }
-        Ok(pairs)
+        Ok(())
     }
 
     /// The score that a member is to have, unless the options say to leave it.
@@ -62,19 +65,30 @@ impl AddOptions {
         Ok((!(self.gt && new <= old || self.lt && new >= old)).then_some(new))
     }
 
-    fn add(mut self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-        let pairs = self.parse(&args[2..])?;
-        let scores: SmallVec<[f64; 4]> =
-            pairs.iter().map(|[score, _]| float(score)).collect::<Outcome<_>>()?;
-        let mut set = open::<ZSET>(view, args[1])?;
-        for [_, member] in pairs {
+    fn add<'a>(
+        mut self,
+        view: &mut dyn View,
+        key: &[u8],
+        mut rest: impl Words<'a>,
+        reply: &mut Reply,
+    ) -> Outcome {
+        self.parse(&mut rest)?;
+        let (count, mut charge) = (rest.len() / 2, Charge::default());
+        charge.add(count * size_of::<f64>())?;
+        let (pairs, mut scores) =
+            (args::pairs(rest).ok_or(SYNTAX)?, SmallVec::<[f64; 4]>::with_capacity(count));
+        for [score, _] in pairs.clone() {
+            scores.push(float(score)?);
+        }
+        let mut set = open::<ZSET>(view, key)?;
+        for [_, member] in pairs.clone() {
             if member.len() > sizes().sorted_member && !self.xx && set.get(view, member)?.is_none()
             {
                 return Err(MEMBER_TOO_LONG);
             }
         }
         let (mut added, mut changed, mut last) = (0, 0, None);
-        for ([_, member], given) in pairs.iter().zip(scores) {
+        for ([_, member], given) in pairs.zip(scores) {
             added += usize::from(set.update(view, member, |old| {
                 let old = old.map(|old| Score::decode(old).value());
                 last = self.apply(old, given)?;
@@ -92,11 +106,25 @@ impl AddOptions {
 }
 
 pub(crate) fn zadd(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    AddOptions::default().add(view, args, reply)
+    add_all(view, args[1], args::from(args, 2), reply)
+}
+
+pub(super) fn add_all<'a>(
+    view: &mut dyn View,
+    key: &[u8],
+    rest: impl Words<'a>,
+    reply: &mut Reply,
+) -> Outcome {
+    AddOptions::default().add(view, key, rest, reply)
 }
 
 pub(crate) fn zincrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    AddOptions { increment: true, ..AddOptions::default() }.add(view, args, reply)
+    AddOptions { increment: true, ..AddOptions::default() }.add(
+        view,
+        args[1],
+        args::from(args, 2),
+        reply,
+    )
 }
 
 fn score(view: &mut dyn View, set: &Map, member: &[u8]) -> Outcome<Option<Score>> {

@@ -5,7 +5,7 @@ use abreast_view::View;
 
 use super::answer;
 use super::expiry::Clock;
-use crate::args::{self, Args, integer, keyword, value};
+use crate::args::{self, Args, Words, integer, keyword, value};
 use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, arity, error};
 use crate::float::{Extended, MAX_TEXT_BYTES};
 use crate::layout::{Entry, Kind};
@@ -152,15 +152,23 @@ fn set_with(
 }
 
 pub(crate) fn mset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    set_all(view, pairs(args)?)?;
+    set_all(view, pairs("mset", args::from(args, 1))?)?;
     reply.ok();
     Ok(())
 }
 
 /// Also `SETNX`.
 pub(crate) fn msetnx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let pairs = pairs(args)?;
-    for [key, _] in pairs {
+    // The arity of `SETNX` leaves none over.
+    set_all_if_new(view, pairs("msetnx", args::from(args, 1))?, reply)
+}
+
+pub(super) fn set_all_if_new<'a>(
+    view: &mut dyn View,
+    pairs: impl Iterator<Item = [&'a [u8]; 2]> + Clone,
+    reply: &mut Reply,
+) -> Outcome {
+    for [key, _] in pairs.clone() {
         if Entry::load(view, key)?.exists() {
             return answer(reply, false);
         }
@@ -169,14 +177,17 @@ pub(crate) fn msetnx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outc
     answer(reply, true)
 }
 
-fn pairs<'a>(args: Args<'a>) -> Outcome<&'a [[&'a [u8]; 2]]> {
-    match args[1..].as_chunks() {
-        (pairs, []) => Ok(pairs),
-        _ => Err(arity(&args::name(args))),
-    }
+pub(super) fn pairs<'a>(
+    name: &str,
+    words: impl Words<'a>,
+) -> Outcome<impl Iterator<Item = [&'a [u8]; 2]> + Clone> {
+    args::pairs(words).ok_or_else(|| arity(name))
 }
 
-fn set_all(view: &mut dyn View, pairs: &[[&[u8]; 2]]) -> Outcome {
+pub(super) fn set_all<'a>(
+    view: &mut dyn View,
+    pairs: impl Iterator<Item = [&'a [u8]; 2]>,
+) -> Outcome {
     for [key, value] in pairs {
         let mut entry = Entry::load(view, key)?;
         entry.set_string(view, value)?;
