@@ -100,6 +100,12 @@ impl Command {
         self.keys(args, |name| each(&stored_key(name)));
     }
 
+    /// Whether it may write what stays of a collection again, as [far as there is room](View::written_bytes).
+    pub fn may_rewrite(&self) -> bool {
+        matches!(self.name, "linsert" | "lmpop" | "lpop" | "lrem" | "ltrim" | "rpop")
+            || self.name.starts_with("zremrangeby")
+    }
+
     /// Whether it can be [run](Self::run_streamed) with no list of its arguments.
     pub fn is_streamed(&self) -> bool {
         streamed::NAMES.contains(&self.name)

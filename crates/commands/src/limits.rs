@@ -20,7 +20,7 @@ pub const HASH_PACKING: Packing = Packing { members: 24, bytes: 768 };
 /// A list that loses more elements than this at once, and most of them, is cleared and rebuilt.
 pub const MAX_SINGLE_DELETES: usize = 64;
 
-/// The most bytes of a list that are written again to spare it something. More might not fit in a
+/// The most bytes of a list or a sorted set that are written again to spare it something. More might not fit in a
 /// record, so it does without. This is for single deletions, of most of its elements.
 pub const MOST_REBUILT_BYTES: usize = abreast_log::MAX_RECORD_BYTES / 16 * 15;
 /// The same, for many cuts that lie close together.

@@ -47,6 +47,10 @@ pub(crate) trait Job {
     fn only_deletes(&self) -> bool {
         false
     }
+    /// It has been found too large. If it can write less, it does from now on, and says so.
+    fn economize(&self) -> bool {
+        false
+    }
     /// The keys that it may touch.
     fn scope(&self, store: &Store) -> Scope;
     /// Shows `visit` each key of its scope. A slow write is validated by these alone.

@@ -1,5 +1,6 @@
 //! The kinds of [`Job`]: one command, with or without a list of its arguments, a `WATCH`, and a `MULTI`…`EXEC` block.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -279,6 +280,8 @@ pub(crate) struct Queue {
     /// Those that come after `commands`.
     packed: Packed,
     writes: bool,
+    /// An attempt has been too large, perhaps for what a command wrote before it could know.
+    is_frugal: Cell<bool>,
 }
 
 impl Queue {
@@ -326,7 +329,7 @@ impl Queue {
         self.bytes.clear();
         self.places.clear();
         self.commands.clear();
-        (self.packed, self.writes) = Default::default();
+        (self.packed, self.writes, self.is_frugal) = Default::default();
         self.trim(KEEP_BYTES);
     }
 
@@ -374,6 +377,11 @@ impl Job for Block<'_> {
             .all(|(command, _)| command.only_deletes || command.access != Access::Write)
     }
 
+    fn economize(&self) -> bool {
+        self.queue.iter().any(|(command, _)| command.may_rewrite())
+            && !self.queue.is_frugal.replace(true)
+    }
+
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
         self.watched.keys.keys().for_each(|key| scope.add(&stored_key(key)));
@@ -398,6 +406,9 @@ impl Job for Block<'_> {
         view: &mut dyn Versioned,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
+        if self.queue.is_frugal.get() {
+            view.be_frugal();
+        }
         self.run_the_rest(view, &Early::default(), reply)
     }
 
@@ -406,6 +417,9 @@ impl Job for Block<'_> {
         transaction: &mut Transaction<'_>,
         reply: &mut Reply<'_>,
     ) -> Result<Self::Effect, Interrupted> {
+        if self.queue.is_frugal.get() {
+            transaction.be_frugal();
+        }
         let mut early = Early::default();
         while !transaction.has_locked_all() {
             // The watched keys say whether anything is to run.

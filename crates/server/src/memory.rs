@@ -9,8 +9,8 @@ use crate::output::Output;
 /// However small the node, one request must be able to swap the largest value for another. It
 /// then has four copies: its input, the value in hand, its write set and its reply.
 const MIN_BUDGET: usize = 6 * MAX_RECORD_BYTES;
-/// A full record of small keys takes about ten times its size while it is built. A node whose
-/// `--memory` is at least this allows for that.
+/// A block of very many small commands takes several times its record's size while it runs, with
+/// its commands and replies. A node whose `--memory` is at least this allows for that.
 const FULL_BUDGET: usize = 16 * MAX_RECORD_BYTES;
 /// Requests keep 32-bit offsets into what they load.
 const MAX_BUDGET: usize = 4 << 30;

@@ -236,6 +236,14 @@ impl Runner<'_> {
             (Outcome::Refused(errors::STALE), Some(last)) => {
                 return Err(Pause::Position(last, None));
             }
+            // By way of a pause, in which it gives back the memory of this attempt.
+            (
+                Outcome::Refused(errors::TOO_LARGE | errors::NO_ROOM_TO_DELETE)
+                | Outcome::OverBudget(OverBudget::Request),
+                _,
+            ) if job.economize() => {
+                return Err(Pause::Lock(Instant::now()));
+            }
             (Outcome::Refused(error), _) => {
                 reply.error(error);
                 return Ok(None);

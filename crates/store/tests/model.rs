@@ -266,6 +266,43 @@ fn small_checkpoints_that_pile_up_are_taken_together_and_keep_their_digests() {
     });
 }
 
+/// Such a transaction moves its writes to a compact form, which it reads, logs and installs by other code.
+#[test]
+fn transactions_of_very_many_writes_match_a_plain_map_and_their_replay() {
+    let rng = &mut StdRng::seed_from_u64(75);
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let nodes = dirs.each_ref().map(|dir| Node::open(dir.path(), 1 << 18));
+    let ([primary, backup], mut model) = (&nodes, MapView::default());
+    for _ in 0..20 {
+        let sequencer = Sequencer::new(primary.store.readable(), Epoch(1));
+        let mut scope = primary.store.scope();
+        scope.add_everything();
+        let mut transaction = primary.store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+        let padded_at = rng.random_range(0..100);
+        for step in 0..200 {
+            let seed = rng.random();
+            for view in [&mut transaction as &mut dyn View, &mut model] {
+                if step == padded_at {
+                    (0..40_000).for_each(|_| view.put(b"padding", HEADER, b""));
+                }
+                write(view, seed);
+            }
+            compare(&mut transaction, &mut model, 2, rng);
+        }
+        transaction.commit().unwrap();
+        let batches = sequencer.seal(Point::Verify);
+        batches.iter().for_each(|batch| primary.store.publish(batch.header()));
+        replay_shuffled(&backup.store, &batches, rng);
+        for node in &nodes {
+            compare(&mut node.store.snapshot(Pace::Patient), &mut model, 100, rng);
+        }
+        for which in ["rolling", "full"] {
+            let [a, b] = nodes.each_ref().map(|node| node.digests.recv().unwrap());
+            assert_eq!(a, b, "the {which} digests");
+        }
+    }
+}
+
 #[test]
 fn matches_a_plain_map() {
     compare_seeds(&*default_backend());

@@ -146,7 +146,8 @@ pub trait View {
     /// Whether the methods below may be called. They panic on a view that only reads.
     fn is_writable(&self) -> bool;
 
-    /// About the size of its writes so far, if they have to fit in one record.
+    /// About the size of its writes so far, if they have to fit in one record. A command writes more
+    /// than it must, to spare later ones some work, only while this leaves room.
     fn written_bytes(&self) -> usize {
         0
     }

@@ -17,6 +17,7 @@ mod memory;
 mod old_formats;
 mod operating;
 mod positions;
+mod records;
 mod refusals;
 mod sentinel;
 mod sizes;

@@ -38,14 +38,14 @@ fn a_block_that_goes_over_the_budget_writes_nothing() {
     let cluster = Cluster::start(2);
     let mut primary = cluster.connect_primary();
     write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
-    // This one is not in pieces, so the buffer of a copy outlasts the copy's deletion.
+    // This one is not in pieces, so a copy of it is all in a header.
     write(&mut primary, &[b"SET", &b"icon"[..], &noise(2, MIB / 64)]);
     let position = primary.ask("POSITION");
     let greedy: [Vec<String>; 5] = [
         times(1000, "GET pic").collect(),
         (0..1000).map(|n| format!("COPY pic {n}")).collect(),
         (0..20).map(|n| format!("SETRANGE {n} 60000000 x")).collect(),
-        (0..30_000).flat_map(|n| [format!("COPY icon {n}"), format!("DEL {n}")]).collect(),
+        (0..30_000).map(|n| format!("COPY icon {n}")).collect(),
         times(30_000, "COMMAND").collect(),
     ];
     for commands in greedy {
@@ -61,6 +61,8 @@ fn a_block_that_goes_over_the_budget_writes_nothing() {
     // Nor are the pieces of a copy that has been deleted.
     let copies = (0..1000).flat_map(|n| [format!("COPY pic {n}"), format!("DEL {n}")]);
     assert_eq!(block(&mut primary, copies).list().len(), 2000);
+    let copies = (0..30_000).flat_map(|n| [format!("COPY icon {n}"), format!("DEL {n}")]);
+    assert_eq!(block(&mut primary, copies).list().len(), 60_000);
     assert_bounded(&cluster);
 }
 
@@ -70,8 +72,9 @@ fn a_command_that_goes_over_the_budget_writes_nothing() {
     let mut primary = cluster.connect_primary();
     write(&mut primary, &[b"SET", &b"pic"[..], &noise(1, MIB)]);
     write(&mut primary, &[b"SADD", &b"wide"[..], &noise(2, MIB)]);
+    let element = "x".repeat(50);
     for _ in 0..30 {
-        write(&mut primary, &[vec!["RPUSH", "list"], vec!["x"; 100_000]].concat());
+        write(&mut primary, &[vec!["RPUSH", "list"], vec![&element; 100_000]].concat());
     }
     let greedy = [
         "COPY list other".to_owned(),

@@ -1,12 +1,13 @@
 //! Unions, intersections and differences. Sets take part as sorted sets whose scores are all 1.
 //! `OP` says which operation a command is.
 
-use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::RangeInclusive;
 
 use abreast_budget::Charge;
 use abreast_resp::Reply;
 use abreast_view::View;
+use hashbrown::HashTable;
 
 use super::{Shown, answer};
 use crate::args::{self, Args, at_least, float, integer, key_count, keyword, value};
@@ -19,9 +20,6 @@ pub(crate) const DIFF: u8 = 2;
 
 /// A source is read this many members at a time: few at first, in case a `LIMIT` is soon met.
 const STEP: RangeInclusive<usize> = 16..=256;
-
-/// What a member of a result takes besides its row: a score, and a place in a table or an order.
-const BYTES_A_MEMBER: usize = 80;
 
 /// A difference reads a source once, rather than look each member up in it, if the first source is
 /// this many times larger. Otherwise many small sources would each cost as much as the first.
@@ -63,6 +61,39 @@ impl Source<'_> {
     }
 }
 
+/// Members, each at most once, in little more memory than their bytes.
+#[derive(Default)]
+struct Distinct {
+    rows: Rows,
+    places: HashTable<u32>,
+    hasher: RandomState,
+    charge: Charge,
+}
+
+impl Distinct {
+    fn place_of(&self, member: &[u8]) -> Option<usize> {
+        let is_it = |place: &u32| self.rows.get(*place as usize).0 == member;
+        self.places.find(self.hasher.hash_one(member), is_it).map(|place| *place as usize)
+    }
+
+    /// Adds a member that it lacks.
+    fn add(&mut self, member: &[u8]) -> Outcome {
+        let Self { rows, places, hasher, charge } = self;
+        rows.push(member, &[])?;
+        let hash = |place: &u32| hasher.hash_one(rows.get(*place as usize).0);
+        if places.len() == places.capacity() {
+            // It doubles.
+            let old = charge.bytes();
+            charge.add(2 * places.allocation_size())?;
+            places.reserve(1, hash);
+            charge.release(old);
+        }
+        let place = places.len() as u32;
+        places.insert_unique(hash(&place), place, hash);
+        Ok(())
+    }
+}
+
 /// Redis takes the sum of opposite infinities, and an infinity's product with zero, as zero.
 fn or_zero(score: f64) -> f64 {
     if score.is_nan() { 0.0 } else { score }
@@ -81,6 +112,8 @@ struct Query<'k> {
     /// Never empty.
     sources: Vec<Source<'k>>,
     aggregate: fn(f64, f64) -> f64,
+    /// Whether the result's scores are worked out, as a set's are not.
+    has_scores: bool,
     with_scores: bool,
     /// The members at which a count stops. Zero is no limit.
     limit: usize,
@@ -100,7 +133,8 @@ impl<'k> Query<'k> {
             sources.push(Source { map, weight: 1.0, first_step: *STEP.start() });
         }
         let aggregate = |a, b| or_zero(a + b);
-        Ok(Self { operation, sources, aggregate, with_scores: false, limit: 0, charge })
+        let has_scores = kind == Kind::SortedSet;
+        Ok(Self { operation, sources, aggregate, has_scores, with_scores: false, limit: 0, charge })
     }
 
     /// Reads a sorted-set command, from its number of keys on.
@@ -143,7 +177,7 @@ impl<'k> Query<'k> {
         Ok(())
     }
 
-    /// The members of the result, and their scores.
+    /// The members of the result, and their scores if it has any.
     fn run(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
         // Smallest first is least work, and is the order in which Redis adds scores.
         if self.operation != DIFF {
@@ -173,22 +207,23 @@ impl<'k> Query<'k> {
     }
 
     fn union(&mut self, view: &mut dyn View) -> Outcome<(Rows, Vec<f64>)> {
-        let (mut members, mut scores) = (Rows::default(), Vec::new());
-        let mut places: HashMap<Box<[u8]>, usize> = HashMap::new();
+        let (mut members, mut scores) = (Distinct::default(), Vec::new());
         for source in &self.sources {
             source.each(view, |_, member, score| {
-                if let Some(&place) = places.get(member) {
-                    scores[place] = (self.aggregate)(scores[place], score);
-                } else {
-                    self.charge.add(BYTES_A_MEMBER + member.len())?;
-                    members.push(member, &[])?;
-                    places.insert(member.into(), scores.len());
-                    scores.push(score);
+                match (members.place_of(member), self.has_scores) {
+                    (Some(place), true) => scores[place] = (self.aggregate)(scores[place], score),
+                    (Some(_), false) => {}
+                    (None, false) => members.add(member)?,
+                    (None, true) => {
+                        members.add(member)?;
+                        self.charge.reserve(&mut scores, 1)?;
+                        scores.push(score);
+                    }
                 }
                 Ok(true)
             })?;
         }
-        Ok((members, scores))
+        Ok((members.rows, scores))
     }
 
     /// The first source's members that are in all the others, or for a difference in none.
@@ -196,7 +231,7 @@ impl<'k> Query<'k> {
         let (mut members, mut scores) = (Rows::default(), Vec::new());
         let excluded = self.take_small_subtrahends(view)?;
         self.sources[0].each(view, |view, member, mut score| {
-            if excluded.contains(member) {
+            if excluded.place_of(member).is_some() {
                 return Ok(true);
             }
             for other in &self.sources[1..] {
@@ -208,24 +243,27 @@ impl<'k> Query<'k> {
                     _ => return Ok(true),
                 }
             }
-            self.charge.add(BYTES_A_MEMBER)?;
             members.push(member, &[])?;
-            scores.push(score);
+            if self.has_scores {
+                self.charge.reserve(&mut scores, 1)?;
+                scores.push(score);
+            }
             Ok(true)
         })?;
         Ok((members, scores))
     }
 
     /// Takes a difference's small sources out of the query, and returns all their members.
-    fn take_small_subtrahends(&mut self, view: &mut dyn View) -> Outcome<HashSet<Box<[u8]>>> {
-        let (mut members, first_len) = (HashSet::new(), self.sources[0].map.len());
+    fn take_small_subtrahends(&mut self, view: &mut dyn View) -> Outcome<Distinct> {
+        let (mut members, first_len) = (Distinct::default(), self.sources[0].map.len());
         let is_small = |source: &mut Source| {
             self.operation == DIFF && source.map.len() * MUCH_LARGER < first_len
         };
         for source in self.sources.extract_if(1.., is_small) {
             source.each(view, |_, member, _| {
-                self.charge.add(BYTES_A_MEMBER + member.len())?;
-                members.insert(member.into());
+                if members.place_of(member).is_none() {
+                    members.add(member)?;
+                }
                 Ok(true)
             })?;
         }
@@ -235,7 +273,9 @@ impl<'k> Query<'k> {
     /// The result as the rows of a sorted set, in its order.
     fn run_sorted(&mut self, view: &mut dyn View) -> Outcome<Rows> {
         let (members, scores) = self.run(view)?;
-        let mut order: Vec<_> = scores.into_iter().map(Score::new).zip(members.members()).collect();
+        let (mut order, mut charge) = (Vec::new(), Charge::default());
+        charge.reserve(&mut order, members.len())?;
+        order.extend(scores.into_iter().map(Score::new).zip(members.members()));
         order.sort_unstable();
         let mut rows = Rows::default();
         order.iter().try_for_each(|(score, member)| rows.push(member, score.as_ref()))?;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use abreast_resp::Reply;
 use abreast_view::{Direction, View};
 
-use super::{Shown, answer};
+use super::answer;
 use crate::args::{
     self, Args, Words, at_least, integer, keyword, multi_pop, pop_count, span, value,
 };
@@ -45,11 +45,28 @@ fn push(view: &mut dyn View, list: &mut List, end: Direction, elements: Args) ->
     }
 }
 
-fn pop(view: &mut dyn View, list: &mut List, end: Direction, count: usize) -> Outcome<Rows> {
-    let places = nearest(list, end, count);
+fn pop(view: &mut dyn View, list: &mut List, end: Direction) -> Outcome<Rows> {
+    let places = nearest(list, end, 1);
     let popped = list.load(view, places.clone(), end)?;
     list.splice(view, places, empty())?;
     Ok(popped)
+}
+
+/// Pops into an array. The elements are not kept, since they may be millions.
+fn pop_many(
+    view: &mut dyn View,
+    list: &mut List,
+    end: Direction,
+    count: usize,
+    reply: &mut Reply,
+) -> Outcome {
+    let places = nearest(list, end, count);
+    reply.array(places.len());
+    list.walk(view, places.clone(), end, |_, element| {
+        reply.bulk(element);
+        Continue(())
+    })?;
+    list.splice(view, places, empty())
 }
 
 fn push_all(view: &mut dyn View, args: Args, end: Direction, create: bool) -> Outcome<usize> {
@@ -111,9 +128,9 @@ fn pop_one_key(view: &mut dyn View, args: Args, end: Direction, reply: &mut Repl
     };
     let mut list = List::open(view, args[1])?;
     match count {
-        None => reply.bulk_or_null(pop(view, &mut list, end, 1)?.members().next()),
+        None => reply.bulk_or_null(pop(view, &mut list, end)?.members().next()),
         Some(_) if list.len() == 0 => reply.null_array(),
-        Some(count) => Shown::Members.rows(reply, &pop(view, &mut list, end, count)?),
+        Some(count) => pop_many(view, &mut list, end, count, reply)?,
     }
     list.save(view)
 }
@@ -125,7 +142,7 @@ pub(crate) fn lmpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
         if list.len() > 0 {
             reply.array(2);
             reply.bulk(key);
-            Shown::Members.rows(reply, &pop(view, &mut list, end, count)?);
+            pop_many(view, &mut list, end, count, reply)?;
             return list.save(view);
         }
     }
@@ -145,7 +162,7 @@ pub(crate) fn lmove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
         return Ok(());
     }
     let mut other = (args[1] != args[2]).then(|| List::open(view, args[2])).transpose()?;
-    let popped = pop(view, &mut source, from, 1)?;
+    let popped = pop(view, &mut source, from)?;
     let (element, _) = popped.get(0);
     push(view, other.as_mut().unwrap_or(&mut source), to, &[element])?;
     reply.bulk(element);

@@ -6,6 +6,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use abreast_budget::Charge;
+use abreast_log::MAX_RECORD_BYTES;
 use abreast_view::{Direction, Interrupted, View};
 
 use super::collection::Collection;
@@ -19,6 +20,10 @@ use crate::limits::{
 
 /// About what a record takes for the field of an element that is deleted or put.
 const FIELD_BYTES: usize = 8;
+/// About the least that it takes for a deletion, in a long list.
+const DELETION_BYTES: usize = 6;
+/// A list is rebuilt, if it can be, rather than cut in more places than this at once.
+const MANY_CUTS: usize = 1 << 20;
 /// How many runs a merge may find too large, before it is left for later.
 const MOST_RUNS_PASSED: usize = 8;
 
@@ -28,6 +33,8 @@ pub(crate) struct List<'k> {
     /// None while it is packed.
     runs: Runs,
     had_table: bool,
+    /// For the runs that cuts have added.
+    charge: Charge,
 }
 
 impl<'k> List<'k> {
@@ -42,7 +49,7 @@ impl<'k> List<'k> {
             true => Runs::from_details(collection.details(), collection.len),
             false => Runs::default(),
         };
-        Self { had_table: runs.has_unread(), collection, runs }
+        Self { had_table: runs.has_unread(), collection, runs, charge: Charge::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -127,15 +134,18 @@ impl<'k> List<'k> {
 
     /// The elements in each of `parts`, unless putting them would take over `most_bytes`, or nearly
     /// fill the record, with what a block has written before. Says which place it reached, if so.
+    /// They may always take as much as the deletions would that they have `spared`.
     fn load_within(
         &self,
         view: &mut dyn View,
         parts: impl IntoIterator<Item = Range<usize>>,
         most_bytes: usize,
+        spared: usize,
     ) -> Outcome<Result<Rows, usize>> {
         // A packed list is small, and can only be written whole.
         let written = if self.collection.entry.spilled { view.written_bytes() } else { 0 };
         let most_bytes = most_bytes.min(MOST_REBUILT_BYTES.saturating_sub(written));
+        let most_bytes = most_bytes.max(MAX_RECORD_BYTES.min(spared * DELETION_BYTES));
         let (mut bytes, mut reached) = (0, None);
         let rows = Rows::collect(|visit| {
             for places in parts {
@@ -190,24 +200,28 @@ impl<'k> List<'k> {
         let (Some(&first), Some(&last)) = (places.first(), places.last()) else { return Ok(()) };
         let (span, spilled) = (first..last + 1, self.collection.entry.spilled);
         // Each cut may lead to a merge of runs, so close ones are cheaper to close up all at once.
-        if spilled && places.len() * self.most_runs() < last - first {
+        let has_many_cuts = count_cuts(places) > MANY_CUTS;
+        if spilled && !has_many_cuts && places.len() * self.most_runs() < last - first {
             return self.cut(view, places);
         }
         if span.len() == places.len() {
             return self.splice(view, span, std::iter::empty());
         }
-        if spilled && self.is_cheaper_to_rebuild(self.len() - places.len()) {
+        if spilled && (has_many_cuts || self.is_cheaper_to_rebuild(self.len() - places.len())) {
             let starts = [0].into_iter().chain(places.iter().map(|place| place + 1));
             let ends = places.iter().copied().chain([self.len()]);
             let gaps = starts.zip(ends).map(|(start, end)| start..end);
-            return match self.load_within(view, gaps, MOST_REBUILT_BYTES)? {
-                Ok(kept) => self.splice(view, 0..self.len(), kept.members()),
+            return match self.load_within(view, gaps, MOST_REBUILT_BYTES, places.len())? {
+                Ok(kept) => {
+                    self.rebuild(view, kept.len(), kept.members());
+                    Ok(())
+                }
                 Err(_) => self.cut(view, places),
             };
         }
         // What moves is deleted as well as put.
         let most_bytes = MOST_CLOSED_UP_BYTES.saturating_sub(FIELD_BYTES * span.len());
-        let Ok(between) = self.load_within(view, [span], most_bytes)? else {
+        let Ok(between) = self.load_within(view, [span], most_bytes, 0)? else {
             return self.cut(view, places);
         };
         let (mut kept, mut charge) = (Vec::new(), Charge::default());
@@ -221,9 +235,12 @@ impl<'k> List<'k> {
     fn cut(&mut self, view: &mut dyn View, places: &[usize]) -> Outcome {
         let key = &self.collection.entry.key;
         let (mut runs, mut start, mut ahead) = (Runs::default(), 0, places);
-        // The runs, their copies while they are merged, and their table.
-        Charge::default().add(4 * size_of::<Run>() * places.len())?;
-        for run in self.runs.read_all(view, key)?.0 {
+        let (old, cuts) = (self.runs.read_all(view, key)?.0, count_cuts(places));
+        // The runs and their table, and their copies if they are merged.
+        let copies = if cuts > MANY_CUTS { 1 } else { 4 };
+        self.charge.add((copies * size_of::<Run>() + FIELD_BYTES) * cuts)?;
+        runs.0.reserve_exact(old.len() + cuts);
+        for run in old {
             let (mut from, within) = (0, ahead.partition_point(|place| *place < start + run.len));
             for to in ahead[..within].iter().map(|place| place - start).chain([run.len]) {
                 if from < to {
@@ -239,7 +256,7 @@ impl<'k> List<'k> {
         self.runs = runs;
         self.collection.len -= places.len();
         self.collection.changed = true;
-        self.merge_runs(view)
+        if cuts > MANY_CUTS { Ok(()) } else { self.merge_runs(view) }
     }
 
     /// If it has too many runs, writes the shortest stretch of them again as one, as far as that is cheap.
@@ -251,7 +268,7 @@ impl<'k> List<'k> {
         let mut bounds = &bounds[..];
         for _ in 0..MOST_RUNS_PASSED {
             let [start, _, .., end] = *bounds else { break };
-            match self.load_within(view, std::iter::once(start..end), MOST_MERGED_BYTES)? {
+            match self.load_within(view, std::iter::once(start..end), MOST_MERGED_BYTES, 0)? {
                 Ok(elements) => return self.replace(view, start..end, elements.members()),
                 // Either the runs that did fit, or those after the one that did not.
                 Err(reached) => match bounds.partition_point(|bound| *bound <= reached) {
@@ -266,7 +283,12 @@ impl<'k> List<'k> {
     /// Removes all but the elements at `places`.
     pub(crate) fn trim(&mut self, view: &mut dyn View, places: Range<usize>) -> Outcome {
         if self.is_cheaper_to_rebuild(places.len())
-            && let Ok(kept) = self.load_within(view, [places.clone()], MOST_REBUILT_BYTES)?
+            && let Ok(kept) = self.load_within(
+                view,
+                [places.clone()],
+                MOST_REBUILT_BYTES,
+                self.len() - places.len(),
+            )?
         {
             return self.splice(view, 0..self.len(), kept.members());
         }
@@ -297,14 +319,16 @@ impl<'k> List<'k> {
         }
         self.collection.changed = true;
         if self.is_cheaper_to_rebuild(new_len)
-            && let Ok(kept) =
-                self.load_within(view, [0..places.start, places.end..len], MOST_REBUILT_BYTES)?
+            && let Ok(kept) = self.load_within(
+                view,
+                [0..places.start, places.end..len],
+                MOST_REBUILT_BYTES,
+                places.len(),
+            )?
         {
             let (front, back) =
                 (kept.members().take(places.start), kept.members().skip(places.start));
-            view.clear_members(&self.collection.entry.key);
-            (self.collection.len, self.had_table) = (new_len, false);
-            self.put_all(view, front.chain(new.map(|it| it as &[u8])).chain(back));
+            self.rebuild(view, new_len, front.chain(new.map(|it| it as &[u8])).chain(back));
             return Ok(());
         }
         let is_in_the_middle = places.start > 0 && places.end < len;
@@ -351,10 +375,27 @@ impl<'k> List<'k> {
         Ok(())
     }
 
+    /// Clears a spilled list, and gives it these `len` elements.
+    fn rebuild<'a>(
+        &mut self,
+        view: &mut dyn View,
+        len: usize,
+        elements: impl Iterator<Item = &'a [u8]>,
+    ) {
+        view.clear_members(&self.collection.entry.key);
+        (self.collection.len, self.collection.changed, self.had_table) = (len, true, false);
+        self.put_all(view, elements);
+    }
+
     /// Writes all the elements, of a list that has no members yet, as one run.
     fn put_all<'a>(&mut self, view: &mut dyn View, elements: impl Iterator<Item = &'a [u8]>) {
         let (key, run) = (&self.collection.entry.key, Run { lane: 0, first: 0, len: self.len() });
         elements.enumerate().for_each(|(at, element)| view.put(key, &run.field(at), element));
         self.runs = Runs((run.len > 0).then_some(run).into_iter().collect());
     }
+}
+
+/// In how many stretches these places lie, which are in order.
+fn count_cuts(places: &[usize]) -> usize {
+    places.chunk_by(|a, b| a + 1 == *b).count()
 }

@@ -15,8 +15,8 @@ const USUAL_ROWS: usize = 16;
 #[derive(Default)]
 pub(crate) struct Rows {
     bytes: Vec<u8>,
-    /// Where each member starts, its value starts, and its value ends.
-    bounds: Vec<[u32; 3]>,
+    /// Where each member ends, and its value.
+    bounds: Vec<[u32; 2]>,
     charge: Charge,
 }
 
@@ -38,7 +38,7 @@ impl Rows {
         self.charge.reserve(&mut self.bytes, bytes.max(member.len() + value.len()))?;
         self.charge.reserve(&mut self.bounds, rows)?;
         let start = self.bytes.len();
-        let bounds = [start, start + member.len(), start + member.len() + value.len()];
+        let bounds = [start + member.len(), start + member.len() + value.len()];
         self.bytes.extend_from_slice(member);
         self.bytes.extend_from_slice(value);
         self.bounds.push(bounds.map(|at| at.try_into().expect("no request may have 4 GiB")));
@@ -50,7 +50,8 @@ impl Rows {
     }
 
     pub(crate) fn get(&self, index: usize) -> (&[u8], &[u8]) {
-        let [member, value, end] = self.bounds[index].map(|bound| bound as usize);
+        let member = index.checked_sub(1).map_or(0, |before| self.bounds[before][1] as usize);
+        let [value, end] = self.bounds[index].map(|bound| bound as usize);
         (&self.bytes[member..value], &self.bytes[value..end])
     }
 

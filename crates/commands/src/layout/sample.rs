@@ -37,6 +37,9 @@ const SEEKS: usize = 64;
 /// A map is always sampled exactly if a walk over it meets no more members and tombstones than this.
 const SMALL: usize = 128;
 
+/// A map with more members is not copied whole, to draw a large share of them.
+const MOST_COPIED: usize = 64 << 10;
+
 const ENOUGH_MEMBERS: &str = "the map has more members than steps";
 
 /// A member and its value.
@@ -70,6 +73,9 @@ impl Map<'_> {
         if count >= self.len() {
             return Rows::collect(|visit| self.each(view, visit));
         }
+        if count > 0 && self.len() > MOST_COPIED {
+            return self.select_in_passing(view, count);
+        }
         // At worst, choosing the indexes shuffles a list of them all.
         let mut charge = Charge::default();
         charge.add(if count == 0 { 0 } else { self.len() * size_of::<u32>() })?;
@@ -87,6 +93,21 @@ impl Map<'_> {
             rows.push(&member, &value)?;
         }
         Ok(rows)
+    }
+
+    /// `count` distinct rows, in the map's order. This is Knuth's *selection sampling*.
+    fn select_in_passing(&self, view: &mut dyn View, mut count: usize) -> Outcome<Rows> {
+        let (mut unseen, mut rng) = (self.len(), rng());
+        Rows::collect(|visit| {
+            self.each(view, &mut |member, value| {
+                if rng.random_range(0..unseen) < count {
+                    count -= 1;
+                    visit(member, value)?;
+                }
+                unseen -= 1;
+                if count == 0 { Break(()) } else { Continue(()) }
+            })
+        })
     }
 
     fn is_worth_seeking(&self, count: usize) -> bool {

@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use abreast_budget::Charge;
+use abreast_log::MAX_RECORD_BYTES;
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{Interrupted, View, Visitor};
 
@@ -12,7 +13,10 @@ use super::order::Walk;
 use super::{Map, Rows, Score};
 use crate::args::span;
 use crate::failure::Outcome;
-use crate::limits::sizes;
+use crate::limits::{MOST_REBUILT_BYTES, sizes};
+
+/// About what a record takes for a member's two objects, besides the member twice.
+const ROW_BYTES: usize = 20;
 
 /// A place in the order, just before where this score and member would be.
 type Edge<'a> = (Score, &'a [u8]);
@@ -140,8 +144,11 @@ impl Map<'_> {
         if few.is_none()
             && let Some(ranks) = self.ranks_of(view, &selection.interval)?
             && ranks.len() > 2 * (self.len() - ranks.len())
+            && let Some(kept) = self.load_outside(view, ranks.clone())?
         {
-            return self.keep_outside(view, ranks.clone()).map(|()| ranks.len());
+            return Self::new(self.collection.cleared(view))
+                .fill(view, &kept)
+                .map(|()| ranks.len());
         }
         selection.limit = usize::MAX;
         let rows = few.map_or_else(|| self.load(view, &selection), Ok)?;
@@ -157,18 +164,39 @@ impl Map<'_> {
         Ok(Some(self.count_between(view, (FIRST, from))?..self.count_between(view, (FIRST, to))?))
     }
 
-    /// Rebuilds the set of the members before and after `ranks`, and saves it.
-    fn keep_outside(self, view: &mut dyn View, ranks: Range<usize>) -> Outcome {
-        let kept = Rows::collect(|visit| {
-            for part in [0..ranks.start, ranks.end..self.len()] {
-                if !part.is_empty() {
-                    let visit = &mut page(0, part.len(), visit);
-                    self.walk(view, (FIRST, LAST), Forward, part.start, visit)?;
-                }
+    /// The rows before and after `ranks`, unless writing them again would nearly fill the record,
+    /// with what a block has written before, and take more of it than deleting the others.
+    fn load_outside(&self, view: &mut dyn View, ranks: Range<usize>) -> Outcome<Option<Rows>> {
+        let walk = |view: &mut dyn View, part: Range<usize>, visit: &mut Visitor| {
+            if part.is_empty() {
+                return Ok(());
             }
-            Ok(())
+            let visit = &mut page(0, part.len(), visit);
+            self.walk(view, (FIRST, LAST), Forward, part.start, visit).map(drop)
+        };
+        let size = |member: &[u8]| ROW_BYTES + 2 * member.len();
+        let load = |view: &mut dyn View, most_bytes: usize| {
+            let mut bytes = 0;
+            let rows = Rows::collect(|visit| {
+                [0..ranks.start, ranks.end..self.len()].into_iter().try_for_each(|part| {
+                    walk(view, part, &mut |member, score| {
+                        bytes += size(member);
+                        if bytes > most_bytes { Break(()) } else { visit(member, score) }
+                    })
+                })
+            });
+            rows.map(|rows| (bytes <= most_bytes).then_some(rows))
+        };
+        let room = MOST_REBUILT_BYTES.saturating_sub(view.written_bytes());
+        if let Some(kept) = load(view, room)? {
+            return Ok(Some(kept));
+        }
+        let mut spared = 0;
+        walk(view, ranks.clone(), &mut |member, _| {
+            spared += size(member);
+            if spared > 2 * MAX_RECORD_BYTES { Break(()) } else { Continue(()) }
         })?;
-        Self::new(self.collection.cleared(view)).fill(view, &kept)
+        if spared > room { load(view, spared) } else { Ok(None) }
     }
 
     /// Whether an interval holds every member, as far as that can be told without reading any.

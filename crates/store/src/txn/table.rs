@@ -4,10 +4,12 @@
 //! kilobyte, which are searched from their start. An entry that is larger than a page has one to
 //! itself, so it is never moved. Pages are not merged.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use abreast_budget::{Charge, OverBudget};
 use abreast_log::varint;
+use abreast_view::prefetch::prefetch;
 
 /// A page with more is split.
 const PAGE_BYTES: usize = 1024;
@@ -38,9 +40,22 @@ fn head_of((space, name): Name<'_>) -> (u32, u64) {
 
 #[inline(always)]
 fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
-    let name = (varint::take(rest)? as u32, varint::take_bytes(rest)?);
-    let len = (varint::take(rest)? as usize).checked_sub(1);
-    Some((name, len.and_then(|len| rest.split_off(..len))))
+    let (space, len) = (take_number(rest)? as u32, take_number(rest)?);
+    let name = (space, rest.split_off(..len)?);
+    Some((name, take_number(rest)?.checked_sub(1).and_then(|len| rest.split_off(..len))))
+}
+
+#[inline(always)]
+fn take_number(rest: &mut &[u8]) -> Option<usize> {
+    let number;
+    (number, *rest) = match *rest {
+        [low @ ..0x80, after @ ..] => (usize::from(*low), after),
+        [low, high @ ..0x80, after @ ..] => {
+            (usize::from(low & 0x7f) | usize::from(*high) << 7, after)
+        }
+        _ => return varint::take(rest).map(|number| number as usize),
+    };
+    Some(number)
 }
 
 impl Page {
@@ -79,17 +94,32 @@ impl Page {
         self.head < head || self.head == head && self.first().0 <= name
     }
 
-    /// Where the entry of `name` lies, or the empty place where it would.
-    #[inline]
-    fn find(&self, name: Name<'_>) -> Range<usize> {
-        // Names are short, and this spares a call for each.
-        let reaches =
-            |other: Name<'_>| other.0.cmp(&name.0).then_with(|| other.1.iter().cmp(name.1)).is_ge();
-        match self.entries().find(|((other, _), _)| reaches(*other)) {
-            Some(((other, _), place)) if other == name => place,
-            Some((_, place)) => place.start..place.start,
-            None => self.bytes.len()..self.bytes.len(),
+    /// Where the entry of `name` lies, or the empty place where it would, looking from the entry at
+    /// `start` on. Also where the last entry starts that it passed or found.
+    fn find_from(&self, mut start: usize, name: Name<'_>) -> (Range<usize>, usize) {
+        let (len, head, mut passed) = (self.bytes.len(), head_of(name), start);
+        let mut rest = &self.bytes[start..];
+        while let Some((other, _)) = take_entry(&mut rest) {
+            // This spares a call, and a branch for each byte, for nearly every entry.
+            let from = other.1.as_ptr() as usize - self.bytes.as_ptr() as usize;
+            let is_before = self.bytes[from..].first_chunk().is_some_and(|word| {
+                let mask = !u64::MAX.checked_shr(8 * other.1.len().min(8) as u32).unwrap_or(0);
+                (other.0, u64::from_be_bytes(*word) & mask) < head
+            });
+            if !is_before && other >= name {
+                return if other == name {
+                    (start..len - rest.len(), start)
+                } else {
+                    (start..start, passed)
+                };
+            }
+            (passed, start) = (start, len - rest.len());
         }
+        (len..len, passed)
+    }
+
+    fn find(&self, name: Name<'_>) -> Range<usize> {
+        self.find_from(0, name).0
     }
 }
 
@@ -101,6 +131,11 @@ type At = (usize, usize);
 pub(super) struct Table {
     /// No group is empty.
     groups: Vec<Vec<Page>>,
+    /// That of each group's first page, side by side.
+    heads: Vec<(u32, u64)>,
+    /// Where an entry starts that the last search passed or found. A write nearly always follows a
+    /// read of the same name, or a write of the one before.
+    finger: Cell<Option<(At, usize)>>,
     /// The entry that is being set, unless it is large.
     scratch: Vec<u8>,
     /// The cost of all the pages. The charge follows it after each change, which cannot fail half done.
@@ -116,7 +151,12 @@ impl Table {
     /// The last page that starts by `name`, or else the first.
     fn locate(&self, name: Name<'_>) -> At {
         let head = head_of(name);
-        let group = self.groups.partition_point(|pages| pages[0].starts_by(name, head));
+        let below = self.heads.partition_point(|other| *other < head);
+        let level = match self.heads.get(below) == Some(&head) {
+            true => self.groups[below..].partition_point(|pages| pages[0].starts_by(name, head)),
+            false => 0,
+        };
+        let group = below + level;
         let Some(group) = group.checked_sub(1) else { return (0, 0) };
         (group, self.groups[group].partition_point(|page| page.starts_by(name, head)) - 1)
     }
@@ -129,9 +169,28 @@ impl Table {
         if page + 1 < self.groups[group].len() { (group, page + 1) } else { (group + 1, 0) }
     }
 
+    /// The page that [`Self::locate`] gives, and the place in it of `name`.
+    fn search(&self, name: Name<'_>) -> (At, Range<usize>) {
+        let near = self.finger.get().filter(|&(at, start)| {
+            let entry = take_entry(&mut &self.groups[at.0][at.1].bytes[start..]);
+            entry.is_some_and(|(other, _)| other <= name)
+                && !self
+                    .page(self.after(at))
+                    .is_some_and(|next| next.starts_by(name, head_of(name)))
+        });
+        let (at, start) = near.unwrap_or_else(|| (self.locate(name), 0));
+        let Some(page) = self.page(at) else { return (at, 0..0) };
+        if near.is_none() {
+            prefetch(&page.bytes[..page.bytes.len().min(PAGE_BYTES)]);
+        }
+        let (place, passed) = page.find_from(start, name);
+        self.finger.set(Some((at, passed)));
+        (at, place)
+    }
+
     pub(super) fn get(&self, name: Name<'_>) -> Option<Option<&[u8]>> {
-        let page = self.page(self.locate(name))?;
-        take_entry(&mut &page.bytes[page.find(name)]).map(|(_, value)| value)
+        let (at, place) = self.search(name);
+        take_entry(&mut &self.page(at)?.bytes[place]).map(|(_, value)| value)
     }
 
     /// The entries from `start` on, in order.
@@ -187,8 +246,8 @@ impl Table {
     }
 
     fn place(&mut self, name: Name<'_>, entry: Vec<u8>) {
-        let mut at = self.locate(name);
-        let mut place = self.page(at).map_or(0..0, |page| page.find(name));
+        let (mut at, mut place) = self.search(name);
+        self.finger.set(None);
         if place.is_empty() && place.start > 0 && self.page(at).is_some_and(Page::is_large) {
             (at, place) = (self.after(at), 0..0);
         }
@@ -208,11 +267,15 @@ impl Table {
             let is_later = self.page(at).is_some_and(|page| page.first().0 < name);
             return self.insert(if is_later { self.after(at) } else { at }, entry);
         }
-        self.edit(at, |bytes| splice(bytes, place, &entry));
+        self.edit(at, |bytes| splice(bytes, place.clone(), &entry));
         self.scratch = entry;
-        let page = &mut self.groups[at.0][at.1];
-        page.head = head_of(page.first().0);
-        if page.bytes.len() > PAGE_BYTES {
+        if place.start == 0 {
+            self.update_head(at);
+        }
+        let page = &self.groups[at.0][at.1];
+        if page.bytes.len() <= PAGE_BYTES {
+            self.finger.set(Some((at, place.start)));
+        } else {
             let starts = page.entries().map(|(_, place)| place.start).skip(1);
             let middle = starts.min_by_key(|start| start.abs_diff(page.bytes.len() / 2));
             let middle = middle.expect("no one entry here is as large as a page");
@@ -225,6 +288,7 @@ impl Table {
     /// Removes every entry of a space.
     pub(super) fn remove_space(&mut self, space: u32) -> Result<(), OverBudget> {
         let mut at = self.locate((space, &[]));
+        self.finger.set(None);
         while let Some(page) = self.page(at).filter(|page| page.head.0 <= space) {
             let place = page.find((space, &[])).start..page.find((space + 1, &[])).start;
             self.edit(at, |bytes| drop(bytes.drain(place)));
@@ -243,19 +307,27 @@ impl Table {
         result
     }
 
+    fn update_head(&mut self, (group, place): At) {
+        let pages = &mut self.groups[group];
+        pages[place].head = head_of(pages[place].first().0);
+        self.heads[group] = pages[0].head;
+    }
+
     /// Tidies a page that has lost entries, or removes it if it has none. Returns the next.
     fn settle(&mut self, at @ (group, place): At) -> At {
         self.edit(at, Vec::shrink_to_fit);
         let pages = &mut self.groups[group];
         if !pages[place].bytes.is_empty() {
-            pages[place].head = head_of(pages[place].first().0);
+            self.update_head(at);
             return self.after(at);
         }
         self.bytes -= pages.remove(place).cost();
         if pages.is_empty() {
             self.groups.remove(group);
+            self.heads.remove(group);
             return at;
         }
+        self.heads[group] = pages[0].head;
         if place < pages.len() { at } else { (group + 1, 0) }
     }
 
@@ -265,6 +337,7 @@ impl Table {
         self.bytes += page.cost();
         if at.0 == self.groups.len() {
             let Some(last) = self.groups.last() else {
+                self.heads.push(page.head);
                 self.groups.push(vec![page]);
                 return;
             };
@@ -272,8 +345,10 @@ impl Table {
         }
         let pages = &mut self.groups[at.0];
         pages.insert(at.1, page);
+        self.heads[at.0] = pages[0].head;
         if pages.len() >= GROUP_PAGES {
             let back = pages.split_off(GROUP_PAGES / 2);
+            self.heads.insert(at.0 + 1, back[0].head);
             self.groups.insert(at.0 + 1, back);
         }
     }

@@ -1,0 +1,52 @@
+//! A command that is run with no list of its arguments does what it does with one.
+
+use abreast_commands::Command;
+use abreast_resp::{Protocol, Reply};
+use abreast_view::MapView;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+fn run(view: &mut MapView, words: &[String], is_streamed: bool) -> String {
+    let (args, mut out): (Vec<_>, _) = (words.iter().map(String::as_bytes).collect(), Vec::new());
+    let (command, reply) =
+        (Command::find(args[0]).unwrap(), &mut Reply::new(&mut out, Protocol::Resp2));
+    match is_streamed {
+        true => command.run_streamed(view, args.iter().copied(), reply).unwrap(),
+        false => command.run(view, &args, reply).unwrap(),
+    }
+    String::from_utf8(out).unwrap()
+}
+
+#[test]
+fn streamed_commands_reply_and_write_as_listed_ones_do() {
+    let names =
+        "del unlink mset msetnx sadd srem hset hmset hdel zadd zrem lpush rpush lpushx rpushx";
+    let (names, rng): (Vec<_>, _) = (names.split(' ').collect(), &mut StdRng::seed_from_u64(75));
+    let mut views = [MapView::default(), MapView::default()];
+    for _ in 0..3000 {
+        let name = *names.choose(rng).unwrap();
+        assert!(Command::find(name.as_bytes()).unwrap().is_streamed());
+        let own = if name.contains("push") { "l" } else { &name[..1] };
+        let key =
+            if rng.random_ratio(1, 10) { *["l", "s", "h", "z"].choose(rng).unwrap() } else { own };
+        let mut words = vec![name.to_uppercase(), key.to_owned()];
+        let options = ["NX", "XX", "GT", "CH", "INCR"];
+        while name == "zadd" && rng.random_ratio(1, 3) {
+            words.push((*options.choose(rng).unwrap()).to_owned());
+        }
+        let most = *[4, 40, 2500].choose(rng).unwrap();
+        words.extend((0..rng.random_range(0..most)).map(|_| rng.random_range(0..5000).to_string()));
+        if rng.random_ratio(1, 10) {
+            words.push(if rng.random() { "x".repeat(70_000) } else { "l".into() });
+        }
+        let [listed, streamed] = &mut views;
+        assert_eq!(run(listed, &words, false), run(streamed, &words, true), "{name}");
+        // A list's elements may be numbered from another start.
+        let lrange = ["lrange", "l", "0", "-1"].map(str::to_owned);
+        assert!(run(listed, &lrange, false) == run(streamed, &lrange, false), "{name}");
+        let [a, b] =
+            [listed, streamed].map(|view| view.objects.iter().filter(|(key, _)| *key != b"l"));
+        assert!(a.eq(b) && views[0].totals == views[1].totals, "{name}");
+    }
+}
