@@ -15,10 +15,15 @@ In `commands/tests/cliffs.rs`: `removing_small_elements_does_not_write_their_lar
 ## Cost
 A large list can have more runs than the square root of its length, so work in its middle reads and writes a longer table, some bytes a run. Not measured. The format is unchanged.
 
-## What remains
-A list cannot know what a block will write after it. One that writes up to 60 MiB of a list again, and then more than the rest of a record, is refused. Apart, both parts succeed.
-
 ## Attack
 An independent review compared 35,000 random list commands with Redis, on lists of up to 6,000 elements with some of 1 MB, alone and in blocks. All agreed, and `verify` passed.
 The limits were for one command, so a block of six `LREM`s of 15 tiny elements, or of two `LTRIM`s, was still refused for ever. They now count what the block has written before (`View::written_bytes`).
 `tests/bugs/block_of_lrems_refused.py` failed without that.
+
+## What a later command needs
+A list cannot know what a block will write after it. One that wrote up to 60 MiB of a list again, and then more than the rest of a record, was still refused.
+`ZREMRANGEBY…` wrote what stays of a sorted set again whatever its size.
+
+A block that is too large, and has a command that may have written by choice, now runs once more as if its record were full (`Job::economize`). Its commands then write again only what takes less than the deletions that it spares.
+A sorted set keeps to the same limit as a list. So such a block that is too large either way runs twice before it is refused.
+`tests/bugs/block_after_ltrim_refused.py` failed in both parts without that. `contract/records.rs` has the same scene.
