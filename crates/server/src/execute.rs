@@ -103,6 +103,15 @@ impl<E> Outcome<E> {
     pub(crate) fn is_answer(&self) -> bool {
         matches!(self, Self::Read(..) | Self::Tentative(..) | Self::Refused(_))
     }
+
+    /// Whether it might have gone through if it had written less.
+    pub(crate) fn is_too_large(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(errors::TOO_LARGE | errors::NO_ROOM_TO_DELETE)
+                | Self::OverBudget(OverBudget::Request)
+        )
+    }
 }
 
 /// What a transaction is checked against, once it has run and before it commits.

@@ -142,6 +142,18 @@ fn limits(
     }
 }
 
+/// An attempt that only lacked a thread of its own is too slow, whatever stopped it.
+#[inline]
+fn or_too_slow<E>(outcome: Outcome<E>, pace: Pace, how: Manner) -> Outcome<E> {
+    match outcome {
+        Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) if pace == Pace::Quick => {
+            Outcome::TooSlow
+        }
+        Outcome::WouldBlock(_) if !how.may_park => Outcome::TooSlow,
+        outcome => outcome,
+    }
+}
+
 /// Limits the CPU time of the request that has just begun.
 #[inline]
 pub(crate) fn limit_work(max_cpu: Option<Duration>, pace: Pace, writes: bool) {
@@ -188,15 +200,7 @@ impl Runner<'_> {
                 limit_work(max_cpu, pace, writes);
                 execute(job, service, own_writes.is_some(), pace, &mut reply)
             };
-            match self.account.track(limit, run) {
-                Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu)
-                    if pace == Pace::Quick =>
-                {
-                    Outcome::TooSlow
-                }
-                Outcome::WouldBlock(_) if !how.may_park => Outcome::TooSlow,
-                outcome => outcome,
-            }
+            or_too_slow(self.account.track(limit, run), pace, how)
         };
         let mut outcome =
             if load.large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
@@ -237,11 +241,7 @@ impl Runner<'_> {
                 return Err(Pause::Position(last, None));
             }
             // By way of a pause, in which it gives back the memory of this attempt.
-            (
-                Outcome::Refused(errors::TOO_LARGE | errors::NO_ROOM_TO_DELETE)
-                | Outcome::OverBudget(OverBudget::Request),
-                _,
-            ) if job.economize() => {
+            (outcome, _) if outcome.is_too_large() && job.economize() => {
                 return Err(Pause::Lock(Instant::now()));
             }
             (Outcome::Refused(error), _) => {
