@@ -36,7 +36,7 @@ A second engineer read the first version, and found four faults, each of which n
 - A segment without its header was read only up to its first hole.
 
 ## What remains
-- A record with no sound copy still costs all that follow it, since they may depend on it.
+- A record with no sound copy still costs all that follow it, since they may depend on it. Checksums are by the batch, so one that is damaged in both logs has no sound copy, even if different records of it were struck.
 - Damage to a log's very last group looks like a torn write. If both logs have that, its batches are not looked for, even sound ones.
 - A node that cannot open connections cannot search, though others can search it.
 - If a segment's header and the end of the one before are both lost, a reused file's old groups can pass for the log's. Only the floors keep those out then, as with a node that comes back with an old tail.
