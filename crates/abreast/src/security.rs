@@ -17,12 +17,20 @@ const MIN_PEER_SECRET_BYTES: usize = 16;
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Security")]
 pub(crate) struct Security {
+    // Passwords, users and the peer secret keep strangers out. They are off by default, since only
+    // the operator can supply them, and a node listens on loopback unless told otherwise. Set them
+    // before it listens anywhere else. Their cost was measured only together with TLS, below. See
+    // journal/security.md.
     /// A file that holds the password of the user `default`, an admin. Or use ABREAST_PASSWORD.
     #[arg(long, value_name = "FILE", env = "ABREAST_PASSWORD_FILE")]
     password_file: Option<PathBuf>,
     /// A file of lines `NAME read-only|read-write|admin PASSWORD`. Or use ABREAST_USERS.
     #[arg(long, value_name = "FILE", env = "ABREAST_USERS_FILE")]
     users_file: Option<PathBuf>,
+    // Off by default, since it needs the operator's certificates. It keeps whoever is on the path
+    // from reading or altering traffic, so turn it on wherever the network is not trusted. Users
+    // and TLS between peers took 345,749 writes a second to 324,511, in one rough run each. TLS for
+    // clients was not measured. See journal/security.md.
     /// A file that holds the secret that all nodes share. Or use ABREAST_PEER_SECRET.
     #[arg(long, value_name = "FILE", env = "ABREAST_PEER_SECRET_FILE")]
     peer_secret_file: Option<PathBuf>,
@@ -34,6 +42,10 @@ pub(crate) struct Security {
     /// Its private key, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_TLS_KEY")]
     tls_key: Option<PathBuf>,
+    // Off by default, since anyone who can reach the ports could then read or wipe the data, or
+    // pose as a member. It only saves handing out secrets; any gain in speed was not measured on
+    // its own. Turn it on only for a trial on a network that nobody else can reach. See
+    // journal/security.md.
     /// Listen beyond loopback with no password or peer authentication.
     #[arg(long, env = "ABREAST_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
@@ -142,6 +154,10 @@ pub(crate) struct Coordinator {
     /// `etcd://HOST:PORT[,HOST:PORT…]/CLUSTER`, or `file:///PATH` for nodes on one machine.
     #[arg(long, value_name = "URL", env = "ABREAST_COORDINATOR")]
     coordinator: Url,
+    // Off by default, since etcd must be set up for it. Whoever can alter the coordinator's value
+    // chooses the primary, so set these three if others can reach etcd or the path to it. The cost
+    // was not measured, and no client's request waits for etcd. See journal/security.md for TLS,
+    // and docs/security.md for etcd's side.
     /// Use TLS to etcd, trusting this authority, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CA", help_heading = "Security")]
     etcd_ca: Option<PathBuf>,

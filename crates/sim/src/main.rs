@@ -21,6 +21,8 @@ struct Options {
     /// Run only this seed, and print what happens.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds", "threads"])]
     trace: Option<u64>,
+    // Off by default, since it breaks the protocol. Turn it on to see that the simulator notices;
+    // it has no gain to measure. journal/simulator.md gives the first seed that catches each.
     /// Break this rule, as in `ElectLongest`. The run should then fail.
     #[arg(long, value_parser = parse_weakening)]
     weaken: Option<Weakening>,

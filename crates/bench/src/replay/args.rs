@@ -46,6 +46,9 @@ pub struct Args {
     /// Go on for this long, by repeating the log under new keys. The digest is then not checked
     #[arg(long, conflicts_with_all = ["upset", "empty"], help_heading = "Log")]
     pub(super) seconds: Option<u32>,
+    // Off by default, since it is no real log. Turn it on to find the rate that no number of
+    // workers can pass. It is a probe, with no gain to measure. See journal/replay-analyser.md for
+    // those stages.
     /// Replay records with no writes, which leaves only the stages that all workers share
     #[arg(long, conflicts_with = "upset", help_heading = "Log")]
     pub(super) empty: bool,
@@ -57,6 +60,9 @@ pub struct Args {
     #[arg(long, default_value_t = 1024, value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Store")]
     pub(super) memory_mib: u32,
+    // Off by default, since a real backup takes checkpoints. Turn it on to compare ways to replay
+    // without the disk's noise, if the log fits in memory. The gain was not recorded side by side.
+    // See journal/replay-analyser.md.
     /// Keep everything in memory while the clock runs, to show replay's own limit
     #[arg(long, conflicts_with_all = ["seconds", "memory_mib"], help_heading = "Store")]
     pub(super) no_checkpoints: bool,
@@ -75,6 +81,9 @@ pub struct Args {
     /// Threads that run the workload's reads flat out, each on a new snapshot
     #[arg(long, default_value_t = 0, help_heading = "Conditions")]
     pub(super) readers: u16,
+    // Off by default, since the readers rest for part of the run. Turn it on to learn what readers
+    // cost: separate runs differed by more than the effect, and turns gave 94 to 97% of the rate
+    // kept. See journal/replay-snapshots.md.
     /// Have the readers rest, and read each of the stores, in turns of 10 ms. Reports how much of its
     /// rate the first store's replay keeps in each turn
     #[arg(long, requires = "readers", help_heading = "Conditions")]
