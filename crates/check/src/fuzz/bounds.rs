@@ -87,3 +87,9 @@ impl std::ops::Add for Allowance {
 pub(super) fn resident(memory: u64) -> u64 {
     2 * memory + 16 * MAX_RECORD
 }
+
+/// The same, for a node that has had only small requests since it started: what operators are told
+/// to allow it, and the part of the clients' budget that is shared.
+pub(super) fn resident_with_small_requests(memory: u64) -> u64 {
+    memory + memory / 10 + 200 * MIB + 96 * MIB
+}

@@ -51,6 +51,8 @@ pub(super) enum Manner {
     Reads,
     /// The same, but it reads nothing until it has sent them all, as redis-py does.
     SendsFirst,
+    /// The same, and it closes its sending side before it reads.
+    HalfCloses,
     /// It sends them, reads nothing, and stays connected until the round ends.
     NeverReads,
     /// As that, but it also holds back the end of the last request.
@@ -62,7 +64,7 @@ pub(super) enum Manner {
 impl Manner {
     /// Whether the client waits for its replies.
     pub(super) fn reads(self) -> bool {
-        matches!(self, Self::Reads | Self::SendsFirst)
+        matches!(self, Self::Reads | Self::SendsFirst | Self::HalfCloses)
     }
 }
 
@@ -123,7 +125,9 @@ impl Burst {
         self.requests.iter().for_each(|request| encode(&request.words, &mut bytes));
         match self.manner {
             // It is answered in any state, so the end of the replies needs no counting.
-            Manner::Reads | Manner::SendsFirst => encode(&["QUIT"], &mut bytes),
+            Manner::Reads | Manner::SendsFirst | Manner::HalfCloses => {
+                encode(&["QUIT"], &mut bytes)
+            }
             Manner::NeverFinishes => bytes.truncate(bytes.len() - 3),
             Manner::NeverReads | Manner::HangsUp => {}
         }
@@ -142,10 +146,13 @@ impl Burst {
             return Ok((tally, (self.manner != Manner::HangsUp).then_some(stream)));
         }
         let mut unsent = bytes;
-        if self.manner == Manner::SendsFirst {
+        if self.manner != Manner::Reads {
             stream.set_write_timeout(Some(DEADLOCKED))?;
             let sent = (&stream).write_all(std::mem::take(&mut unsent));
             sent.with_context(|| format!("{to} did not take a whole pipeline"))?;
+        }
+        if self.manner == Manner::HalfCloses {
+            stream.shutdown(std::net::Shutdown::Write)?;
         }
         let drained = std::thread::scope(|scope| {
             scope.spawn(|| (&stream).write_all(unsent));
@@ -173,7 +180,9 @@ fn drain(stream: &TcpStream, tally: &mut Tally) -> io::Result<()> {
         };
         let number = || str::from_utf8(rest).ok()?.parse::<i64>().ok();
         if *kind == b'-' {
-            let words = rest.split(|byte| !byte.is_ascii_alphabetic()).take(4);
+            // Its first four words are those of a refusal of memory.
+            let count = if rest.starts_with(b"TRYAGAIN this node has not reached") { 6 } else { 4 };
+            let words = rest.split(|byte| !byte.is_ascii_alphabetic()).take(count);
             let words: Vec<_> = words.map(|word| format!("{:.20}", word.escape_ascii())).collect();
             *tally.entry(words.join(" ")).or_default() += 1;
         }

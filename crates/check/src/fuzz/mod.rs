@@ -9,6 +9,7 @@
 
 mod bounds;
 mod burst;
+mod cold;
 mod ordinary;
 mod plan;
 mod syntax;
@@ -30,7 +31,8 @@ use tempfile::TempDir;
 use crate::stage::{Cluster, Coordinator, Setup};
 use crate::wire::Reply;
 use bounds::Allowance;
-use burst::{Burst, Tally, password};
+use burst::{Burst, Manner, Tally, password};
+use cold::Cold;
 use plan::Planner;
 use syntax::Command;
 use watch::{Peaks, Step, Watch};
@@ -43,6 +45,8 @@ const ROUNDS_A_CLUSTER: u64 = 16;
 const MAX_FOLDER: u64 = 1 << 30;
 /// One round in this many does large, ordinary work beside a client that hogs memory.
 const ROUNDS_A_HOG: u64 = 4;
+/// One in this many ends with clients that hang up, and another with [`cold`] collections.
+const ROUNDS_A_SCENE: u64 = 4;
 /// Writes of up to this size may be repeated over many checkpoints.
 const MAX_REPEATED_SIZE: u64 = 1 << 20;
 
@@ -72,7 +76,7 @@ pub struct Fuzzing {
     // Off by default, since it leaves out the requests that strain memory most. It saves time,
     // which was not measured. Turn it on where a run must be short, as `make test` does. See
     // journal/strict-tests.md.
-    /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, and send no huge arguments, for a short run
+    /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, and leave out huge arguments, long waits and cold collections, for a short run
     #[arg(long)]
     pub short_pipelines: bool,
 }
@@ -170,6 +174,8 @@ impl Target {
         let mut rng = rng(seed, number);
         let mut round = Round {
             has_hog: number % ROUNDS_A_HOG == ROUNDS_A_HOG - 1,
+            has_deserters: !short_pipelines && number % ROUNDS_A_SCENE == 0,
+            has_cold: !short_pipelines && number % ROUNDS_A_SCENE == 1,
             huge_command: (!short_pipelines).then_some(number),
             planner: Planner::new(StdRng::from_rng(&mut rng), &commands, short_pipelines),
             password_file: self.folder.path().join("password"),
@@ -214,6 +220,8 @@ struct Round<'a> {
     watch: &'a mut Watch,
     password_file: PathBuf,
     has_hog: bool,
+    has_deserters: bool,
+    has_cold: bool,
     /// Which command is sent huge arguments. Successive rounds go through them all.
     huge_command: Option<u64>,
     /// What the requests since the last checkpoint were allowed. A start replays their writes.
@@ -267,9 +275,56 @@ impl Round<'_> {
         if let Some(nth) = self.huge_command {
             self.planner.huge_arguments(nth).try_for_each(|burst| self.send(&[burst]).map(drop))?;
         }
+        if self.has_deserters {
+            self.desert()?;
+        }
         if self.rng.random_ratio(1, 6) {
             self.restart()?;
         }
+        self.verify()?;
+        self.delete()?;
+        self.verify()?;
+        if self.has_cold { self.read_cold() } else { Ok(()) }
+    }
+
+    /// Has clients go while their requests wait, and then while they run.
+    fn desert(&mut self) -> Result<()> {
+        self.without_writes(|round| {
+            let waiters = round.planner.waiters(Manner::NeverReads);
+            let large = Burst { node: waiters.node, ..ordinary::large_request() };
+            round.send(&[waiters])?;
+            round.send_ordinary(&[large])?;
+            round.hang_up()?;
+            let waiters = round.planner.waiters(Manner::HalfCloses);
+            round.send_ordinary(&[waiters])
+        })?;
+        for _ in 0..4 {
+            let runners = Burst { manner: Manner::NeverReads, ..self.planner.attack() };
+            self.send(&[runners])?;
+            std::thread::sleep(Duration::from_millis(words::magnitude(&mut self.rng, 500) as u64));
+            self.hang_up()?;
+        }
+        Ok(())
+    }
+
+    /// Plays [`cold`] on nodes that are otherwise empty, and that must keep to a tighter bound.
+    fn read_cold(&mut self) -> Result<()> {
+        let bytes = bounds::resident_with_small_requests(self.watch.memory) * 3 / 2;
+        let cold = Cold::draw(&mut self.rng, bytes);
+        // A request may go over a few members, and only the nodes' own work over all of them.
+        self.planner.data = 4 * cold.member_bytes as u64;
+        self.unfinished = Allowance::background(bytes);
+        cold.build().try_for_each(|burst| self.send(&[burst]).map(drop))?;
+        self.verify()?;
+        self.restart_nodes(&Vec::from_iter(0..NODES))?;
+        if cold.is_uncached {
+            self.transcript.push("drop the page cache".into());
+            self.watch.drop_page_cache();
+        }
+        self.watch.resident = bounds::resident_with_small_requests;
+        self.send_ordinary(&[cold.touch()])?;
+        self.send_ordinary(&cold.reads())?;
+        self.watch.resident = bounds::resident;
         self.verify()?;
         self.delete()?;
         self.verify()
@@ -337,13 +392,14 @@ impl Round<'_> {
         Ok(replies)
     }
 
-    /// Resets the connections that were left open. The nodes must let go of them.
+    /// Resets the connections that were left open. The nodes must let go of them, and of their memory.
     fn hang_up(&mut self) -> Result<()> {
         self.transcript.push("hang up, and wait until no node has a client".into());
         self.left_open.clear();
         let is_alone = |step: &Step, node| {
-            let info = step.ask(node, &["INFO", "clients"])?;
-            (info.info_field("connected_clients") == Some("1")).then_some(())
+            let info = step.ask(node, &["INFO", "clients", "memory"])?;
+            let has_memory_back = info.info_field("mem_clients_normal").is_none_or(|it| it == "0");
+            (info.info_field("connected_clients") == Some("1") && has_memory_back).then_some(())
         };
         // Bystanders would be clients too.
         self.watch.step(self.background(), true, |step| {
@@ -357,8 +413,12 @@ impl Round<'_> {
     fn restart(&mut self) -> Result<()> {
         let node = self.rng.random_range(0..2 * NODES);
         let nodes = if node < NODES { vec![node] } else { (0..NODES).collect() };
+        self.restart_nodes(&nodes)
+    }
+
+    fn restart_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         self.transcript.push(format!("kill and start nodes {nodes:?}"));
-        self.watch.cluster.kill(&nodes)?;
+        self.watch.cluster.kill(nodes)?;
         self.watch.cluster.restore()?;
         self.watch.step(self.backlog(), true, await_service).map(drop)
     }

@@ -59,10 +59,15 @@ pub(super) fn hog() -> Burst {
 pub(super) fn large_work() -> [Burst; 3] {
     let deep_pipeline = Burst { manner: Manner::SendsFirst, ..Burst::plain(echoes(25_000, 4096)) };
     let crowd = Burst { connections: 64, ..Burst::plain(echoes(1, 6 * MIB)) };
-    [deep_pipeline, crowd, Burst::plain(echoes(1, 60 * MIB))]
+    [deep_pipeline, crowd, large_request()]
 }
 
-fn echoes(count: usize, bytes: usize) -> Vec<Request> {
+/// One request that needs the turn at a node's reserve of memory.
+pub(super) fn large_request() -> Burst {
+    Burst::plain(echoes(1, 60 * MIB))
+}
+
+pub(super) fn echoes(count: usize, bytes: usize) -> Vec<Request> {
     let words = vec![word("echo"), word("x".repeat(bytes))];
     repeat_n(Request { words, writes: false }, count).collect()
 }

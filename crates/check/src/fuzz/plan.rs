@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::bounds::ARGUMENT;
 use super::burst::{Burst, Manner, Request};
+use super::ordinary::echoes;
 use super::syntax::Command;
 use super::words::{self, Family, Word, extent, magnitude, one_of, word};
 
@@ -166,8 +167,29 @@ impl<'a> Planner<'a> {
         self.counted(burst)
     }
 
-    /// Each form of the `nth` command, with a huge word in each place in turn, and in one more. The
-    /// word begins as the one that it replaces, so a bound is still a bound.
+    /// Clients whose request waits for a day or for ever, with a large one before it and more behind.
+    /// A close travels behind the input, so one that is not a reset has no more than a socket holds.
+    pub(super) fn waiters(&mut self, manner: Manner) -> Burst {
+        const WAITS: [&str; 4] = [
+            "wait 9 0",
+            "waitaof 0 9 0",
+            "at 9223372036854775807 86400000 get nothing",
+            "at 9223372036854775807 86400000 del nothing",
+        ];
+        let rng = &mut self.rng;
+        let wait = *WAITS.choose(rng).expect("it is not empty");
+        let node = if wait.contains("get") { rng.random_range(0..super::NODES) } else { 0 };
+        let connections = extent(rng, 32);
+        let most_behind = if manner == Manner::HalfCloses { 48 } else { 1 << 14 };
+        let mut requests = echoes(1, extent(rng, MAX_SIZE / 2 / connections));
+        requests.push(Request::of(wait));
+        requests.extend(echoes(extent(rng, most_behind), 1000));
+        Burst { node, manner, connections: connections as u32, ..Burst::plain(requests) }
+    }
+
+    /// Each form of the `nth` command, with a huge word in each place in turn, and in one more; and
+    /// then in each two neighbouring places, as for the ends of a range. The word begins as the one
+    /// that it replaces, so a bound is still a bound.
     pub(super) fn huge_arguments(&mut self, nth: u64) -> impl Iterator<Item = Burst> + use<> {
         let command = &self.commands[(nth % self.commands.len() as u64) as usize];
         let draw = |form: &String| {
@@ -180,12 +202,17 @@ impl<'a> Planner<'a> {
         // Some copies of text take three bytes for each that is not UTF-8.
         let filler = *b"1\xff".choose(&mut self.rng).expect("it is not empty");
         forms.into_iter().flat_map(move |form| {
-            (1..=form.words.len()).map(move |place| {
+            let singles = (1..=form.words.len()).map(|place| place..place + 1);
+            let pairs = (2..form.words.len()).map(|place| place - 1..place + 1);
+            singles.chain(pairs).map(move |places| {
                 let mut request = form.clone();
-                request.words.resize(form.words.len().max(place + 1), word(""));
-                let mut huge = request.words[place].to_vec();
-                huge.resize(huge.len() + HUGE.saturating_sub(form.size() as usize), filler);
-                request.words[place] = huge.into();
+                request.words.resize(form.words.len().max(places.end), word(""));
+                let more = HUGE.saturating_sub(form.size() as usize) / places.len();
+                for word in &mut request.words[places] {
+                    let mut huge = word.to_vec();
+                    huge.resize(huge.len() + more, filler);
+                    *word = huge.into();
+                }
                 Burst::plain(vec![request])
             })
         })

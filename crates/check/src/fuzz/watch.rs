@@ -86,7 +86,9 @@ pub(super) struct Peaks {
 pub(super) struct Watch {
     pub(super) cluster: Cluster,
     /// The nodes' `--memory`.
-    memory: u64,
+    pub(super) memory: u64,
+    /// The bound on a node's resident memory, given that.
+    pub(super) resident: fn(u64) -> u64,
     /// The size of each node's folder when the round began.
     folders: Vec<u64>,
     /// How much the round's requests so far may add to that.
@@ -96,7 +98,8 @@ pub(super) struct Watch {
 
 impl Watch {
     pub(super) fn new(cluster: Cluster, memory: u64) -> Self {
-        Self { cluster, memory, folders: vec![0; NODES], disk: 0, peaks: Peaks::default() }
+        let (resident, folders) = (bounds::resident, vec![0; NODES]);
+        Self { cluster, memory, resident, folders, disk: 0, peaks: Peaks::default() }
     }
 
     pub(super) fn begin_round(&mut self) -> Result<()> {
@@ -110,6 +113,14 @@ impl Watch {
     pub(super) fn folder_bytes(&self, node: usize) -> u64 {
         let files = files(&self.cluster.disk(node));
         files.iter().filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
+    }
+
+    /// Has the kernel forget what it has cached of the nodes' files.
+    pub(super) fn drop_page_cache(&self) {
+        let paths = (0..NODES).flat_map(|node| files(&self.cluster.disk(node)));
+        for file in paths.flat_map(fs::File::open) {
+            _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 
     /// Runs `work`, with bystanders beside it unless the nodes are `starting`. If a node breaks a
@@ -183,7 +194,7 @@ impl Watch {
         let is_within = note(&mut self.peaks.cpu, cpu.0.div_duration_f64(cpu.1));
         ensure!(is_within, "n{node} used more than its {:.1?} of CPU time", cpu.1);
 
-        let (peak, most) = (self.peak_resident(node)?, bounds::resident(self.memory));
+        let (peak, most) = (self.peak_resident(node)?, (self.resident)(self.memory));
         let is_within = note(&mut self.peaks.memory, peak as f64 / most as f64);
         ensure!(is_within, "n{node} took {} MiB of memory; {} are allowed", peak >> 20, most >> 20);
 
