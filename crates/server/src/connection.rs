@@ -169,7 +169,13 @@ pub(crate) async fn serve(
         }
         if course.closing && session.output.backlog() == 0 {
             // The client counts towards `--max-clients` for as long as it has a descriptor.
-            let _client = free_buffers(state, tenure);
+            let will_reconnect = course.is_deposed || session.has_lost_primary();
+            let client = free_buffers(state, tenure);
+            if will_reconnect {
+                // This lets go of the old service's store too.
+                drop(listener);
+                client.server.primary_watch.superseded().await;
+            }
             return close(reader, writer).await;
         }
         trim_if_crowded(worker, input, session);

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, OverBudget};
-use abreast_cluster::Service;
+use abreast_cluster::{Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Misses, Pace};
@@ -92,10 +92,19 @@ pub(crate) struct Manner {
     pub(crate) may_park: bool,
     /// It has probably waited for longer than its client likes, so it is refused.
     pub(crate) late: bool,
+    /// Its client may take this backup for the primary, so it is refused.
+    pub(crate) misplaced: bool,
     /// It came inside an `AT`, so its reply goes out with its position.
     pub(crate) wrapped: bool,
     /// If the service ends, the connection goes on with the node's next, rather than close.
     pub(crate) outlasts_service: bool,
+}
+
+impl Manner {
+    fn refusal(self, writes: bool) -> Option<&'static str> {
+        let ended = || errors::unavailable(Unavailable::Ended, writes);
+        self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
+    }
 }
 
 /// When a connection's requests began to be held back, for each reason that still applies.
@@ -186,8 +195,8 @@ impl Runner<'_> {
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
         let mut reply = self.output.reply(self.protocol);
-        if how.late {
-            reply.error(errors::LATE);
+        if let Some(error) = how.refusal(writes) {
+            reply.error(error);
             return Ok(None);
         }
         if self.account.must_wait() {

@@ -3,9 +3,13 @@
 //! Between two primaries the last one is still the master, and is flagged `s_down`. Some clients
 //! sleep for a second on hearing that, which is longer than a failover takes. So a question about
 //! the master that comes just after its loss waits for the election.
+//!
+//! Some clients ask only when they connect, and never check what they find. So no connection that
+//! may have been made to the master is served as a backup's: it is closed, once the other nodes
+//! no longer name this one.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{MemberStatus, Node, Status};
@@ -26,6 +30,9 @@ const NOWHERE: &str = "?:0";
 const ELECTION_WAIT: Duration = Duration::from_millis(900);
 const POLL: Duration = Duration::from_millis(50);
 const ELECTION_POLL: Duration = Duration::from_millis(10);
+/// A look that is this late shows a stall. The connections that were made during it are accepted
+/// within as long again.
+const STALL: Duration = Duration::from_millis(300);
 
 /// Which listener a client came in by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +61,17 @@ pub(crate) fn backups(status: &Status) -> impl Iterator<Item = (&MemberStatus, &
 
 pub(crate) fn is_primary(status: &Status) -> bool {
     status.primary.as_ref() == Some(&status.name)
+}
+
+/// Whether this node gives its own address as the master's, working or not.
+pub(crate) fn names_itself(status: &Status) -> bool {
+    status.primary.as_ref().or(status.leader.as_ref()) == Some(&status.name)
+}
+
+/// Whether another node is the primary, and all that are in touch have got as far as its epoch.
+fn is_superseded(status: &Status) -> bool {
+    let has_heard = |member: &MemberStatus| !member.reachable || member.epoch >= status.epoch;
+    primary(status).is_some() && !is_primary(status) && status.members.iter().all(has_heard)
 }
 
 /// Whether this node hears too few members to take part in an election, which needs all but one.
@@ -198,6 +216,12 @@ pub(crate) fn role(status: &Status, port: Port, reads_as_backup: bool, reply: &m
 pub(crate) struct PrimaryWatch {
     /// The last primary's address, and when it was last seen working.
     last_seen: Mutex<Option<(String, Instant)>>,
+    /// It has named itself, and has not been superseded since.
+    is_named: AtomicBool,
+    /// And it is not the primary.
+    is_outgoing: AtomicBool,
+    /// When the last look was taken, and the last one that found a stall while it was named.
+    looks: Mutex<(Instant, Option<Instant>)>,
     /// Fires at each look, unless questions should go on waiting.
     settled: Notify,
     events: broadcast::Sender<Message>,
@@ -206,8 +230,9 @@ pub(crate) struct PrimaryWatch {
 
 impl PrimaryWatch {
     pub(crate) fn new() -> Self {
-        let (last_seen, settled, published) = Default::default();
-        Self { last_seen, settled, events: broadcast::Sender::new(64), published }
+        let (last_seen, is_named, is_outgoing, settled, published) = Default::default();
+        let (looks, events) = (Mutex::new((Instant::now(), None)), broadcast::Sender::new(64));
+        Self { last_seen, is_named, is_outgoing, looks, settled, events, published }
     }
 
     /// How many messages there have been.
@@ -224,6 +249,43 @@ impl PrimaryWatch {
         self.settled.notified().await;
     }
 
+    /// Whether a connection that is accepted now may have been sent here to find the master.
+    pub(crate) fn may_be_sought(&self, node: &Node) -> bool {
+        if !self.is_named.load(SeqCst) {
+            return false;
+        }
+        let (last, stall) = *self.looks.lock();
+        last.elapsed() > STALL
+            || stall.is_some_and(|at| at.elapsed() < STALL)
+            || node.status().primary.is_none()
+    }
+
+    /// Waits until no node would send a client back to this one, or it is no use waiting for that.
+    pub(crate) async fn superseded(&self) {
+        let wait = async {
+            while self.is_named.load(SeqCst) {
+                self.settled().await;
+                if !self.is_outgoing.load(SeqCst) {
+                    break;
+                }
+            }
+        };
+        _ = tokio::time::timeout(ELECTION_WAIT, wait).await;
+    }
+
+    fn note_naming(&self, status: &Status) {
+        let (was_named, now) = (self.is_named.load(SeqCst), Instant::now());
+        let (last, stall) = &mut *self.looks.lock();
+        if was_named && now - *last > STALL {
+            *stall = Some(now);
+        }
+        *last = now;
+        let has_backlog = stall.is_some_and(|at| now - at < STALL);
+        let is_named = names_itself(status) || was_named && (has_backlog || !is_superseded(status));
+        self.is_named.store(is_named, SeqCst);
+        self.is_outgoing.store(is_named && !is_primary(status), SeqCst);
+    }
+
     fn last_address(&self) -> Option<String> {
         self.last_seen.lock().as_ref().map(|(address, _)| address.clone())
     }
@@ -235,6 +297,7 @@ impl PrimaryWatch {
     pub(crate) fn run(&self, node: &Node) {
         loop {
             let status = node.status();
+            self.note_naming(&status);
             if let Some((_, address)) = primary(&status) {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
                 if let Some((old, _)) = before.filter(|(old, _)| old != address) {
@@ -245,7 +308,7 @@ impl PrimaryWatch {
                 continue;
             }
             self.settled.notify_waiters();
-            std::thread::sleep(POLL);
+            std::thread::sleep(if self.is_outgoing.load(SeqCst) { ELECTION_POLL } else { POLL });
         }
     }
 

@@ -65,8 +65,10 @@ pub(crate) struct Session {
     pub(crate) output: Output,
     /// What data commands run on. It stays the same while any reply is held.
     pub(crate) service: Option<Arc<Service>>,
-    /// The node has been the primary at some time during this connection.
+    /// The node has been the primary at some time during this connection, or was to be at its start.
     pub(crate) met_primary: bool,
+    /// The connection was made while the node was named as the master, though it was not working.
+    may_seek_primary: bool,
     /// A data command has run on it as the primary, or been refused since.
     pub(crate) used_primary: bool,
     /// The client has sent what will never be answered, since the connection is closing.
@@ -102,6 +104,7 @@ impl Session {
             account: Account::new(client.server.budget),
             input_bytes: 0,
             waits_to_read: false,
+            may_seek_primary: client.server.primary_watch.may_be_sought(&client.server.node),
             client,
             output,
             service: None,
@@ -134,8 +137,9 @@ impl Session {
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
+        let (misplaced, wrapped, outlasts_service) = (self.is_misplaced(), false, false);
         let manner =
-            Manner { patience, slow, may_park, late, wrapped: false, outlasts_service: false };
+            Manner { patience, slow, may_park, late, misplaced, wrapped, outlasts_service };
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         match self.take_turn(input, manner, now + turn) {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
@@ -292,6 +296,19 @@ impl Session {
             }
             _ => warming::parse_group_to_refuse(input),
         }
+    }
+
+    /// Whether the node serves as a backup, and the client may have come for the primary.
+    fn is_misplaced(&mut self) -> bool {
+        let Some(service) = self.service.as_ref().filter(|it| it.sequencer.is_none()) else {
+            return false;
+        };
+        // A node that is about to be promoted serves as a backup until then.
+        self.met_primary = self.met_primary
+            || self.may_seek_primary
+                && service.may_read().is_ok()
+                && !sentinel::names_itself(&self.client.server.node.status());
+        self.met_primary
     }
 
     /// Whether the client took this node for the primary, and has found that it no longer is.
@@ -726,8 +743,8 @@ impl Session {
             for (key, life) in keys.iter().zip(lives) {
                 self.watched.add(key, Seen { position, life });
             }
-            self.note_data_command(None, false);
         }
+        self.note_data_command(None, false);
         Ok(())
     }
 

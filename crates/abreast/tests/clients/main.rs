@@ -123,6 +123,13 @@ fn ioredis_5_follows_with_its_defaults() {
 }
 
 #[test]
+fn ioredis_5_follows_with_the_documented_settings() {
+    let options = r#"{"socketTimeout": 3000, "sentinelCommandTimeout": 1000,
+        "autoResendUnfulfilledCommands": false, "commandTimeout": 5000}"#;
+    ioredis_follows("ioredis5", options, &FAULTS);
+}
+
+#[test]
 fn ioredis_6_follows_with_the_documented_settings() {
     let options = r#"{"failoverDetector": true, "sentinelCommandTimeout": 1000,
         "autoResendUnfulfilledCommands": false, "commandTimeout": 5000}"#;

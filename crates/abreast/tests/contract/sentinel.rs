@@ -110,3 +110,54 @@ fn a_backup_serves_reads_while_it_is_promoted() {
         });
     }
 }
+
+/// The client came to node 0 for the master, which is now another. It must be sent to look again.
+fn is_turned_away(cluster: &Cluster, mut client: Connection) {
+    cluster.wait_ready();
+    assert_ne!(cluster.primary(), 0);
+    assert_eq!(client.ask("PING"), "PONG", "it may be there for a Sentinel");
+    assert_eq!(client.ask("GET a").code(), "TRYAGAIN");
+    assert_eq!(client.read_to_end().unwrap(), "");
+}
+
+#[test]
+fn an_idle_connection_to_the_old_primary_is_not_served_as_a_backups() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    assert_eq!(client.ask("PING"), "PONG");
+    cluster.admin("switchover", &[]).success();
+    is_turned_away(&cluster, client);
+}
+
+#[test]
+fn nor_is_one_that_was_made_while_it_was_frozen() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_acquainted();
+    // A node counts as named from its first look at its own status.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.pause(0);
+    let clients = [(); 50].map(|()| cluster.connect(0));
+    cluster.primary();
+    cluster.resume(0);
+    clients.into_iter().for_each(|client| is_turned_away(&cluster, client));
+}
+
+#[test]
+fn once_the_old_primary_closes_a_connection_no_node_names_it() {
+    let cluster = Cluster::start(3);
+    for _ in 0..6 {
+        cluster.wait_acquainted();
+        let old = cluster.primary();
+        let (mut client, mut sentinel) = (cluster.connect(old), cluster.connect_backup());
+        assert_eq!(client.ask("GET a"), "nil");
+        let (named, waited) = std::thread::scope(|threads| {
+            let began = std::time::Instant::now();
+            threads.spawn(|| cluster.admin("switchover", &[]).success());
+            client.read_to_end().unwrap();
+            (sentinel.ask("SENTINEL get-master-addr-by-name abreast"), began.elapsed())
+        });
+        // After 0.9 s it closes all the same, which a busy machine can bring about.
+        let is_old = named.list()[1].to_string() == cluster.ports.client(old).port().to_string();
+        assert!(!is_old || waited.as_millis() >= 900);
+    }
+}
