@@ -15,13 +15,13 @@ ioredis reconnects in silence, and sends the block on a connection that watches 
 
 No node can mend it: a block on a new connection looks like any block that watches nothing. The settings for ioredis now include a connection that never reconnects, on which the block fails.
 
-node-redis has no such setting in its Sentinel mode. The page already said to keep to writes that can be repeated with it, and now says that this goes for blocks.
-By its source it notices a lost `WATCH`, so the repeats are probably of blocks that it sent again. That was not told apart.
+node-redis notices a lost `WATCH`, but sends a block again. The page said that this could not be turned off, and `maxCommandRediscovers: 0` does so.
+With that, the tester's load repeated nothing in ten failovers.
 
 ## Test
 
-`tests/bugs/ioredis_failover.py watch`, for both versions. It fails with `earlier`.
+`tests/bugs/ioredis_failover.py watch`, for both versions. `node_redis_writes_twice.py` covers node-redis, through an outage too. Both fail with `earlier`.
 
 ## Cost
 
-One more connection for each check-and-set at a time, which `WATCH` needs anyway.
+One more connection for each check-and-set at a time, which `WATCH` needs anyway. node-redis now gives its caller an error at a failover, and fails to connect while there is no primary.

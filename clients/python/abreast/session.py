@@ -2,7 +2,9 @@
 
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from redis.client import EMPTY_RESPONSE
 from redis.commands import CoreCommands
+from redis.exceptions import ExecAbortError, ResponseError
 from redis.utils import str_if_bytes as text
 
 from .errors import Declined
@@ -67,7 +69,8 @@ class Block(CoreCommands):
 
         A block that only reads goes to a backup, unless it is `on_primary`, where it sees every
         write that anyone has had acknowledged. As in Redis, a command that fails, say for a wrong
-        type, does not stop the others. The first such error is raised afterwards.
+        type, does not stop the others. The first such error is raised afterwards. If several
+        commands are refused as a whole, so that none has run, the error is `ExecAbortError`.
 
         After any other error, such as `Unavailable`, calling this again sends the same commands,
         once, whether or not they have been added again. For different ones, start a new block.
@@ -82,10 +85,17 @@ class Block(CoreCommands):
         # A node that is no longer the primary refuses a write by itself, but would serve a read.
         needs_proof = on_primary and not any(cluster.writes(args[0]) for args, _ in commands)
         proof = [("ROLE",)] if needs_proof else []
-        requests = [("MULTI",), *(args for args, _ in commands), *proof, (*at, "EXEC")]
+        # redis-py answers some by itself, such as an `MGET` of no keys.
+        sent = [args for args, options in commands if EMPTY_RESPONSE not in options]
+        requests = [("MULTI",), *sent, *proof, (*at, "EXEC")]
 
         def attempt(node: Node) -> Result:
-            position, replies = node.ask(requests, writes)
+            try:
+                position, replies = node.ask(requests, writes)
+            except ResponseError as error:
+                if len(commands) == 1:
+                    raise
+                raise ExecAbortError(f"none of the block has run: {error}") from error
             if proof and text(replies.pop()[0]) != "master":
                 raise Declined(f"{node.address}: it is not the primary")
             self._pending = []
@@ -93,8 +103,13 @@ class Block(CoreCommands):
             for reply in replies:
                 if isinstance(reply, Exception):
                     raise reply
-            pairs = zip(commands, replies, strict=True)
-            values = [node.parse(args[0], reply, options) for (args, options), reply in pairs]
+            answers = iter(replies)
+            values = [
+                options[EMPTY_RESPONSE]
+                if EMPTY_RESPONSE in options
+                else node.parse(args[0], next(answers), options)
+                for args, options in commands
+            ]
             return Result(values, position)
 
         return cluster.run(attempt, on_primary or writes)
