@@ -212,7 +212,8 @@ pub(crate) fn read<J: Job>(
         return Ok(distrusted(clock));
     }
     // The log's time stands still while nothing commits, and a backup may be fresh all the same.
-    let overdue_ms = |deadline| began_ms.unwrap_or_else(now_ms).saturating_sub(deadline);
+    let latest_ms = || began_ms.unwrap_or_else(now_ms) + clock.delay_ms();
+    let overdue_ms = |deadline| latest_ms().saturating_sub(deadline);
     if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
         return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
     }

@@ -157,7 +157,7 @@ fn once_the_old_primary_closes_a_connection_no_node_names_it() {
             (sentinel.ask("SENTINEL get-master-addr-by-name abreast"), began.elapsed())
         });
         // After 0.9 s it closes all the same, which a busy machine can bring about.
-        let is_old = named.list()[1].to_string() == cluster.ports.client(old).port().to_string();
+        let is_old = named.list()[1] == cluster.ports.client(old).port().to_string().as_str();
         assert!(!is_old || waited.as_millis() >= 900);
     }
 }

@@ -32,13 +32,18 @@
 //! steps to the time that its own wall clock and any one peer's have both reached. If that is over
 //! [`MAX_SKEW`] ahead, it refuses deadlines until a majority agree.
 //!
+//! Behind a slow link every reading is late. So the latest time also takes in this node's wall clock,
+//! as far as the round trip to each peer leaves room for it. The clock then slews there, and no
+//! deadline is set while it may lag. It does not step, since that wall clock may be the wrong one.
+//!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
 //! What is left out:
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
 //!   by that much, and an outage of both can count that much too little.
-//! - A step can take [`MAX_LAG`] off a time to live, and as much more as the readings were late.
+//! - A step can take [`MAX_LAG`] off a time to live. It can take as much more as the readings were
+//!   late, if a wall clock is behind too.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
@@ -170,6 +175,8 @@ pub(crate) struct Agreement {
     /// so it can only make that peer's clocks seem behind.
     heard: HashMap<Name, (Reading, Micros)>,
     witnesses: Witnesses,
+    /// How late the last reading of a primary can have been.
+    copy_delay: Micros,
     /// How far the log may have got by time that has since been taken back.
     overshoot: Micros,
     /// It has slewed for this much of that time, and so does not for as long again.
@@ -191,6 +198,7 @@ impl Agreement {
             pause: None,
             heard: HashMap::new(),
             witnesses: Witnesses::default(),
+            copy_delay: 0,
             overshoot: Micros::MIN,
             overslewed: 0,
         }
@@ -215,6 +223,11 @@ impl Agreement {
     /// The latest that the true time can be, in the log's time. It is never before [`Self::time`].
     pub(crate) fn latest(&self) -> Micros {
         self.max_lag.map_or(Micros::MAX, |lag| self.time + lag)
+    }
+
+    /// How far a backup's time may be behind the primary's, of which it is a copy.
+    pub(crate) fn copy_delay(&self) -> Micros {
+        if self.log.is_primary { 0 } else { self.copy_delay }
     }
 
     pub(crate) fn reading(&self) -> Reading {
@@ -245,6 +258,9 @@ impl Agreement {
     /// Takes in the stamp that came with the reading that it has just heard.
     pub(crate) fn witness(&mut self, from: Name, stamp: Stamp) {
         let excess = self.witnesses.hear(self.local.monotonic, from, stamp);
+        if self.reading_of(from).is_some_and(|reading| reading.is_primary) {
+            self.copy_delay = self.witnesses.round_trip(from).min(MAX_SKEW);
+        }
         if excess == 0 {
             return;
         }
@@ -277,6 +293,7 @@ impl Agreement {
         self.overslewed -= skipped;
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
+        let range = range.map(|range| self.allow_for_slow_links(range));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if self.log.is_primary || primary.is_some() {
             self.copied_at = Some(local.monotonic);
@@ -370,6 +387,16 @@ impl Agreement {
         let raised = range.map(|time| time.max(reached));
         let is_near = reached <= self.time.max(range.earliest) + MAX_SKEW;
         Some(if is_near { raised } else { TimeRange { earliest: range.earliest, ..raised } })
+    }
+
+    /// Raises the end of `range` to the latest time that every wall clock may have reached.
+    fn allow_for_slow_links(&self, range: TimeRange) -> TimeRange {
+        let bounds = self.heard.iter().map(|(name, (reading, at))| {
+            let age = self.local.monotonic - at;
+            reading.wall + age + self.witnesses.round_trip(*name).min(MAX_DELAY)
+        });
+        let possible = bounds.fold(self.local.wall, Micros::min) + self.log.offset;
+        TimeRange { latest: range.latest.max(possible), ..range }
     }
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.

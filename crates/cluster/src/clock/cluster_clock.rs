@@ -27,6 +27,8 @@ pub struct ClusterClock {
     accuracy: AtomicU8,
     /// The latest that the true time can be before the next update.
     latest: AtomicI64,
+    /// See [`Agreement::copy_delay`].
+    copy_delay: AtomicI64,
     pauses: PauseWatch,
 }
 
@@ -38,12 +40,19 @@ pub struct ClockTrust {
     /// the accuracy is unknown.
     doubtful_until_ms: u64,
     is_held: bool,
+    delay_ms: u64,
 }
 
 impl ClockTrust {
     /// For tests: the trust in a clock that may be behind, as far as `doubtful_until_ms`.
     pub fn doubtful_until(doubtful_until_ms: u64) -> Self {
-        Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms, is_held: false }
+        Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms, ..Self::default() }
+    }
+
+    /// How far a backup's clock may be behind the primary's, for the delay of their link.
+    #[inline]
+    pub fn delay_ms(self) -> u64 {
+        self.delay_ms
     }
 
     /// Whether the clock only waits for a peer to bear it out, so that it is worth asking again soon.
@@ -64,8 +73,9 @@ impl ClusterClock {
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
-        let (origin, limit, accuracy, latest) = Default::default();
-        let clock = Self { agreement, origin, limit, accuracy, latest, pauses: PauseWatch::new() };
+        let (origin, limit, accuracy, latest, copy_delay) = Default::default();
+        let pauses = PauseWatch::new();
+        let clock = Self { agreement, origin, limit, accuracy, latest, copy_delay, pauses };
         clock.change(Agreement::update);
         clock
     }
@@ -105,7 +115,9 @@ impl ClusterClock {
         let accuracy = [Unknown, Lagging, Durations, TimeOfDay]
             [usize::from(self.accuracy.load(Ordering::Acquire))];
         let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
-        ClockTrust { accuracy, doubtful_until_ms: (latest / MILLISECOND) as u64, is_held: false }
+        let [doubtful_until_ms, delay_ms] =
+            [latest, self.copy_delay.load(Ordering::Acquire)].map(|it| (it / MILLISECOND) as u64);
+        ClockTrust { accuracy, doubtful_until_ms, is_held: false, delay_ms }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -172,6 +184,7 @@ impl ClusterClock {
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
         self.limit.store(agreement.limit(), Ordering::Release);
         self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
+        self.copy_delay.store(agreement.copy_delay(), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);
         outcome
     }

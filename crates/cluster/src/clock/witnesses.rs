@@ -38,6 +38,8 @@ struct Witness {
     unproven: Micros,
     /// How much of that was surely not the last message's delay. None if it had no echo.
     refuted: Option<Micros>,
+    /// The longest that the last message can have been on its way, or 0 if it had no echo.
+    round_trip: Micros,
     /// How many messages have come from others since.
     missed: u32,
 }
@@ -49,6 +51,10 @@ impl Witnesses {
     /// None until a peer has been heard.
     pub(super) fn unproven(&self) -> Option<Micros> {
         self.0.values().map(|witness| witness.unproven).min()
+    }
+
+    pub(super) fn round_trip(&self, to: Name) -> Micros {
+        self.0.get(&to).map_or(0, |witness| witness.round_trip)
     }
 
     pub(super) fn count(&mut self, elapsed: Micros) {
@@ -77,7 +83,10 @@ impl Witnesses {
         });
         let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
         self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
-        self.0.insert(from, Witness { last: stamp, heard_at: now, unproven, refuted, missed: 0 });
+        let round_trip = stamp.echo.map_or(0, |echo| (now - echo).max(0));
+        let witness =
+            Witness { last: stamp, heard_at: now, unproven, refuted, round_trip, missed: 0 };
+        self.0.insert(from, witness);
 
         let is_present = |it: &&Witness| now - it.heard_at < MAX_SILENCE || it.missed < MAX_MISSED;
         let mut claims: Vec<_> =

@@ -1,4 +1,4 @@
-//! Jumps of one node's monotonic clock, and the stalls that look like them.
+//! Jumps of one node's monotonic clock, the stalls that look like them, and slow links.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,10 @@ const TICK: Micros = 10 * MILLISECOND;
 /// A [`World`] whose messages carry stamps, and wait for a receiver that is stalled.
 struct Stamped {
     world: World,
-    inboxes: Vec<VecDeque<(usize, Reading, Stamp)>>,
+    /// Each message has the time when it was sent.
+    inboxes: Vec<VecDeque<(Micros, usize, Reading, Stamp)>>,
+    /// How long messages take to reach each node.
+    delays: Vec<Micros>,
     stalled_until: Vec<Micros>,
     /// The log's time less the true time, whenever a deadline could be set.
     leads: Vec<(Micros, Micros)>,
@@ -19,7 +22,8 @@ impl Stamped {
     fn new(size: usize) -> Self {
         let (inboxes, stalled_until) = (vec![VecDeque::new(); size], vec![0; size]);
         let world = World::new(&vec![0; size]);
-        let mut this = Self { world, inboxes, stalled_until, leads: Vec::new() };
+        let mut this =
+            Self { world, inboxes, delays: vec![0; size], stalled_until, leads: Vec::new() };
         this.run(SECOND);
         this
     }
@@ -44,7 +48,10 @@ impl Stamped {
         let name = |node| format!("n{node}").parse().unwrap();
         self.world.tick(node);
         self.log(node);
-        while let Some((from, reading, stamp)) = self.inboxes[node].pop_front() {
+        let sent_by = self.world.now - self.delays[node];
+        while let Some((_, from, reading, stamp)) =
+            self.inboxes[node].pop_front_if(|it| it.0 <= sent_by)
+        {
             let (local, clock) = (self.world.local(node), self.world.nodes[node].as_mut().unwrap());
             clock.hear(local, name(from), reading);
             clock.witness(name(from), stamp);
@@ -53,7 +60,12 @@ impl Stamped {
         if (self.world.now + node as Micros * TICK) % STEP == 0 {
             let clock = self.world.node(node);
             for to in (0..self.inboxes.len()).filter(|to| *to != node) {
-                self.inboxes[to].push_back((node, clock.reading(), clock.stamp(name(to))));
+                self.inboxes[to].push_back((
+                    self.world.now,
+                    node,
+                    clock.reading(),
+                    clock.stamp(name(to)),
+                ));
             }
         }
     }
@@ -160,5 +172,45 @@ fn stalls_cost_no_time_and_refuse_nothing() {
             assert!(nodes.sets_deadlines());
             assert_eq!(nodes.world.log.time, nodes.world.now, "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn a_primary_behind_a_slow_link_ends_no_key_early_when_it_clears() {
+    let delays = [150, 250, 350, 450].map(|delay| delay * MILLISECOND);
+    for (size, delay) in (2..=4).flat_map(|size| delays.map(|delay| (size, delay))) {
+        for congested_for in [SECOND / 2, 2 * SECOND, 10 * SECOND] {
+            let mut nodes = Stamped::new(size);
+            nodes.delays[1] = delay;
+            nodes.run(8 * SECOND);
+            nodes.world.primary = Some(1);
+            nodes.run(congested_for);
+            assert!(nodes.sets_deadlines() || congested_for < 10 * SECOND, "it slews there");
+            nodes.delays[1] = 0;
+            nodes.run(SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
+fn a_slow_link_does_not_let_a_wrong_wall_clock_end_keys_early() {
+    for (size, slow) in (3..=4).flat_map(|size| [(size, 0..1), (size, 1..size)]) {
+        let mut nodes = Stamped::new(size);
+        nodes.world.errors[0].wall += DAY;
+        nodes.delays[slow].fill(400 * MILLISECOND);
+        nodes.run(12 * SECOND);
+        assert!(nodes.sets_deadlines());
+    }
+}
+
+#[test]
+fn a_backup_knows_how_far_its_copy_of_the_clock_may_lag() {
+    let mut nodes = Stamped::new(3);
+    for delay in [0, 1200 * MILLISECOND, 300 * MILLISECOND, 0] {
+        nodes.delays[1] = delay;
+        nodes.run(4 * SECOND);
+        let margin = nodes.world.node(1).copy_delay() - delay;
+        assert!((0..=2 * TICK).contains(&margin), "{margin} with a delay of {delay}");
     }
 }
