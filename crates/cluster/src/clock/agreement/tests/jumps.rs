@@ -14,6 +14,8 @@ struct Stamped {
     /// How long messages take to reach each node.
     delays: Vec<Micros>,
     stalled_until: Vec<Micros>,
+    /// Nothing is logged. All nodes share the world's log, which would tell them the time at once.
+    is_idle: bool,
     /// The log's time less the true time, whenever a deadline could be set.
     leads: Vec<(Micros, Micros)>,
 }
@@ -22,8 +24,14 @@ impl Stamped {
     fn new(size: usize) -> Self {
         let (inboxes, stalled_until) = (vec![VecDeque::new(); size], vec![0; size]);
         let world = World::new(&vec![0; size]);
-        let mut this =
-            Self { world, inboxes, delays: vec![0; size], stalled_until, leads: Vec::new() };
+        let mut this = Self {
+            world,
+            inboxes,
+            delays: vec![0; size],
+            stalled_until,
+            is_idle: false,
+            leads: Vec::new(),
+        };
         this.run(SECOND);
         this
     }
@@ -83,7 +91,9 @@ impl Stamped {
         }
         let (clock, now) = (self.world.node(node), self.world.now);
         let time = clock.time().min(clock.limit());
-        self.world.log.time = self.world.log.time.max(time);
+        if !self.is_idle {
+            self.world.log.time = self.world.log.time.max(time);
+        }
         for (set_at, lead) in &self.leads {
             // What the peers bear out may be 5% more, and slewing as much again.
             let early = time - now - lead - 2 * (now - set_at) / DRIFT_DIVISOR;
@@ -181,7 +191,7 @@ fn a_primary_behind_a_slow_link_ends_no_key_early_when_it_clears() {
     for (size, delay) in (2..=4).flat_map(|size| delays.map(|delay| (size, delay))) {
         for congested_for in [SECOND / 2, 2 * SECOND, 10 * SECOND] {
             let mut nodes = Stamped::new(size);
-            nodes.delays[1] = delay;
+            (nodes.is_idle, nodes.delays[1]) = (true, delay);
             nodes.run(8 * SECOND);
             nodes.world.primary = Some(1);
             nodes.run(congested_for);
@@ -207,10 +217,12 @@ fn a_slow_link_does_not_let_a_wrong_wall_clock_end_keys_early() {
 #[test]
 fn a_backup_knows_how_far_its_copy_of_the_clock_may_lag() {
     let mut nodes = Stamped::new(3);
+    nodes.is_idle = true;
     for delay in [0, 1200 * MILLISECOND, 300 * MILLISECOND, 0] {
         nodes.delays[1] = delay;
         nodes.run(4 * SECOND);
-        let margin = nodes.world.node(1).copy_delay() - delay;
+        let backup = nodes.world.node(1);
+        let margin = backup.time() + backup.copy_delay() - nodes.world.now;
         assert!((0..=2 * TICK).contains(&margin), "{margin} with a delay of {delay}");
     }
 }
