@@ -24,6 +24,6 @@ The longest gap between one client's writes, with three nodes on a busy machine:
 
 **The price.** node-redis stays with the first Sentinel that answers. If that node is cut off from the others and not from the client,
 it now says `s_down` for as long as that lasts, where 0.1's error sent the client on. Redis Sentinel does the same. `get-master-addr-by-name`
-has no flags to warn with, so there a node that hears nobody still answers nil.
+has no flags to warn with, so there a node that hears nobody still answers nil. [B114](bug-114-clients-stay-with-cut-off-primary.md) later took that price back.
 
 **A wrong guess.** That the error was the whole cause. It is one of three.

@@ -23,6 +23,9 @@ pub struct Status {
     pub primary: Option<String>,
     /// The last node that the coordinator is known to have let lead, working or not.
     pub leader: Option<String>,
+    /// It cannot reach the coordinator, so that may be out of date. Others learn this from the troubles.
+    #[serde(skip)]
+    pub lacks_coordinator: bool,
     /// Every member, this one too. Empty until the node has reached the coordinator.
     pub members: Vec<MemberStatus>,
     /// The last few changes of primary that this process has seen, oldest first.
@@ -156,6 +159,7 @@ impl Status {
             epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
             primary: seen.primary.map(|name| name.to_string()),
             leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
+            lacks_coordinator: seen.troubles.contains(&Trouble::NoCoordinator),
             members,
             failovers: driver.failovers.recent.iter().cloned().collect(),
             troubles,

@@ -81,6 +81,12 @@ fn is_cut_off(status: &Status) -> bool {
     heard == 0 || heard + 1 < others().count()
 }
 
+/// Whether it knows of no primary, and enough members are out of its reach to have one of their own.
+fn may_be_left_out(status: &Status) -> bool {
+    let unheard = status.members.iter().filter(|it| it.name != status.name && !it.reachable);
+    status.primary.is_none() && unheard.count() >= 2
+}
+
 /// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
 pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
     let subcommand = keyword(args[1]);
@@ -111,6 +117,10 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
         (b"masters", []) => {
             reply.array(1);
             describe_primary(status, master, reply);
+        }
+        // Some clients try the next Sentinel only after an error.
+        (b"master", [name]) if is_ours(name) && may_be_left_out(status) => {
+            reply.error("TRYAGAIN this node is cut off from the others: ask another Sentinel");
         }
         (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
         (b"replicas" | b"slaves", [name]) if is_ours(name) => {
@@ -220,6 +230,8 @@ pub(crate) struct PrimaryWatch {
     is_named: AtomicBool,
     /// And it is not the primary.
     is_outgoing: AtomicBool,
+    /// There may be another primary, and nothing would tell this node so.
+    is_stranded: AtomicBool,
     /// When the last look was taken, and the last one that found a stall while it was named.
     looks: Mutex<(Instant, Option<Instant>)>,
     /// Fires at each look, unless questions should go on waiting.
@@ -230,9 +242,10 @@ pub(crate) struct PrimaryWatch {
 
 impl PrimaryWatch {
     pub(crate) fn new() -> Self {
-        let (last_seen, is_named, is_outgoing, settled, published) = Default::default();
+        let (last_seen, is_named, is_outgoing, is_stranded, settled, published) =
+            Default::default();
         let (looks, events) = (Mutex::new((Instant::now(), None)), broadcast::Sender::new(64));
-        Self { last_seen, is_named, is_outgoing, looks, settled, events, published }
+        Self { last_seen, is_named, is_outgoing, is_stranded, looks, settled, events, published }
     }
 
     /// How many messages there have been.
@@ -260,10 +273,15 @@ impl PrimaryWatch {
             || node.status().primary.is_none()
     }
 
+    /// Whether this node's clients had better look for the primary again, even if it is in office.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.is_stranded.load(SeqCst)
+    }
+
     /// Waits until no node would send a client back to this one, or it is no use waiting for that.
     pub(crate) async fn superseded(&self) {
         let wait = async {
-            while self.is_named.load(SeqCst) {
+            while self.is_named.load(SeqCst) && !self.is_stranded() {
                 self.settled().await;
                 if !self.is_outgoing.load(SeqCst) {
                     break;
@@ -283,6 +301,8 @@ impl PrimaryWatch {
         let has_backlog = stall.is_some_and(|at| now - at < STALL);
         let is_named = names_itself(status) || was_named && (has_backlog || !is_superseded(status));
         self.is_named.store(is_named, SeqCst);
+        let is_stranded = status.lacks_coordinator && may_be_left_out(status);
+        self.is_stranded.store(is_stranded && !self.saw_primary_lately(), SeqCst);
         self.is_outgoing.store(is_named && !is_primary(status), SeqCst);
     }
 

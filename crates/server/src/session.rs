@@ -311,9 +311,11 @@ impl Session {
         self.met_primary
     }
 
-    /// Whether the client took this node for the primary, and has found that it no longer is.
+    /// Whether the client took this node for the primary, and has found that it no longer is, or
+    /// may never find out.
     pub(crate) fn has_lost_primary(&self) -> bool {
-        self.used_primary && !self.is_on_primary()
+        self.used_primary
+            && (!self.is_on_primary() || self.client.server.primary_watch.is_stranded())
     }
 
     pub(crate) fn is_on_primary(&self) -> bool {
