@@ -62,8 +62,8 @@ pub enum BackupError {
     )]
     Blemished(String),
     /// A restore never replaces anything.
-    #[error("the data folder is not empty")]
-    NotEmpty,
+    #[error("the data folder is not empty: it has `{0}`")]
+    NotEmpty(String),
     /// A disk or the coordinator failed.
     #[error(transparent)]
     Other(#[from] Error),
@@ -304,10 +304,14 @@ pub(crate) fn restore_folder(
     config: &Config,
 ) -> Result<Folder, BackupError> {
     let vfs = &storage.vfs;
-    if vfs.exists(dir)? && !vfs.list(dir)?.iter().all(|name| is_debris(name)) {
-        return Err(BackupError::NotEmpty);
+    let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
+    if let Some(name) = names.iter().find(|name| !is_debris(name)) {
+        return Err(BackupError::NotEmpty(name.clone()));
     }
     let folder = Folder::lock(vfs, dir)?;
+    for name in names.iter().filter(|name| TempDir::is_name(name)) {
+        vfs.remove_dir_all(&dir.join(name))?;
+    }
     let copy = TempDir::new_in(vfs, dir)?;
     manifest.copy_files(storage, copy.path(), |name, offset| {
         let file = vfs.open(&backup.join(name), Open::Read);
@@ -331,9 +335,9 @@ pub(crate) fn restore_folder(
     Ok(folder)
 }
 
-/// What a new filesystem has in it, or a restore that was refused has left.
+/// What a new filesystem has in it, or a restore that was refused or interrupted has left.
 fn is_debris(name: &str) -> bool {
-    name == "lost+found" || name == "lock"
+    name == "lost+found" || name == "lock" || TempDir::is_name(name)
 }
 
 #[cfg(test)]

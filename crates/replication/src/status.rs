@@ -266,7 +266,8 @@ pub enum Trouble {
     /// A digest differed.
     #[error(
         "the data on {0} differs from another node's, so it serves no reads: find out whose data is \
-         right, and name that node to `abreast trust`"
+         right, and name that node to `abreast trust`. If it is being rebuilt, and a primary serves, \
+         just wait"
     )]
     Diverged(Name),
     /// See [`Footing::LogOnly`].

@@ -79,6 +79,12 @@ impl TempDir {
         Ok(Self { vfs: Arc::clone(vfs), path })
     }
 
+    /// Whether `name` is one that it gives, as a crash leaves behind.
+    pub fn is_name(name: &str) -> bool {
+        let nonce = name.strip_prefix(".tmp").filter(|nonce| nonce.len() == 16);
+        nonce.is_some_and(|nonce| nonce.bytes().all(|digit| digit.is_ascii_hexdigit()))
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
