@@ -21,7 +21,7 @@ use libmimalloc_sys::mi_option_t;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Huge pages and the reserve cost about 200 MiB, which a smaller node cannot afford.
-const PLENTY: u64 = 1 << 30;
+pub(crate) const PLENTY: u64 = 1 << 30;
 /// The largest reserve: two seconds' growth at full load.
 const MAX_RESERVE: u64 = 256 << 20;
 /// Just under the 32 MiB in which the allocator gives its address space out.

@@ -46,7 +46,7 @@ const WAIT_SHARE: u32 = 3;
 pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io::Result<()> {
     // A purge of a large heap can take longer than writers may wait, so it has a thread of its own.
     let (purger, levels) = mpsc::sync_channel(0);
-    std::thread::Builder::new().name("purge".into()).spawn(move || purge(&levels))?;
+    std::thread::Builder::new().name("purge".into()).spawn(move || purge(&levels, memory))?;
     let control = move || {
         let (mut controller, mut polled) = (Controller::new(memory), Instant::now());
         while let Some(resident) = machine::resident_memory() {
@@ -66,10 +66,11 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
     std::thread::Builder::new().name("resident".into()).spawn(control).map(drop)
 }
 
-fn purge(levels: &mpsc::Receiver<Level>) {
+fn purge(levels: &mpsc::Receiver<Level>, memory: u64) {
     let (mut last, mut took) = (Instant::now(), Duration::ZERO);
     for level in levels {
-        let is_hurried = level == Level::Full;
+        // A small node means to keep no free pages, but the allocator gives them back only when it is used.
+        let is_hurried = level == Level::Full || memory < allocator::PLENTY;
         let interval = if is_hurried { took * (HURRIED_PURGE_SHARE - 1) } else { PURGE_INTERVAL };
         if last.elapsed() > interval {
             let began = Instant::now();

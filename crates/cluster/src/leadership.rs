@@ -62,6 +62,8 @@ pub(crate) struct Seal {
     /// The time of a record that is needed only for that, or to carry the point.
     tick_ms: Option<u64>,
     point: Point,
+    /// A batch of this size has a checkpoint to itself, so that no node has to hold two.
+    huge_bytes: usize,
 }
 
 /// What came of a [`Seal`].
@@ -77,7 +79,7 @@ impl Seal {
     pub(crate) fn run(self) -> Sealed {
         let tick = self.tick_ms.and_then(|ms| self.sequencer.append(Draft::tick(ms)).ok());
         let filled_bytes = self.sequencer.filled_bytes();
-        let batches = self.sequencer.seal(self.point);
+        let batches = self.sequencer.seal_with(self.point, self.huge_bytes);
         Sealed { seal: self, ticked: tick.map(|slot| slot.position), filled_bytes, batches }
     }
 }
@@ -195,7 +197,9 @@ impl Leadership {
                 tick_ms = Some(self.cluster_clock.now_ms());
             }
         }
-        Seal { sequencer: Arc::clone(&self.sequencer), began: now, tick_ms, point: self.due }
+        let huge_bytes = self.service.as_ref().map_or(usize::MAX, |it| it.store.huge_bytes());
+        let sequencer = Arc::clone(&self.sequencer);
+        Seal { sequencer, began: now, tick_ms, point: self.due, huge_bytes }
     }
 
     /// Takes the batches in, and says so, unless the seal began under an earlier leadership.
@@ -211,10 +215,13 @@ impl Leadership {
         if self.unchecked_bytes == 0 {
             self.unchecked_since = now;
         }
-        self.unchecked_bytes = match std::mem::take(&mut self.due) {
-            Point::Plain => self.unchecked_bytes + bytes as u64,
-            Point::Checkpoint | Point::Scrub(_) | Point::Verify => 0,
-        };
+        self.due = Point::Plain;
+        for header in batches.iter().map(Batch::header) {
+            self.unchecked_bytes = match header.point {
+                Point::Plain => self.unchecked_bytes + header.batch_size() as u64,
+                Point::Checkpoint | Point::Scrub(_) | Point::Verify => 0,
+            };
+        }
         if self.service.is_some() {
             self.uncommitted.extend(batches.iter().map(Batch::header));
             self.uncommitted_bytes += bytes;
@@ -316,7 +323,7 @@ impl Leadership {
 
 #[cfg(test)]
 mod tests {
-    use abreast_log::{Totals, Write};
+    use abreast_log::{RecordBuilder, Totals, Write};
     use abreast_store::{Options, Store};
 
     use super::*;
@@ -350,6 +357,28 @@ mod tests {
         }
         let points = [(); 3].map(|()| write(&mut leadership).point);
         assert_eq!(points, [Point::Checkpoint, Point::Plain, Point::Plain]);
+    }
+
+    #[test]
+    fn each_huge_record_has_a_checkpoint_to_itself() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let (end, now) = (Mark::default(), clock::now());
+        let cluster_clock = Arc::new(ClusterClock::new(end));
+        let mut leader =
+            Leadership::begin(end, Epoch(1), 0, Tuning::default(), cluster_clock.clone());
+        let sequencer = leader.sequencer.clone();
+        leader.seal(now);
+        leader.service =
+            Some(Services::default().lead(&store, &cluster_clock, &sequencer, now, u64::MAX));
+        let mut record = RecordBuilder::default();
+        record.push(Write::Object { key: b"key", field: b"", value: Some(&vec![0; 9 << 20]) });
+        let huge = || Draft { record: record.record(), ..Draft::tick(0) };
+        for draft in [huge(), huge(), Draft::tick(0)] {
+            sequencer.append(draft).unwrap();
+        }
+        let points = Vec::from_iter(leader.seal(now).iter().map(|batch| batch.header().point));
+        assert_eq!(points[1..], [Point::Checkpoint, Point::Checkpoint, Point::Plain]);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use abreast_log::{DiskError, Position};
-use abreast_replay::{Holdup, Options, Replay};
+use abreast_replay::{Holdup, NoRoom, Options, Replay};
 use abreast_store::Store;
 use parking_lot::{Condvar, Mutex};
 
@@ -84,7 +84,7 @@ impl Replayer {
         loop {
             let replay = Arc::new(Replay::start(Arc::clone(store), self.options.clone()));
             *self.current.lock() = Some(Arc::clone(&replay));
-            let orders = self.feed(&replay, store.readable().position);
+            let orders = self.feed(&replay, store);
             *self.current.lock() = None;
             let orders = orders?;
             replay.finish();
@@ -96,7 +96,8 @@ impl Replayer {
     }
 
     /// Submits batches until there are other orders.
-    fn feed(&self, replay: &Replay, mut submitted: Position) -> Result<Orders, DiskError> {
+    fn feed(&self, replay: &Replay, store: &Store) -> Result<Orders, DiskError> {
+        let mut submitted = store.readable().position;
         loop {
             let orders = self.next_orders(submitted);
             if orders.stop || orders.roll_back {
@@ -105,9 +106,16 @@ impl Replayer {
             let batches = self.tail.read(submitted)?;
             let committed = batches.first().is_some_and(|b| b.end().position <= orders.through);
             assert!(committed, "the log holds what is committed");
-            for batch in batches.into_iter().take_while(|b| b.end().position <= orders.through) {
-                submitted = batch.end().position;
-                replay.submit(batch);
+            let mut batches =
+                batches.into_iter().take_while(|batch| batch.end().position <= orders.through);
+            let outcome = batches.try_for_each(|batch| {
+                let end = batch.end().position;
+                replay.submit_if_room(batch).map(|()| submitted = end)
+            });
+            // They are read again, and take no memory meanwhile.
+            drop(batches);
+            if let Err(NoRoom { bytes }) = outcome {
+                store.make_room_to_replay(bytes);
             }
         }
     }

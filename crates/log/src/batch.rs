@@ -304,6 +304,10 @@ impl OpenBatch {
         self.records += 1;
     }
 
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Takes the records so far. Later ones will lie behind them in the same memory.
     pub(crate) fn take(&mut self) -> Self {
         Self { bytes: self.bytes.split(), records: std::mem::take(&mut self.records) }

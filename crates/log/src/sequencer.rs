@@ -262,6 +262,11 @@ impl Sequencer {
 
     /// Takes every record appended so far, in batches, the last of which ends in `point`.
     pub fn seal(&self, point: Point) -> Vec<Batch> {
+        self.seal_with(point, usize::MAX)
+    }
+
+    /// The same, and each batch of `huge_bytes` or more ends in a checkpoint, if in nothing more.
+    pub fn seal_with(&self, point: Point, huge_bytes: usize) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
             let mut trays = self.trays.each_ref().map(|tray| lock(tray));
@@ -271,7 +276,7 @@ impl Sequencer {
             }
             ends
         };
-        let batches = sealer.gather(&ends, point);
+        let batches = sealer.gather(&ends, point, huge_bytes);
         sealer.trays.iter_mut().for_each(Tray::clear);
         batches
     }
@@ -336,7 +341,7 @@ impl Head {
 
 impl Sealer {
     /// Copies its trays into batches with these `ends`.
-    fn gather(&mut self, ends: &[Mark], point: Point) -> Vec<Batch> {
+    fn gather(&mut self, ends: &[Mark], point: Point, huge_bytes: usize) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
         let mut records = vec![None; (last.position.0 - self.sealed.0) as usize];
@@ -352,6 +357,8 @@ impl Sealer {
             }
             self.sealed = end.position;
             let point = if end == last { point } else { Point::Plain };
+            let is_huge = self.batch.size() >= huge_bytes;
+            let point = if is_huge { point.max(Point::Checkpoint) } else { point };
             batches.push(self.batch.take().seal(*end, point));
         }
         batches

@@ -65,6 +65,22 @@ fn a_torn_last_group_is_dropped_whichever_block_was_lost() {
     }
 }
 
+/// The second opening reads the copy that the first has made of the last group.
+#[test]
+fn a_group_that_is_written_in_parts_comes_back_whole_or_not_at_all() {
+    for lost in [None, Some(1 << 20), Some(7 << 20), Some(11 << 20)] {
+        let dir = tempfile::tempdir().unwrap();
+        let first = batch_after(Mark::default(), Epoch(1), 1000);
+        let group = [first.clone(), batch_after(first.end(), Epoch(1), 12 << 20)];
+        Writer::open(dir.path(), 64 << 20).unwrap().append(&group).unwrap();
+        lost.inspect(|offset| flip(&files(dir.path())[0], *offset));
+        for _ in 0..2 {
+            let found = read_all(Writer::open(dir.path(), 64 << 20).unwrap().log());
+            assert!(if lost.is_some() { found.is_empty() } else { found == group }, "{lost:?}");
+        }
+    }
+}
+
 #[test]
 fn damage_before_the_last_group_is_reported_on_opening() {
     for (segment, block) in (0..7).map(|block| (0, block)).chain((0..5).map(|block| (1, block))) {

@@ -22,6 +22,13 @@ pub use window::Holdup;
 use crate::queue::{Queue, Workers};
 use crate::window::{Ticket, Window};
 
+/// A batch was not taken, since the store first has to [make room](Store::make_room_to_replay).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoRoom {
+    /// The size of the batch.
+    pub bytes: u64,
+}
+
 /// How the work is shared out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Strategy {
@@ -100,6 +107,7 @@ impl Scheduler for Queue<Ticket> {
 
 /// Replays one log into one store. Dropping it waits for what has been submitted.
 pub struct Replay {
+    store: Arc<Store>,
     window: Arc<Window>,
     // Dropped before the workers, which end when it has gone.
     scheduler: Box<dyn Scheduler>,
@@ -109,20 +117,42 @@ pub struct Replay {
 impl Replay {
     /// Starts the workers. The first batch must follow the store's readable position.
     pub fn start(store: Arc<Store>, options: Options) -> Self {
-        let window = Arc::new(Window::new(store, options.threads));
+        let window = Arc::new(Window::new(Arc::clone(&store), options.threads));
         let mut workers = Workers::default();
         let scheduler: Box<dyn Scheduler> = match options.strategy {
             Strategy::Serial => Box::new(serial::start(options, &mut workers)),
             Strategy::Graph => Box::new(graph::start(options, &mut workers)),
             Strategy::Sharded => Box::new(sharded::start(options, &mut workers)),
         };
-        Self { window, scheduler, _workers: workers }
+        Self { store, window, scheduler, _workers: workers }
     }
 
     /// Takes the next batch, which must be committed and durable on this node. Blocks while replay
     /// is too far ahead of the readable position, or of the checkpoints.
     pub fn submit(&self, batch: Batch) {
         self.scheduler.schedule(self.window.admit(batch));
+    }
+
+    /// The same, within the node's memory however large the batches are. A [huge](Store::huge_bytes)
+    /// one is replayed alone, and before this returns, so that the caller holds no other meanwhile.
+    pub fn submit_if_room(&self, batch: Batch) -> Result<(), NoRoom> {
+        let bytes = batch.header().batch_size() as u64;
+        let is_huge = bytes >= self.store.huge_bytes() as u64;
+        if is_huge {
+            // A checkpoint is not due until the batch that asks for it is readable.
+            self.finish();
+        }
+        if !self.store.has_room_to_replay(bytes) {
+            return Err(NoRoom { bytes });
+        }
+        if is_huge {
+            self.store.wait_for_eviction();
+        }
+        self.submit(batch);
+        if is_huge {
+            self.finish();
+        }
+        Ok(())
     }
 
     /// Waits until everything submitted is readable.

@@ -59,16 +59,26 @@ fn fingerprint(batches: &[Batch]) -> u64 {
     batches.iter().fold(0, |sum, b| xxh3_64_with_seed(&b.bytes()[..BatchHeader::SIZE], sum))
 }
 
-/// Puts the group at the front of `out`, and zeroes the rest.
-pub(super) fn encode_group(batches: &[Batch], salt: u64, offset: u64, out: &mut [u8]) {
-    let mut rest = &mut out[8..];
+/// Fills `out` with the group's bytes from `start` on, and then with zeros.
+pub(super) fn encode_group(
+    batches: &[Batch],
+    (salt, offset): (u64, u64),
+    mut start: usize,
+    mut out: &mut [u8],
+) {
+    let mut header = [0; GROUP_HEADER_SIZE];
+    let (checksum, fields) = header.split_at_mut(8);
+    let mut rest = &mut *fields;
     rest.put_u64_le(offset);
     rest.put_u64_le(body_size(batches) as u64);
     rest.put_u64_le(fingerprint(batches));
-    batches.iter().for_each(|batch| rest.put_slice(batch.bytes()));
-    rest.fill(0);
-    let checksum = xxh3_64_with_seed(&out[8..GROUP_HEADER_SIZE], salt);
-    out[..8].copy_from_slice(&checksum.to_le_bytes());
+    checksum.copy_from_slice(&xxh3_64_with_seed(fields, salt).to_le_bytes());
+    for part in std::iter::once(&header[..]).chain(batches.iter().map(|batch| &batch.bytes()[..])) {
+        let wanted = part.get(start..).unwrap_or_default();
+        out.put_slice(&wanted[..wanted.len().min(out.len())]);
+        start = start.saturating_sub(part.len());
+    }
+    out.fill(0);
 }
 
 /// The body's size and fingerprint, if a group was begun here in this use of the file.

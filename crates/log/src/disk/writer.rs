@@ -16,6 +16,8 @@ use crate::{Batch, Mark, Position};
 
 /// A group takes no more batches once it is this large. It bounds the buffers of writer and readers.
 const GROUP_SIZE: usize = 4 << 20;
+/// A group with a huge record is written in parts of this size, so that it is not held twice.
+const WRITE_SIZE: usize = GROUP_SIZE + (1 << 20);
 /// A small group that makes its file longer brings zeros with it, up to this size, so that those
 /// after it overwrite. Large groups do without: they soon have used files to overwrite.
 const GROWTH: usize = 256 << 10;
@@ -189,16 +191,26 @@ impl Writer {
         let size = group_size(batches);
         let grows = offset + size as u64 > self.file_size;
         let written = if grows && size <= GROWTH / 8 { GROWTH } else { size };
-        let blocks = aligned(&mut self.buffer, written);
-        encode_group(batches, salt, offset, blocks);
-        file.write(offset, blocks)?;
+        self.write_group(&file, batches, (salt, offset), written)?;
         file.sync()?;
         self.file_size = self.file_size.max(offset + written as u64);
         self.with_last(|last| last.push_group(batches, size));
-        if self.buffer.len() > 2 * GROUP_SIZE {
-            self.buffer = Vec::new();
-        }
         Ok(())
+    }
+
+    /// Writes `size` bytes: the group, and then zeros. Until the sync it may be torn anywhere.
+    fn write_group(
+        &mut self,
+        file: &BlockFile,
+        batches: &[Batch],
+        (salt, offset): (u64, u64),
+        size: usize,
+    ) -> io::Result<()> {
+        (0..size).step_by(WRITE_SIZE).try_for_each(|start| {
+            let blocks = aligned(&mut self.buffer, WRITE_SIZE.min(size - start));
+            encode_group(batches, (salt, offset), start, blocks);
+            file.write(offset + start as u64, blocks)
+        })
     }
 
     /// Removes the segments that start at or after `position`. The newest goes first, so that a
@@ -226,7 +238,8 @@ impl Writer {
 
     /// A file gets a segment's name only once its header is synced, and `first_group` unless that is empty.
     fn create_segment(&mut self, start: Mark, first_group: &[Batch]) -> io::Result<Segment> {
-        let (vfs, dir) = (&*self.log.vfs, &self.log.dir);
+        let log = Arc::clone(&self.log);
+        let (vfs, dir) = (&*log.vfs, &log.dir);
         let salt = vfs.nonce();
         let spare =
             self.log.spares.lock().take(Instant::now()).unwrap_or_else(|| spare_path(dir, salt));
@@ -236,10 +249,9 @@ impl Writer {
         file.write(0, block)?;
         let mut segment = Segment::new(file.into(), salt, start);
         if !first_group.is_empty() {
-            let blocks = aligned(&mut self.buffer, group_size(first_group));
-            encode_group(first_group, salt, segment.size(), blocks);
-            segment.file.write(segment.size(), blocks)?;
-            segment.push_group(first_group, blocks.len());
+            let size = group_size(first_group);
+            self.write_group(&segment.file, first_group, (salt, segment.size()), size)?;
+            segment.push_group(first_group, size);
         }
         segment.file.sync()?;
         vfs.rename(&spare, &segment_path(dir, start))?;

@@ -73,3 +73,32 @@ fn random_run(rng: &mut StdRng) -> RecordBuilder {
     }
     run
 }
+
+#[test]
+fn a_huge_record_waits_for_the_checkpoint_of_the_last_and_a_small_one_does_not() {
+    let (dir, (release, held)) = (tempfile::tempdir().unwrap(), channel::<()>());
+    let held = std::sync::Mutex::new(held);
+    // The first checkpoint ends, and the next does not begin.
+    let on_event = move |event| {
+        if let Event::Checkpointed { .. } = event {
+            _ = held.lock().unwrap().recv();
+        }
+    };
+    let options = abreast_store::Options::with_public_secret(16 << 20);
+    let store = Store::open(dir.path(), options, on_event).unwrap();
+    let (replay, release) = (Replay::start(store.clone(), Options::default()), release);
+    let submit = |size: usize, point| {
+        replay.finish();
+        let records = [record([put(KEY, b"field", &vec![7; size])])];
+        replay.submit_if_room(batch(store.readable().position, &records, point))
+    };
+    submit(1, Point::Checkpoint).unwrap();
+    submit(40 << 20, Point::Checkpoint).unwrap();
+    submit(1, Point::Plain).unwrap();
+    let refusal = submit(40 << 20, Point::Plain).unwrap_err();
+    drop(release);
+    store.make_room_to_replay(refusal.bytes);
+    assert_eq!(store.checkpointed().position, Position(2));
+    // With no checkpoint due, it would wait for ever.
+    (0..3).for_each(|_| submit(40 << 20, Point::Plain).unwrap());
+}
