@@ -375,6 +375,7 @@ impl Driver {
     fn review(&mut self) {
         let status = self.machine.status();
         self.failovers.observe(&status);
+        self.store.note_smallest_peer(self.peers.least_memory());
         let others = status.members.iter().filter(|m| m.reachable && m.name != status.name);
         let backups: Vec<_> = others
             .filter_map(|member| Some((member.name, member.report?)))

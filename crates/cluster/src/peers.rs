@@ -52,6 +52,8 @@ pub(crate) struct Remarks {
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
+    /// See [`crate::Options::memory`].
+    pub(crate) memory: Option<u64>,
     pub(crate) store_pressure: f64,
     pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
@@ -137,6 +139,11 @@ impl Peers {
 
     pub(crate) fn remarks(&self, name: Name) -> Remarks {
         self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
+    }
+
+    /// One that is away counts too, since it will have to replay what is logged meanwhile.
+    pub(crate) fn least_memory(&self) -> Option<u64> {
+        self.0.values().filter_map(|peer| peer.remarks.memory).min()
     }
 
     pub(crate) fn callbacks(&mut self, name: Name) -> Option<&mut Callbacks> {

@@ -125,6 +125,7 @@ impl Remarks {
             holdup: shared.replayer.holdup(),
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
             congested: store.is_congested(),
+            memory: Some(shared.options.memory),
             store_pressure: store.pressure(),
             digests_underway: store.digests_underway(),
         }
