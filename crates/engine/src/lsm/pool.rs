@@ -67,25 +67,39 @@ pub(super) struct Pool {
     quick_reads: Tally,
 }
 
-/// How many calls have begun and ended. Every reader writes to it, so it shares no cache line.
+/// The calls under way, by the *round* in which they began. A round ends only once all calls of the
+/// one before have, so a single call that hangs stops the rounds, however many others end.
+///
+/// Every reader writes to it, so it shares no cache line.
 #[derive(Default)]
 #[repr(align(128))]
 struct Tally {
-    begun: AtomicU64,
-    ended: AtomicU64,
+    round: AtomicU64,
+    /// Of even and of odd rounds.
+    under_way: [AtomicU64; 2],
 }
 
 impl Tally {
+    fn of_round(&self, round: u64) -> &AtomicU64 {
+        &self.under_way[round as usize % 2]
+    }
+
     fn count<T>(&self, call: impl FnOnce() -> T) -> T {
-        self.begun.fetch_add(1, Relaxed);
+        let under_way = self.of_round(self.round.load(Relaxed));
+        under_way.fetch_add(1, Relaxed);
         let outcome = call();
-        self.ended.fetch_add(1, Relaxed);
+        under_way.fetch_sub(1, Relaxed);
         outcome
     }
 
+    /// Begins the next round if it can. While any call is under way, returns the present one.
     fn progress(&self) -> Option<u64> {
-        let ended = self.ended.load(Relaxed);
-        (self.begun.load(Relaxed) > ended).then_some(ended)
+        let mut round = self.round.load(Relaxed);
+        if self.of_round(round + 1).load(Relaxed) == 0 {
+            round += 1;
+            self.round.fetch_max(round, Relaxed);
+        }
+        (self.of_round(round + 1).load(Relaxed) > 0).then_some(round)
     }
 }
 
@@ -387,5 +401,20 @@ impl Drop for RunFile {
     fn drop(&mut self) {
         let nothing = Place::Extents { list: Vec::new(), wipes: 0 };
         self.pool.dropped.lock().push(std::mem::replace(&mut self.place, nothing));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_call_that_hangs_shows_among_any_that_end() {
+        let tally = Tally::default();
+        let during_calls = || [(); 3].map(|()| tally.count(|| tally.progress().unwrap()));
+        assert!(during_calls().is_sorted_by(|a, b| a < b));
+        let [first, others @ ..] = tally.count(during_calls);
+        assert_eq!(others, [first; 2]);
+        assert_eq!(tally.progress(), None);
     }
 }
