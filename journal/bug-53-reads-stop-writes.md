@@ -27,7 +27,10 @@ A primary that is short of memory takes smaller checkpoints, and so every node w
 
 ## What remains
 
-A backup with much less `--memory` than its primary holds what the primary puts between two checkpoints, whether that fits or not.
+A backup with much less `--memory` than its primary held what the primary put between two checkpoints, whether that fitted or not: 541 MiB on a node of 64 (`tests/bugs/small_backup_outgrows_memory.py`).
+Members now tell each other their memory, in version 8 of the peer protocol, and all size their checkpoints to at most an eighth of the least. That backup peaks at 121 MiB.
+Members that are within a factor of two of each other are not affected. Beyond that, the large ones take smaller checkpoints, and write more; not measured.
+Log that was written before the small member was heard is [B117](bug-117-start-with-less-memory.md).
 
 ## Attack
 

@@ -33,7 +33,7 @@ A store that the earlier build had given 15 random members of 30 MB, and took 90
 
 ## What remains
 
-A log that the earlier build left with several members of 30 MB after its last checkpoint takes a node of 128 MiB to between 405 and 535 MiB while it is replayed, once. That is [B90](bug-90-backlog-of-huge-records.md).
+A log that the earlier build left with several members of 30 MB after its last checkpoint took a node of 128 MiB to between 405 and 535 MiB while it was replayed, once. That was [B90](bug-90-backlog-of-huge-records.md).
 
 ## Attack
 

@@ -28,7 +28,7 @@ If something that is not cache keeps a node at the bound, writes or replay wait 
 
 ## What remains
 
-The controller is feedback, so one allocation of more than the margin, as for a record of 64 MiB, can still pass the bound for a moment.
+The controller is feedback, so one allocation of more than the margin, as for a record of 64 MiB, can still pass the bound for a moment. That is [B116](bug-116-huge-value-beside-full-cache.md).
 
 ## Attack
 

@@ -1,26 +1,38 @@
-# B90: a backlog of huge records outgrows a small node's memory
-
-Open.
+# B90: a backlog of huge records outgrew a small node's memory
 
 ## How it showed
 
 A backup of 128 MiB that caught up on ten records of 60 MB peaked at 464 to 488 MiB, where its bound is 341 (`tests/bugs/backlog_of_huge_records_outgrows_memory.py`).
-A start on a log of the earlier build that ends in members of 30 MB does the same ([B54](bug-54-huge-sorted-members.md)).
+A start on a log of the earlier build that ends in members of 30 MB did the same ([B54](bug-54-huge-sorted-members.md)).
 
 ## Cause
 
-Replay stalls only once four checkpoints are due, however large they are, and each of these records is a checkpoint. The excess is a few records, so it matters only on a node whose `--memory` is not much more.
+Replay stalled only once four checkpoints were due, however large they were. Each record was also held twice as it was saved, and the next was read while the last was installed.
+The allocator then kept what had been freed for up to 5 s.
 
 ## Fix
 
-None yet. Stalling as soon as one checkpoint is due and 48 MiB are unsaved took the script's peak to 281 to 297 MiB, and that of the old log to between 320 and 403.
-It was not kept. Such a rule also stops a primary's writes after each huge record, and a small backup's replay at each checkpoint of a large primary, while that checkpoint is paced as if nobody waited.
-It would have to apply to replay alone, scale with `--memory`, make the checkpoint urgent, and still let a wipe through ([B44](bug-44-checkpoint-outgrows-disk.md)).
+- Replay waits for a checkpoint that is due if it would hold more log than a quarter of `--memory` and one record (`Store::has_room_to_replay`). That checkpoint goes flat out, and waits for no slow reader.
+  Small batches still pass after one huge record. Nothing waits on a full disk, so a wipe gets in ([B44](bug-44-checkpoint-outgrows-disk.md)).
+- A *huge* batch, as large as the node's usual checkpoint and at least 8 MiB, is replayed alone, and eviction goes first. One that has to wait is dropped, and read again.
+- The primary ends each huge batch in a checkpoint. Otherwise clients that write at once put several in one, which no backup can divide.
+- The log writes a large group 5 MiB at a time, where it copied all of it. There is still one sync, so the crash argument is the same.
+- A node of under 1 GiB purges as soon as it is near its bound.
+
+A first attempt stalled as soon as one checkpoint was due and 48 MiB were unsaved. That also stopped a primary's writes after each huge record, and was not kept.
+The first rule alone took the script to 334 MiB, but to between 450 and 580 with records that do not compress. With all of them its six kinds of record peak at 273 to 318 MiB.
 
 ## Test
 
-The script, which is expected to fail.
+The script, which failed before, and in `crowd` too. `a_huge_record_waits_for_the_checkpoint_of_the_last_and_a_small_one_does_not` (`replay/tests/replay/large.rs`),
+`each_huge_record_has_a_checkpoint_to_itself` (`cluster/src/leadership.rs`) and `a_group_that_is_written_in_parts_comes_back_whole_or_not_at_all` (`log/tests/disk.rs`) test the parts.
 
 ## Cost
 
-None.
+A backup of under about 256 MiB replays such records no faster than it checkpoints them, and refuses reads if that puts it 2 s behind. It reads each from its log twice.
+On nodes of up to 1 GiB, other batches are not replayed beside a huge one. Larger nodes have no huge batches. No format has changed. Speed was not measured.
+
+## What remains
+
+Records of 60,000 small members take twice their size in the table, and leave the least margin. One run in about a dozen, before the primary's part and on a machine with four threads to a core, reached 392 MiB; the cause was not found.
+A log that an earlier build wrote may have several huge records between two checkpoints, as in [B117](bug-117-start-with-less-memory.md).

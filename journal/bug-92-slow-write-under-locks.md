@@ -28,4 +28,4 @@ and `tests/bugs/slow_write_among_others.py`, in which others' requests waited 3.
 
 ## What remains
 - A block that writes and also lists keys keeps all other writers waiting for one run. What it lists has to be true at its position, and any write could change that.
-- Validating, encoding and installing a large record are done under its locks. On a busy machine, `MSET` of 400,000 keys kept unrelated requests waiting for 0.4 s, and `DEL` of as many expiring ones for 0.8 s.
+- Validating, encoding and installing a large record are done under its locks. On a busy machine, `MSET` of 400,000 keys kept unrelated requests waiting for 0.4 s, and `DEL` of as many expiring ones for 0.8 s. That is [B119](bug-119-large-commit-holds-its-locks.md).

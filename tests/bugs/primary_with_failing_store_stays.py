@@ -2,7 +2,7 @@
 """The primary's store fails in ways that do not stop its checkpoints, beside three healthy backups.
   reads: reads of the store's file hang, so no write to a key that is not in memory is ever answered.
   one:   a single read hangs, while others end. Its request is never answered, and nothing says so.
-  slow:  each write to that file takes 0.8 s, and the primary slows all writes down to that pace.
+  slow:  each write to that file takes 0.3 s, and the primary slows all writes down to that pace. They come ten at a time.
 Should: the primary gives way within seconds, or writes go on at a good part of their pace. Needs gcc.
 usage: primary_with_failing_store_stays.py ABREAST [reads|one|slow]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
@@ -28,7 +28,7 @@ ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
     return syscall(SYS_pread64, fd, bytes, size, at);
 }
 ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
-    if (is_sick(FOLDER "/slow", fd)) usleep(800000);
+    if (is_sick(FOLDER "/slow", fd)) usleep(300000);
     return syscall(SYS_pwrite64, fd, bytes, size, at);
 }
 """
@@ -51,7 +51,8 @@ def write_for(cl, seconds):
     while time.time() < end:
         try:
             c = c or cl.conn(next((i for i in (1, 2, 3) if b"role:master" in cl.conn(i, 2)("INFO", "replication")), 0), 2)
-            last = c("GETSET", random.randrange(KEYS), os.urandom(40_000))
+            others = [("SET", random.randrange(KEYS), os.urandom(40_000)) for _ in range(9 if MODE == "slow" else 0)]
+            last = c.pipe([*others, ("GETSET", random.randrange(KEYS), os.urandom(40_000))])[-1]
         except OSError:
             last = Err("no answer")
         if not isinstance(last, Err):
