@@ -53,6 +53,9 @@ pub(crate) struct Leadership {
     /// When the last review was, and the committed position then.
     reviewed: Option<(Time, Position)>,
     admission: Admission,
+    /// The end of the last batch with writes. Time records pass no gate, so a trickle of them must
+    /// not count as a distant backup's queue: it would keep the gate shut for ever.
+    written: Position,
 }
 
 /// What a seal is to do. It may take long, so it needs no [`Leadership`], and no driver's lock.
@@ -119,6 +122,7 @@ impl Leadership {
             pace: Duration::ZERO,
             reviewed: None,
             admission: Admission::default(),
+            written: end.position,
         }
     }
 
@@ -211,6 +215,8 @@ impl Leadership {
         (self.ticked, self.filled_at_seal) = (ticked.unwrap_or(self.ticked), *filled_bytes);
         let (Some(last), now) = (batches.last(), seal.began) else { return true };
         (self.sealed, self.sealed_at) = (last.end().position, now);
+        let written = batches.iter().rfind(|batch| batch.header().has_writes());
+        self.written = written.map_or(self.written, |batch| batch.end().position);
         let bytes: usize = batches.iter().map(|batch| batch.header().batch_size()).sum();
         if self.unchecked_bytes == 0 {
             self.unchecked_since = now;
@@ -282,7 +288,7 @@ impl Leadership {
             let rate = (committed.0 - before.0) as f64 / (now - then).as_secs_f64();
             self.pace = MAX_PACE.mul_f64((rate / FULL_PACE_RATE).min(1.0));
         }
-        self.admission.review(now, committed, backups);
+        self.admission.review(now, committed.min(self.written), backups);
     }
 
     /// Opens or closes the gate for writes, until the next tick.

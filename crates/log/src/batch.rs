@@ -138,6 +138,11 @@ impl BatchHeader {
         Self::SIZE + self.unpacked_len as usize
     }
 
+    /// Whether any record does more than move the time on. One that does not is a length of 0.
+    pub fn has_writes(&self) -> bool {
+        self.unpacked_len > self.records
+    }
+
     /// Whether the records are compressed.
     pub fn is_packed(&self) -> bool {
         self.body_len < self.unpacked_len
