@@ -4,6 +4,9 @@
 //! program. So a node allocates what it will need in order to give space back: room for its next
 //! checkpoints, for one compaction, and for the log of some deletions. It cuts the file down when its
 //! own work finds the disk full, and at no other time, so another program gets none of it.
+//!
+//! A user's quota does not show in the disk's free space. So when a write is refused by a disk that shows
+//! plenty, the node finds out how much it can allocate, and takes the rest to be *hidden* from then on.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,7 +15,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use abreast_vfs::{File, Open, Vfs};
+use abreast_replication::Time;
+use abreast_vfs::{File, Open, Vfs, is_no_room};
 use parking_lot::Mutex;
 
 use crate::clock;
@@ -24,6 +28,8 @@ pub(crate) const SLICE: u64 = 1 << 20;
 /// this long: root may write where it shows none.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(50);
+/// How often a node that waits for room looks whether its quota has been raised.
+const QUOTA_POLL: Duration = Duration::from_secs(2);
 
 /// How large the reserve should be, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -56,11 +62,21 @@ impl Plan {
     }
 }
 
+#[derive(Debug, Default)]
+struct Quota {
+    /// What the disk shows as free and does not give. It is 0 unless a quota has refused an allocation.
+    hidden: u64,
+    measured_at: Time,
+}
+
 #[derive(Debug)]
 pub(crate) struct Reserve {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
-    resizing: Mutex<()>,
+    /// Held while the file changes its size.
+    quota: Mutex<Quota>,
+    /// A write has found no room since the last [look for a quota](Self::look_for_quota).
+    was_refused: AtomicBool,
     is_stopping: AtomicBool,
     /// A write that cannot wait here may have found the disk full.
     is_asked: AtomicBool,
@@ -69,8 +85,15 @@ pub(crate) struct Reserve {
 impl Reserve {
     /// The reserve in the data folder `dir`, which outlives a restart. It does no I/O.
     pub(crate) fn new(vfs: &Arc<dyn Vfs>, dir: &Path) -> Arc<Self> {
-        let (resizing, is_stopping, is_asked) = Default::default();
-        Arc::new(Self { vfs: Arc::clone(vfs), dir: dir.into(), resizing, is_stopping, is_asked })
+        let (quota, was_refused, is_stopping, is_asked) = Default::default();
+        Arc::new(Self {
+            vfs: Arc::clone(vfs),
+            dir: dir.into(),
+            quota,
+            was_refused,
+            is_stopping,
+            is_asked,
+        })
     }
 
     fn held(&self) -> u64 {
@@ -79,19 +102,61 @@ impl Reserve {
 
     /// The bytes that this node can write: those that are free, and those that it holds.
     pub(crate) fn available(&self) -> io::Result<u64> {
-        let _resizing = self.resizing.lock();
-        Ok(self.vfs.free_bytes(&self.dir)? + self.held())
+        let quota = self.quota.lock();
+        Ok(self.free(&quota)? + self.held())
+    }
+
+    fn free(&self, quota: &Quota) -> io::Result<u64> {
+        Ok(self.vfs.free_bytes(&self.dir)?.saturating_sub(quota.hidden))
+    }
+
+    /// For a write that is not [retried](Self::retry) here, and has found no room.
+    pub(crate) fn note_refusal(&self) {
+        self.was_refused.store(true, Relaxed);
+    }
+
+    /// Measures the quota, if a write has been refused, and now and then while the node `is_waiting`
+    /// for room under one. A quota that leaves `plenty` free counts as none.
+    ///
+    /// That takes all the room for a moment. So it is not done on a disk that shows less than `plenty`,
+    /// and a node that is making room should not say that it waits.
+    pub(crate) fn look_for_quota(&self, plenty: u64, is_waiting: bool) -> io::Result<()> {
+        let mut quota = self.quota.lock();
+        let is_due =
+            is_waiting && quota.hidden > 0 && clock::now() >= quota.measured_at + QUOTA_POLL;
+        if !(self.was_refused.swap(false, Relaxed) || is_due) {
+            return Ok(());
+        }
+        let (shown, held) = (self.vfs.free_bytes(&self.dir)?, self.held());
+        if shown < plenty && quota.hidden == 0 {
+            return Ok(());
+        }
+        let is_over = |bytes| {
+            let outcome =
+                self.resize(held, held + bytes).and_then(|()| self.resize(held + bytes, held));
+            outcome.is_err_and(|error| error.kind() == ErrorKind::QuotaExceeded)
+        };
+        let (mut within, mut over) = (0, plenty.min(shown));
+        let has_quota = is_over(over);
+        while has_quota && over - within > SLICE / 16 {
+            let middle = within.midpoint(over);
+            *if is_over(middle) { &mut over } else { &mut within } = middle;
+        }
+        let hidden = if has_quota { shown - within } else { 0 };
+        *quota = Quota { hidden, measured_at: clock::now() };
+        Ok(())
     }
 
     /// Grows or shrinks the file. A file system that cannot allocate is left without one.
     pub(crate) fn follow(&self, mut plan: Plan) -> io::Result<()> {
-        let _resizing = self.resizing.lock();
+        let quota = self.quota.lock();
         if self.is_asked.swap(false, Relaxed) {
             plan.wanted_free = plan.wanted_free.max(SLICE);
         }
         let held = self.held();
-        let size = plan.size(held, self.vfs.free_bytes(&self.dir)?);
+        let size = plan.size(held, self.free(&quota)?);
         if let Err(error) = self.resize(held, size) {
+            self.was_refused.fetch_or(is_no_room(&error), Relaxed);
             tracing::debug!("the reserve could not be resized: {error}");
         }
         Ok(())
@@ -130,7 +195,8 @@ impl Reserve {
     }
 
     fn release_slice(&self) -> bool {
-        let _resizing = self.resizing.lock();
+        let _resizing = self.quota.lock();
+        self.note_refusal();
         let held = self.held();
         held > 0 && self.resize(held, held.saturating_sub(SLICE)).is_ok()
     }
@@ -169,10 +235,7 @@ struct Retrying<T> {
 
 impl<T> Retrying<T> {
     fn retry<U>(&self, call: impl Fn(&T) -> io::Result<U>) -> io::Result<U> {
-        let is_no_space = |error: &io::Error| {
-            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-        };
-        self.reserve.retry(is_no_space, || call(&self.inner))
+        self.reserve.retry(is_no_room, || call(&self.inner))
     }
 }
 
@@ -284,6 +347,25 @@ mod tests {
         let at_work = Plan { wanted_free: 60, ..PLAN };
         assert_eq!([100, 50, 10].map(|held| at_work.size(held, 10)), [50, 20, 10]);
         assert_eq!([10_000, 100].map(|free| PLAN.size(150, free)), [150, 100]);
+    }
+
+    #[test]
+    fn a_quota_is_measured_once_it_has_refused_a_write_and_forgotten_once_it_is_lifted() {
+        let disk = SimDisk::new(1);
+        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
+        disk.set_quota(4 * SLICE);
+        let file = reserve.retrying_vfs().open(Path::new("/log"), Open::Write).unwrap();
+        file.write_all_at(&vec![7; 2 * SLICE as usize], 0).unwrap();
+        reserve.look_for_quota(8 * SLICE, false).unwrap();
+        assert_eq!((reserve.held(), reserve.available().unwrap()), (2 * SLICE, 2 * SLICE));
+        file.set_len(0).unwrap();
+        assert_eq!(reserve.available().unwrap(), 4 * SLICE);
+
+        disk.set_quota(20 * SLICE);
+        reserve.note_refusal();
+        reserve.look_for_quota(8 * SLICE, false).unwrap();
+        assert!(reserve.held() == 2 * SLICE && reserve.available().unwrap() > 1 << 30);
     }
 
     #[test]

@@ -11,10 +11,12 @@ use std::sync::atomic::Ordering;
 
 use abreast_log::Position;
 use abreast_replication::Name;
+use abreast_store::Store;
 use serde::{Deserialize, Serialize};
 
 use crate::reserve::{Plan, SLICE};
 use crate::shared::Shared;
+use crate::transfer::Snag;
 
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
@@ -47,6 +49,9 @@ impl Room {
         let (options, log) = (&shared.options, &shared.tail.log);
         let store = Arc::clone(&shared.driver.lock().store);
         let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
+        if pretended.is_none() {
+            look_for_quota(shared, &store)?;
+        }
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
         let room = Self {
@@ -176,6 +181,17 @@ impl Room {
             (log_bytes + self.kept_by_neighbours + self.available).saturating_sub(self.owed);
         MAX_FOLLOWED_BYTES.min(spare / 2 / (self.neighbours + 1)).max(self.for_deletions() / 4)
     }
+}
+
+/// It goes by the last measurement.
+fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
+    if store.take_refusal() {
+        shared.reserve.note_refusal();
+    }
+    let room = Room { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
+    let copy = if let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
+    let is_waiting = room.lacks(copy) > 0 && store.passing_bytes() == 0;
+    shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
 }
 
 #[cfg(test)]

@@ -123,7 +123,13 @@ async fn take_rounds(
                 link.sender.send(&Receipt::Done).await?;
             }
             (Part::File { name, size }, _) => {
-                held += save_file(shared, stream, link, &plain_file(dir, &name)?, size).await?;
+                let saved = save_file(shared, stream, link, &plain_file(dir, &name)?, size).await;
+                // A quota shows only while this half of a copy is still there.
+                if saved.as_ref().is_err_and(abreast_vfs::is_no_room) {
+                    shared.reserve.note_refusal();
+                    Room::measure(shared)?;
+                }
+                held += saved?;
                 new.insert(name);
             }
             (Part::End(mark), _) => {

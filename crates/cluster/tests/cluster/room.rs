@@ -4,11 +4,15 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_cluster::{Timing, Tuning, Unavailable};
+use abreast_cluster::{Options, Storage, Timing, Tuning, Unavailable};
+use abreast_engine::Lsm;
 use abreast_store::Pace;
+use abreast_vfs::Vfs;
+use abreast_vfs::sim::SimDisk;
 use abreast_view::View;
 
 use crate::harness::{Cluster, PLENTY, eventually, get, name, noise, put, unsuspecting};
@@ -262,6 +266,72 @@ fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
     });
     cluster.set_free_bytes(full, PLENTY);
     cluster.check();
+}
+
+/// Such a disk shows plenty of room to the last.
+#[test]
+fn a_quota_that_is_used_up_is_a_full_disk() {
+    // The reserve for the log is half a segment, and is drawn on by the mebibyte.
+    let mut cluster =
+        Cluster::start_with(Tuning { segment_bytes: 4 << 20, ..unsuspecting() }, None);
+    (0..4).for_each(|index| cluster.kill(index));
+    let disks = [0, 1, 2, 3].map(|index| {
+        let disk = SimDisk::new(1);
+        copy_folder(&cluster.dir(index), &disk.vfs());
+        disk.set_quota(QUOTA);
+        let storage = Storage { vfs: disk.vfs(), engine: Arc::new(Lsm::new(disk.vfs())) };
+        cluster.launch_with(index, Options { storage, free_bytes: None, ..cluster.options(index) });
+        disk
+    });
+    const QUOTA: u64 = 48 << 20;
+    cluster.settle();
+    let fill = |cluster: &Cluster| {
+        let mut seeds = 0..;
+        eventually(|| {
+            let mut services = (0..4).filter_map(|index| cluster.node(index).service());
+            let service = services.find(|service| service.sequencer.is_some())?;
+            let seed: u64 = seeds.next()?;
+            if service.may_write().is_ok() {
+                let position = put(&service, &seed.to_le_bytes(), &noise(seed, 64 << 10))?;
+                cluster.is_saved(&service, position);
+            }
+            let is_full = |index| {
+                let trouble = format!("the disk of {} has", name(index));
+                cluster.node(index).status().troubles.iter().any(|it| it.contains(&trouble))
+            };
+            let is_refused = service.may_write() == Err(Unavailable::Full);
+            (is_refused && (0..4).filter(|index| is_full(*index)).count() >= 3).then_some(service)
+        })
+    };
+    fill(&cluster);
+    let (service, wiped) = eventually(|| {
+        let mut services = (0..4).filter_map(|index| cluster.node(index).service());
+        let service = services.find(|service| service.may_delete().is_ok())?;
+        let mut scope = service.store.scope();
+        scope.add_everything();
+        let sequencer = Arc::clone(service.sequencer.as_ref()?);
+        let mut wipe = service.store.begin(&sequencer, scope, 0, Pace::Patient).ok()?;
+        wipe.clear_all();
+        let wiped = wipe.commit().ok()?;
+        cluster.is_saved(&service, wiped).then(|| (Arc::clone(&service), wiped))
+    });
+    eventually(|| (service.store.checkpointed().position >= wiped).then_some(()));
+    cluster.write(100);
+
+    fill(&cluster);
+    disks.iter().for_each(|disk| disk.set_quota(100 * QUOTA));
+    cluster.write(100);
+    cluster.settle();
+}
+
+fn copy_folder(dir: &Path, to: &Arc<dyn Vfs>) {
+    to.ensure_dir(dir).unwrap();
+    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        match path.is_dir() {
+            true => copy_folder(&path, to),
+            false => to.write_atomically(&path, &fs::read(&path).unwrap()).unwrap(),
+        }
+    }
 }
 
 #[test]

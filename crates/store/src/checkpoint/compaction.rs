@@ -38,6 +38,7 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
             if is_short && thread > 0 { Ok(false) } else { engine.compact(is_short, &mut pacer) };
         let is_full = matches!(outcome, Err(abreast_engine::Error::NoSpace));
         store.compaction_is_out_of_space[thread].store(is_full, Relaxed);
+        store.was_refused.fetch_or(is_full, Relaxed);
         match outcome {
             Ok(true) => store.check_open()?,
             Ok(false) => store.pause(IDLE_PAUSE)?,

@@ -48,7 +48,7 @@ impl SimFile {
         let mut state = self.disk.begin(Access::Change, "resize", &self.path)?;
         let size = new_size(state.size(self.inode));
         if size > state.size(self.inode) + state.free_bytes() {
-            return Err(ErrorKind::StorageFull.into());
+            return Err(state.no_room());
         }
         self.edit(&mut state, Edit::Resize(size as usize));
         Ok(())
@@ -92,7 +92,7 @@ impl File for SimFile {
             state.bad_sectors.retain(|sector| !self.touches(&range, *sector));
         }
         admitted?;
-        if written < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if written < bytes.len() { Err(state.no_room()) } else { Ok(()) }
     }
 
     fn size(&self) -> io::Result<u64> {

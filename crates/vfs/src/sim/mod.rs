@@ -87,6 +87,12 @@ impl SimDisk {
         self.state.lock().capacity = bytes;
     }
 
+    /// The same as a user's quota: writes fail with `EDQUOT`, and the disk goes on showing room.
+    pub fn set_quota(&self, bytes: u64) {
+        let mut state = self.state.lock();
+        (state.capacity, state.is_quota) = (bytes, true);
+    }
+
     /// Lets so many operations pass, and has `fault` strike the next.
     pub fn inject(&self, fault: Fault, after: u64) {
         self.state.lock().planned = Some((fault, after));
@@ -211,7 +217,7 @@ impl Vfs for SimDisk {
     }
 
     fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
-        Ok(self.begin(Access::Read, "measure", dir)?.free_bytes())
+        Ok(self.begin(Access::Read, "measure", dir)?.shown_bytes())
     }
 
     fn nonce(&self) -> u64 {

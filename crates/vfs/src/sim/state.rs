@@ -28,6 +28,8 @@ pub(super) struct State {
     /// Each points to the handle that holds the lock.
     pub(super) locks: BTreeMap<Inode, Weak<()>>,
     pub(super) capacity: u64,
+    /// The capacity is a quota, on a disk of [`PLENTY`].
+    pub(super) is_quota: bool,
     /// With the number of operations to let pass first.
     pub(super) planned: Option<(Fault, u64)>,
     pub(super) struck: Option<String>,
@@ -52,6 +54,7 @@ impl State {
             inodes_made,
             locks,
             capacity,
+            is_quota: false,
             planned,
             struck,
             has_crashed,
@@ -106,9 +109,21 @@ impl State {
     }
 
     pub(super) fn free_bytes(&self) -> u64 {
+        self.capacity.saturating_sub(self.used_bytes())
+    }
+
+    /// What the disk says is free, which takes no account of a quota.
+    pub(super) fn shown_bytes(&self) -> u64 {
+        if self.is_quota { PLENTY - self.used_bytes() } else { self.free_bytes() }
+    }
+
+    pub(super) fn no_room(&self) -> io::Error {
+        if self.is_quota { ErrorKind::QuotaExceeded } else { ErrorKind::StorageFull }.into()
+    }
+
+    fn used_bytes(&self) -> u64 {
         let files = self.names.reachable().into_iter().filter_map(|inode| self.files.get(&inode));
-        let used = files.map(|contents| contents.allocated_bytes() as u64).sum();
-        self.capacity.saturating_sub(used)
+        files.map(|contents| contents.allocated_bytes() as u64).sum()
     }
 
     pub(super) fn create(&mut self, path: &Path, kind: fn(u64) -> Inode) -> io::Result<Inode> {
@@ -123,7 +138,7 @@ impl State {
             return Err(ErrorKind::AlreadyExists.into());
         }
         if self.free_bytes() == 0 {
-            return Err(ErrorKind::StorageFull.into());
+            return Err(self.no_room());
         }
         self.names.change(None, Some((slot, inode)));
         Ok(())
