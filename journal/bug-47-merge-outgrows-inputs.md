@@ -32,4 +32,4 @@ The fix held, and its script passed. The engine's tests were run with three in f
 Five tests of damage failed, only because their specimen then has seven runs and they expect six.
 
 Two costs were found by reading, and not staged. The filters' errors between a merge's outputs count as garbage. So on a disk that is short, such a partition may be merged after every checkpoint.
-And a merge of two runs of a few objects each may be due again at once, until the partition gets another run.
+And a merge of two runs of a few objects each may be due again at once, until the partition gets another run. Both became [B101](bug-101-merged-again-for-nothing.md), which is mended.

@@ -15,7 +15,9 @@
 //! overwrite, and no error builds up over merges and restarts. It is right to a few percent of each
 //! run, and exact once all of a run is deleted.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -59,13 +61,22 @@ impl Probe {
     }
 
     /// For an entry of `runs[at]`: how far back a merge must reach to drop it, if any merge can.
-    fn dropped_at(self, runs: &[Arc<Run>], at: usize) -> Option<usize> {
-        if self.is_hidden_by(&runs[..at]) {
+    fn dropped_at(self, runs: &[Arc<Run>], at: usize, siblings: &Range<usize>) -> Option<usize> {
+        if self.is_hidden_by(&runs[..siblings.start]) {
             return Some(at);
         }
-        let oldest_victim = candidates(&runs[at + 1..], self.victim()?).last();
-        Some(oldest_victim.map_or(at, |older| at + 1 + older))
+        let oldest_victim = candidates(&runs[siblings.end..], self.victim()?).last();
+        Some(oldest_victim.map_or(at, |older| siblings.end + older))
     }
+}
+
+/// The places of `runs[at]` and of the other outputs of its merge. They share no object, so whatever
+/// their filters say of each other is an error, which merging them again would not end.
+fn siblings(runs: &[Arc<Run>], at: usize) -> Range<usize> {
+    let merge = runs[at].merge.load(Relaxed);
+    let is_sibling = |run: &&Arc<Run>| merge != 0 && run.merge.load(Relaxed) == merge;
+    let newer = runs[..at].iter().rev().take_while(is_sibling).count();
+    at - newer..at + 1 + runs[at + 1..].iter().take_while(is_sibling).count()
 }
 
 /// For each of a partition's `runs`: the bytes that go if it is merged with all the newer ones, and
@@ -74,7 +85,8 @@ pub(super) fn estimate(runs: &[Arc<Run>]) -> Vec<u64> {
     let mut garbage = vec![0; runs.len()];
     for (at, run) in runs.iter().enumerate() {
         let weight = run.about.size.div_ceil(run.sample.len() as u64);
-        for depth in run.sample.iter().filter_map(|probe| probe.dropped_at(runs, at)) {
+        let siblings = siblings(runs, at);
+        for depth in run.sample.iter().filter_map(|probe| probe.dropped_at(runs, at, &siblings)) {
             garbage[depth] += weight;
         }
     }

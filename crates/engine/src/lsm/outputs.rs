@@ -9,6 +9,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::block::{Block, Entry, Offsets};
 use super::codec::{Encoder, Method};
@@ -89,7 +91,11 @@ impl<'a> Outputs<'a> {
 
     /// The runs that are not empty, newest first.
     pub(super) fn finish(self) -> Result<Vec<Arc<Run>>> {
-        self.writers.into_iter().filter_map(|writer| writer.finish().transpose()).collect()
+        static MERGES: AtomicU64 = AtomicU64::new(1);
+        let runs = self.writers.into_iter().filter_map(|writer| writer.finish().transpose());
+        let (runs, merge) = (runs.collect::<Result<Vec<_>>>()?, MERGES.fetch_add(1, Relaxed));
+        runs.iter().for_each(|run| run.merge.store(merge, Relaxed));
+        Ok(runs)
     }
 }
 

@@ -73,6 +73,35 @@ fn change(key: u8, clears: bool, objects: placed::Objects) -> Change {
     Change { key: (key.into(), vec![0, key]), clears, objects }
 }
 
+/// Their filters' errors say that one output of a merge hides some of another.
+#[test]
+fn outputs_of_one_merge_are_not_merged_again_for_each_others_sake() {
+    let (disk, rng) = (SimDisk::new(1), &mut seeded());
+    let open = || placed::open(&disk, Tuning { training_bytes: 20_000, ..TINY });
+    let mut engine = open();
+    let mut of_kind = |kind, numbers: Range<u32>| {
+        let member = |n: u32| (n.to_be_bytes().to_vec(), Some(prose(kind, 800, rng)));
+        Vec::from_iter(numbers.map(member))
+    };
+    for kind in 1..=5 {
+        drop(engine);
+        engine = open();
+        // These are trained on, and then deleted.
+        checkpoint(&*engine, 31..32, || of_kind(kind, 0..40_000));
+        let clear = Change { key: placed::key_in(31), clears: true, objects: vec![] };
+        ingest(&*engine, &[clear], 0, false, true).unwrap();
+        compact_all(&*engine, false).unwrap();
+        let first = kind as u32 * 1000;
+        checkpoint(&*engine, 0..16, || of_kind(kind, first..first + 1000));
+    }
+    checkpoint(&*engine, 0..16, || members((1000..6000).step_by(10), None, &mut seeded()));
+    compact_all(&*engine, true).unwrap();
+    assert!(runs_of(&*engine).len() > 16, "no merge has kept a dictionary");
+
+    checkpoint(&*engine, 0..16, || members([1], Some(1), &mut seeded()));
+    assert!(!engine.compact(true, &mut |_| ControlFlow::Continue(())).unwrap());
+}
+
 /// Two kinds of data lie in one partition, each with its own dictionary, and a third has the newest.
 #[test]
 fn a_merge_writes_no_more_than_it_reads_whatever_the_newest_dictionary() {
