@@ -255,8 +255,10 @@ impl Leadership {
         let is_wanted = age >= EARLY_CHECKPOINT_INTERVAL
             && service.store.wants_checkpoint()
             && self.uncommitted.iter().all(|batch| batch.point == Point::Plain);
+        // A wipe that is held up passes the others only once it has a checkpoint of its own.
+        let is_welcome = || !service.store.is_congested() || service.store.is_wipe_held_up();
         self.unchecked_bytes >= service.store.checkpoint_bytes()
-            || self.unchecked_bytes > 0 && (is_wanted || is_old && !service.store.is_congested())
+            || self.unchecked_bytes > 0 && (is_wanted || is_old && is_welcome())
     }
 
     /// A slice that takes long, as one huge collection does, delays the next and is not overtaken.

@@ -123,7 +123,16 @@ impl Service {
         self.may_log(1)
     }
 
-    /// Takes `bytes` of log for such a deletion, unless the disk cannot spare so many just now.
+    /// The same for a wipe, which passes the backlog on a nearly full disk. That may be waiting for the
+    /// very room that the wipe will free. One is enough.
+    pub fn may_wipe(&self) -> Result<(), Unavailable> {
+        match self.may_delete() {
+            Err(Unavailable::Overloaded) if !self.store.is_wipe_held_up() => Ok(()),
+            verdict => verdict,
+        }
+    }
+
+    /// Takes `bytes` of log for a deletion on such a disk, unless the disk cannot spare so many just now.
     pub fn take_room(&self, bytes: usize) -> bool {
         let take = |left: u64| match left {
             UNLIMITED => Some(left),
@@ -313,6 +322,23 @@ mod tests {
     use abreast_store::Options;
 
     use super::*;
+
+    #[test]
+    fn only_a_wipe_passes_a_closed_gate_and_not_where_the_last_room_is_for_elections() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let clock = Arc::new(ClusterClock::new(Mark::default()));
+        let service = Services::default().begin(&store, &clock, None, Time::ZERO, 100);
+        service.valid_until.store(u64::MAX, SeqCst);
+        service.read_only.store(false, SeqCst);
+        let verdicts = (service.may_delete(), service.may_wipe());
+        // A busy machine may have paused this test.
+        if service.may_read().is_ok() {
+            assert_eq!(verdicts, (Err(Unavailable::Overloaded), Ok(())));
+        }
+        service.set_allowance(0);
+        assert!(service.may_wipe().is_err());
+    }
 
     #[test]
     fn room_that_is_given_back_can_be_taken_again_unless_the_disk_has_changed() {

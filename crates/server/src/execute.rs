@@ -51,6 +51,10 @@ pub(crate) trait Job {
     fn economize(&self) -> bool {
         false
     }
+    /// Whether it writes nothing but the deletion of all keys.
+    fn only_wipes(&self) -> bool {
+        false
+    }
     /// The keys that it may touch.
     fn scope(&self, store: &Store) -> Scope;
     /// Shows `visit` each key of its scope. A slow write is validated by these alone.
@@ -170,6 +174,7 @@ pub(crate) fn execute<J: Job>(
 /// Says whether the job is a deletion on a nearly full disk.
 fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
     match if job.writes() { service.may_write() } else { service.may_read() } {
+        Err(Unavailable::Full) if job.only_wipes() => service.may_wipe().map(|()| true),
         Err(Unavailable::Full) if job.only_deletes() => service.may_delete().map(|()| true),
         verdict => verdict.map(|()| false),
     }

@@ -23,6 +23,10 @@ fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
     command.stored_keys(args, |key| scope.add(key));
 }
 
+fn wipes(command: &Command) -> bool {
+    command.only_deletes && command.needs_whole_keyspace()
+}
+
 /// One data command.
 pub(crate) struct Single<'a> {
     pub(crate) command: &'static Command,
@@ -38,6 +42,10 @@ impl Job for Single<'_> {
 
     fn only_deletes(&self) -> bool {
         self.command.only_deletes
+    }
+
+    fn only_wipes(&self) -> bool {
+        wipes(self.command)
     }
 
     fn scope(&self, store: &Store) -> Scope {
@@ -380,6 +388,10 @@ impl Job for Block<'_> {
     fn economize(&self) -> bool {
         self.queue.iter().any(|(command, _)| command.may_rewrite())
             && !self.queue.is_frugal.replace(true)
+    }
+
+    fn only_wipes(&self) -> bool {
+        self.queue.iter().all(|(command, _)| wipes(command) || command.access != Access::Write)
     }
 
     fn scope(&self, store: &Store) -> Scope {

@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Another program has filled both disks, and has won all of the reserve but the log's share. Deletions go on.
+`flush`: their checkpoint does not fit, and they pile up behind it until the store admits no write. Should: FLUSHALL gets in, and frees the room.
+`checkpoint`: a hash of 200 MB is deleted behind such a checkpoint. Should: its room comes back.
+`merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
+Needs root, for unshare -m.
+usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|merge   (exit 1: the bug shows; 2: the scene could not be set)"""
+
+from cluster import *
+
+MODE, FIELDS, SETS, MEMBER = sys.argv[2], 20_000, 20_000, os.urandom(4000)
+
+
+class OwnDisks(Cluster):
+    def start(s, i):
+        if not os.path.exists(folder := f"{s.dir}/n{i}"):
+            os.mkdir(folder)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2000m", "tmpfs", folder], check=True)
+        super().start(i)
+
+    def close(s):
+        for i in s.p:
+            s.kill(i)
+            subprocess.run(["umount", f"{s.dir}/n{i}"], capture_output=True)
+        super().close()
+
+    def leave(s, mib):
+        """Stands in for the other program, without taking the memory."""
+        for i in s.p:
+            size = (shutil.disk_usage(f"{s.dir}/n{i}").used >> 20) + mib
+            subprocess.run(["mount", "-o", f"remount,size={size}m", f"{s.dir}/n{i}"], check=True)
+
+    def pool_mib(s):
+        return max(os.stat(f"{s.dir}/n{i}/store/pool").st_blocks >> 11 for i in s.p)
+
+    def send(s, commands, seconds=15):
+        """Tries them as one block on each node. Returns None, or the primary's last refusal."""
+        end = time.time() + seconds
+        while True:
+            replies = [s.conn(i).pipe([("MULTI",), *commands, ("EXEC",)]) for i in s.p]
+            if any(isinstance(its[-1], list) for its in replies):
+                return None
+            if time.time() > end:
+                return min((reply for its in replies for reply in its if isinstance(reply, Err)), key=lambda it: it[:3] != "TRY")
+            time.sleep(0.05)
+
+    def must(s, *commands):
+        assert not (refusal := s.send(commands)), refusal
+
+
+def main():
+    cl = OwnDisks(sys.argv[1], 27960, n=2, memory="64MiB")
+    cl.ready()
+    for at in range(0, FIELDS, 100):
+        cl.must(("HSET", "hash", *[x for i in range(at, at + 100) for x in (i, os.urandom(10_000))]))
+    for at in range(0, SETS, 200):
+        cl.must(*[("SADD", f"s{i}", MEMBER, "stays") for i in range(at, at + 200)])
+    assert cl.cli("verify", 0)[0] == 0
+    time.sleep(3)
+    for step in range(2):  # the nodes give up their spare log files
+        cl.leave(200)
+        cl.must(("HDEL", "hash", FIELDS - 1 - step))
+        time.sleep(4)
+    for i in cl.p:
+        cl.p[i].send_signal(signal.SIGSTOP)
+        os.truncate(f"{cl.dir}/n{i}/reserve", 16 << 20)
+    cl.leave(40 if MODE == "merge" else 1)
+    for i in cl.p:
+        cl.p[i].send_signal(signal.SIGCONT)
+    before = cl.pool_mib()
+
+    # These pack well in the log, and not at all in the store.
+    removals = [[("SREM", f"s{i}", MEMBER) for i in range(at, at + 25)] for at in range(0, SETS, 25)]
+    if MODE == "flush":
+        refusal = next(filter(None, (cl.send(commands, 8) for commands in removals)), None)
+        print("deletions ended with:", refusal)
+        assert refusal
+        print("FLUSHALL:", [cl.conn(i)("FLUSHALL") for i in cl.p])
+    elif MODE == "checkpoint":
+        for commands in removals[:100]:
+            cl.must(*commands)
+        cl.must(("DEL", "hash"))
+    else:
+        for at in range(0, FIELDS, 2000):
+            cl.must(("HDEL", "hash", *range(at, at + 2000, 2)))
+    end = time.time() + 25
+    while not (is_freed := cl.pool_mib() < before - 50) and time.time() < end:
+        time.sleep(0.2)
+    print(f"the store took {before} MiB, and takes {cl.pool_mib()}\n{cl.cli('status', 0)[1]}")
+    return 0 if is_freed else 1
+
+
+try:
+    if "OWN_MOUNTS" not in os.environ:
+        os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
+    outcome = main()
+except Exception as error:
+    print("could not set the scene:", repr(error))
+    outcome = 2
+sys.exit(outcome)
