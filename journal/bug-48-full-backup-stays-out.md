@@ -32,3 +32,18 @@ To mend that, it would have to delete its store before it has a replacement. Tha
 
 With 300 MB of 800 left, on a disk of 900 MiB, the backup stays out. That is `full_backup_never_sees_deletions.py partly`, which is expected to fail, so B48 stays open. No fix was tried.
 The case with `FLUSHALL` passed. A sound node that takes a copy is in half of the runs of [B37's new story](bug-37-trust-stops-the-cluster.md#attack), and lost no write.
+
+## A second try
+
+A fix for `partly` was written, and not kept. The backup left the sync set, had two other members verified, and deleted its store to make room for the copy. So it gave up committed data
+before it had a replacement, on its own judgment of other nodes' disks. Every node that is as full would do that at the same moment. The bugs that lost data (B5 to B7) were of that kind, and
+the rule since then is that only an operator accepts such a loss. A backup that is out costs no write.
+
+Within that rule, the copy has to fit beside the store. Lending it the reserve would give the script 265 MiB, where it needs 287. Taking the missed log after all would help only if that is under 200 MiB.
+Replacing the store a partition at a time would leave, after a crash, one that is the state at no position. So B48 stays open. What was mended:
+
+- `status` said to delete data, which does not reach such a node. It now says so, how much room or how small a store would do, and when the folder may be emptied.
+- That way out could fail: a node with no store was refused a copy that would leave it short, though the others may be short on disks of the same size. It now takes one, unless it shares its disk.
+- The size that the primary announces was of its last checkpoint, so on an idle cluster it did not fall with the merges that followed. This one has no test of its own.
+
+Test: `room::a_full_backup_keeps_its_store_and_says_what_it_waits_for_and_once_emptied_it_returns`. Protocol 8: `leaves_log` in each node's remarks.

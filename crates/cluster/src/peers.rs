@@ -57,6 +57,8 @@ pub(crate) struct Remarks {
     pub(crate) store_pressure: f64,
     pub(crate) sync_latency: Option<Duration>,
     pub(crate) room: Room,
+    /// See [`crate::intake::should_leave_log_to_others`].
+    pub(crate) leaves_log: bool,
     pub(crate) snag: Option<Snag>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,

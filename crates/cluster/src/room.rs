@@ -136,6 +136,12 @@ impl Room {
         self.owed + self.for_deletions() + new <= self.available && self.lacks(new) <= old
     }
 
+    /// Whether a node that has no store could take one of `new` bytes, and then the log. It may be short
+    /// afterwards, as the others may be on disks like its own, unless that would stop their writes.
+    pub(crate) fn could_fill(self, new: u64) -> bool {
+        self.neighbours == 0 && self.lacks(new) <= self.margin()
+    }
+
     pub(crate) fn is_short(self) -> bool {
         self.lacks(0) > 0
     }
@@ -171,6 +177,20 @@ impl Room {
         self.is_short().then(|| {
             format!("the disk of {name} has {free} MiB left, which is {lacks} too few: {remedy}")
         })
+    }
+
+    /// What a backup waits for that has left the log to others. Its store takes `old` bytes, and the
+    /// primary's `new`.
+    pub(crate) fn wait(self, name: Name, old: u64, new: u64) -> String {
+        let more = self.lacks(0).saturating_sub(self.margin()).div_ceil(1 << 20);
+        let beside = self.available.saturating_sub(self.owed + self.for_deletions());
+        let (most, new) = (beside.min(old.saturating_sub(self.lacks(0))) >> 20, new >> 20);
+        format!(
+            "{name} takes no log, so deletions do not reach it. It waits for {more} MiB more on its \
+             disk, or for the primary's store to shrink from {new} MiB to {most}, when a copy fits \
+             beside its own. Or else, if two other members agree in `abreast verify`, stop it and \
+             empty its data folder"
+        )
     }
 
     /// The most log to keep, of `log_bytes` so far: half of the room that is not owed, which the nodes

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::driver::Driver;
 use crate::peers::Remarks;
 use crate::shared::Shared;
-use crate::{DigestCheck, Failover, ScrubProgress, clock};
+use crate::{DigestCheck, Failover, ScrubProgress, clock, intake};
 
 /// What one node knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +119,7 @@ impl Remarks {
         let store = Arc::clone(&shared.driver.lock().store);
         Self {
             room,
+            leaves_log: intake::should_leave_log_to_others(shared),
             snag,
             store_bytes: Some(store.disk_bytes()),
             sentinel_address: shared.options.sentinel_address.clone(),
@@ -178,10 +179,18 @@ fn clock_troubles(members: &[MemberStatus]) -> Vec<String> {
 
 fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {
     let mut troubles: Vec<_> = seen.troubles.iter().map(ToString::to_string).collect();
+    let remarks_of =
+        |name| if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
     for member in seen.members.iter().filter(|member| member.reachable) {
-        let name = member.name;
-        let remarks = if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
+        let (name, remarks) = (member.name, remarks_of(member.name));
         troubles.extend(remarks.room.trouble(name));
+        if let Some(primary) = seen.primary.filter(|primary| *primary != name)
+            && remarks.leaves_log
+            && member.report.is_some_and(|it| !it.copying && !it.rebuilding)
+            && let (Some(old), Some(new)) = (remarks.store_bytes, remarks_of(primary).store_bytes)
+        {
+            troubles.push(remarks.room.wait(name, old, new));
+        }
         troubles.extend(remarks.snag.map(|snag| snag.trouble(name)));
     }
     troubles

@@ -153,7 +153,8 @@ async fn take_rounds(
 }
 
 /// Whether there is room for `bytes` of a copy. A sound store is deleted once it has been replaced,
-/// so the copy may borrow the margins until then. Any other is kept.
+/// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
+/// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
 fn has_room(shared: &Shared, bytes: u64) -> bool {
     let room = *shared.room.lock();
     let (store, status) = {
@@ -163,7 +164,9 @@ fn has_room(shared: &Shared, bytes: u64) -> bool {
     let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
     let is_sound =
         own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole));
-    room.lacks(bytes) == 0 || is_sound && room.could_swap(store.disk_bytes(), bytes)
+    room.lacks(bytes) == 0
+        || is_sound && room.could_swap(store.disk_bytes(), bytes)
+        || store.checkpointed().position == Position::ZERO && room.could_fill(bytes)
 }
 
 /// Whether there is room for a copy of the primary's store, by what that last said of its size.

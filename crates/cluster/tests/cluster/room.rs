@@ -268,6 +268,31 @@ fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
     cluster.check();
 }
 
+/// Only an operator gives up a store for which there is no replacement yet.
+#[test]
+fn a_full_backup_keeps_its_store_and_says_what_it_waits_for_and_once_emptied_it_returns() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let mut cluster = Cluster::start_with(Tuning { timing, ..unsuspecting() }, None);
+    write_noise(&cluster, 6000);
+    put_in_checkpoint(&cluster, b"ballast", b"");
+    cluster.check();
+    let ((primary, service), full) = (cluster.primary(), cluster.backup());
+    cluster.set_free_bytes(full, 1 << 19);
+    wait_for_trouble(&cluster, primary, &format!("{} takes no log", name(full)));
+    write_noise(&cluster, 3000);
+    put_in_checkpoint(&cluster, b"ballast", b"");
+    assert!(fs::metadata(cluster.dir(full).join("store/pool")).unwrap().len() > 5 << 20);
+
+    cluster.kill(full);
+    fs::remove_dir_all(cluster.dir(full)).unwrap();
+    // Its copy leaves it short.
+    cluster.set_free_bytes(full, service.store.disk_bytes() + (3 << 19));
+    cluster.launch(full);
+    eventually(|| cluster.node(full).service().filter(|it| it.may_read().is_ok()));
+    (0..4).for_each(|index| cluster.set_free_bytes(index, PLENTY));
+    cluster.check();
+}
+
 /// Such a disk shows plenty of room to the last.
 #[test]
 fn a_quota_that_is_used_up_is_a_full_disk() {

@@ -40,7 +40,10 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
         store.compaction_is_out_of_space[thread].store(is_full, Relaxed);
         store.was_refused.fetch_or(is_full, Relaxed);
         match outcome {
-            Ok(true) => store.check_open()?,
+            Ok(true) => {
+                store.disk_bytes.store(engine.stats().disk_bytes, Relaxed);
+                store.check_open()?;
+            }
             Ok(false) => store.pause(IDLE_PAUSE)?,
             Err(_) if is_full => store.pause(NO_SPACE_PAUSE)?,
             Err(error) => return Err(error.into()),
