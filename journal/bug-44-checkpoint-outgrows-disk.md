@@ -27,8 +27,8 @@ Data that compresses well makes a disk nearly full sooner, until its checkpoint 
 
 ## What remains
 
-If the reserve is lost while about three whole checkpoints are unsaved, the bound on memory stops `FLUSHALL` as it does any write, until there is room for one of them. That is from reading the code.
-A `DEL` does not pass a checkpoint that is stuck.
+If the reserve is lost while about three whole checkpoints are unsaved, the bound on memory stops `FLUSHALL` as it does any write, until there is room for one of them. That became [B100](bug-100-flushall-behind-backlog.md), which is mended.
+A `DEL` does not pass a checkpoint that is stuck: [B103](bug-103-lost-reserve.md).
 
 ## Attack
 

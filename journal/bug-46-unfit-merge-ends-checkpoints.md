@@ -23,7 +23,7 @@ Such a partition may have over 64 runs for a while, which slows its scans. Not m
 
 ## What remains
 
-Once the reserve is lost, a partition's room comes back only when what is left of it fits.
+Once the reserve is lost, a partition's room comes back only when what is left of it fits: [B103](bug-103-lost-reserve.md).
 
 ## Attack
 
