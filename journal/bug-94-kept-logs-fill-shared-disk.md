@@ -20,6 +20,7 @@ The log's spare files, which are kept to be written over, had the same effect fo
 
 Each node tells the others which disk it is on: a hash of the machine's boot id, the device and its size. The log that running members keep on the same disk counts as room, as a node's own does,
 and they share the one half that may be kept. Spare files count as room too, and go as soon as the room is needed.
+They are no room for a copy, since the log grows into them meanwhile. At first they were, and the copies in B38's script then no longer waited.
 
 ## Test
 

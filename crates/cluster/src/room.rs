@@ -33,6 +33,8 @@ pub(crate) struct Room {
     /// The log that is kept only for other members, or to be written over. It is given up as the disk
     /// fills, so it is no reason to refuse writes.
     kept: u64,
+    /// The part of that which is to be written over.
+    spare_files: u64,
     /// The size of the log's segments, by which the margins are scaled.
     segment: u64,
     /// See [`Vfs::disk_id`](abreast_vfs::Vfs::disk_id).
@@ -54,12 +56,13 @@ impl Room {
         }
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
+        let spare_files = log.spare_files() * segment;
         let room = Self {
             available: pretended.map_or_else(|| shared.reserve.available(), Ok)?,
             owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
-            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment)
-                + log.spare_files() * segment,
+            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,
+            spare_files,
             segment,
             disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
             ..Self::default()
@@ -128,6 +131,11 @@ impl Room {
     /// What must be freed before `bytes` more could be written without making the node short.
     pub(crate) fn lacks(self, bytes: u64) -> u64 {
         (self.owed + 2 * self.margin() + bytes).saturating_sub(self.usable())
+    }
+
+    /// The same for a copy. The log grows while that travels, and takes its spare files back.
+    pub(crate) fn lacks_for_copy(self, bytes: u64) -> u64 {
+        self.lacks(bytes + self.spare_files)
     }
 
     /// Whether a store of `new` bytes fits beside the reserve, and the node would not be short once
@@ -210,7 +218,7 @@ fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
     }
     let room = Room { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
     let copy = if let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
-    let is_waiting = room.lacks(copy) > 0 && store.passing_bytes() == 0;
+    let is_waiting = room.lacks_for_copy(copy) > 0 && store.passing_bytes() == 0;
     shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
 }
 

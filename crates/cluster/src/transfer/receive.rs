@@ -164,7 +164,7 @@ fn has_room(shared: &Shared, bytes: u64) -> bool {
     let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
     let is_sound =
         own.is_some_and(|it| (it.store, it.footing) == (StoreHealth::Sound, Footing::Whole));
-    room.lacks(bytes) == 0
+    room.lacks_for_copy(bytes) == 0
         || is_sound && room.could_swap(store.disk_bytes(), bytes)
         || store.checkpointed().position == Position::ZERO && room.could_fill(bytes)
 }
