@@ -4,9 +4,10 @@ the digest out from its log. That takes up to a minute for the largest checkpoin
 primary goes on serving the value.
 Should: it serves nothing once it is contradicted, and yet a right primary is not replaced by backups that share a bug in replay.
 Needs gcc, and the right to write /proc/PID/mem.
-usage: wrong_primary_serves_during_audit.py ABREAST [elected|write]   (exit 1: the bug shows; 2: the scene could not be set)
+usage: wrong_primary_serves_during_audit.py ABREAST [elected|write|emptied]   (exit 1: the bug shows; 2: the scene could not be set)
 With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop.
-With `write` the primary must not build on the value either, and must keep its role while the backups go on serving."""
+With `write` the primary must not build on the value either, and must keep its role while the backups go on serving.
+With `emptied` one of the backups then comes back with an empty folder, which must not bring the value back."""
 
 from cluster import *
 
@@ -62,6 +63,15 @@ def main(folder):
         answers = [cl.conn(0)("INCR", "balance")] + [cl.conn(i)("GET", "balance") for i in (1, 2)]
         print("an INCR, and then the backups:", answers)
         return 0 if str(answers[0]).startswith("TRYAGAIN") and answers[1:] == [RIGHT, RIGHT] else 1
+    if "emptied" in sys.argv and WRONG not in answers:
+        time.sleep(1)
+        cl.kill(2)
+        shutil.rmtree(f"{cl.dir}/n2")
+        cl.start(2)
+        end = time.time() + 5
+        while WRONG not in (answers := [cl.conn(0)("GET", "balance")]) and time.time() < end:
+            time.sleep(0.02)
+        print("with n2 empty, the primary answers", answers)
     return 1 if WRONG in answers else 0
 
 

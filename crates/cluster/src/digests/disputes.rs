@@ -81,9 +81,10 @@ impl Digests {
     /// Whether it must serve no data until an audit has ended, or its result has been acted on.
     /// One node's word is enough only if no more of the `reachable` ones have yet to give theirs, so
     /// that a wrong backup does not stop the primary by being the first to speak.
-    pub(crate) fn is_outvoted(&self, reachable: &[Name]) -> bool {
+    /// Votes that were enough stay so, though their stores may be replaced meanwhile.
+    pub(crate) fn is_outvoted(&mut self, reachable: &[Name]) -> bool {
         let others = || self.others.values();
-        let is_outvoted = |entry: Entry| {
+        let is_outvoted = |&entry: &Entry| {
             if let Some(audit) = self.audit_at(entry.at, others()) {
                 return audit != entry.digest;
             }
@@ -91,14 +92,18 @@ impl Digests {
             let votes: Vec<_> = originals.filter_map(|it| it.changes.find(entry.at)).collect();
             let is_to_come =
                 |name| self.others.get(name).is_none_or(|it| it.changes.end() < entry.at.position);
-            (votes.len() >= 2 || !votes.is_empty() && !reachable.iter().any(is_to_come))
+            let are_enough =
+                votes.len() >= 2 || !votes.is_empty() && !reachable.iter().any(is_to_come);
+            (are_enough || self.outvoted.contains(&entry))
                 && !votes.contains(&entry.digest)
                 && !self.is_beyond_audit(&entry)
         };
         // The latest are compared here too, since it may be a while until it is next judged.
         let compared = others().flat_map(|other| self.own.changes.compare(&other.changes));
         let differing = compared.filter(|(_, agree)| !agree).map(|(entry, _)| entry);
-        differing.chain(self.case.disputes.iter().map(|it| it.entry)).any(is_outvoted)
+        let disputed = self.case.disputes.iter().map(|it| it.entry);
+        self.outvoted = differing.chain(disputed).filter(is_outvoted).collect();
+        !self.outvoted.is_empty()
     }
 
     pub(super) fn judge_changes(&mut self, jury: &Jury) -> StoreHealth {

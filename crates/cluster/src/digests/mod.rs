@@ -77,6 +77,8 @@ pub(crate) struct Digests {
     ran_after: Position,
     /// The votes that it was losing when they were last counted.
     losses: Vec<LogId>,
+    /// The change digests on which it was [outvoted](Self::is_outvoted) when that was last asked.
+    outvoted: Vec<Entry>,
     /// The last of its change digests that has [matched](Self::is_matched).
     matched: Position,
     coverage: Coverage,
@@ -111,6 +113,7 @@ impl Digests {
             opened,
             ran_after,
             losses,
+            outvoted: Vec::new(),
             matched,
             coverage,
             covered,

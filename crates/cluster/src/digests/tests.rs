@@ -72,7 +72,7 @@ impl Nodes {
         }
     }
 
-    fn outvoted(&self, up: usize) -> [bool; 4] {
+    fn outvoted(&mut self, up: usize) -> [bool; 4] {
         let reachable = |me| (0..up).filter(|other| *other != me).map(name).collect::<Vec<_>>();
         [0, 1, 2, 3].map(|me| self.digests[me].is_outvoted(&reachable(me)))
     }
@@ -250,6 +250,23 @@ fn during_an_audit_a_node_that_nobody_bears_out_serves_no_data() {
     assert_eq!(outvoted(4, [1, 2, 1, 0]), [false, true, false, false]);
     assert_eq!(outvoted(4, [1, 2, 0, 0]), [false; 4], "the others have yet to speak");
     assert_eq!(outvoted(2, [1, 2, 0, 0]), [true, true, false, false]);
+}
+
+#[test]
+fn a_primary_stays_outvoted_though_those_that_outvoted_it_lose_their_stores() {
+    let mut nodes = Nodes::new();
+    nodes.logs = [None; 4];
+    nodes.checkpoint(5, [1, 2, 2, 2]);
+    nodes.settle();
+    for backup in 1..4 {
+        assert!(nodes.outvoted(4)[0]);
+        let lineage = Lineage::root(name(backup));
+        nodes.digests[backup].begin(lineage, Coverage::default(), Case::default(), &[]);
+        nodes.settle();
+    }
+    assert!(nodes.outvoted(4)[0]);
+    nodes.logs[0] = Some(1);
+    assert_eq!((nodes.settle()[0], nodes.outvoted(4)[0]), (Sound, false));
 }
 
 #[test]
