@@ -1,5 +1,7 @@
 # B22: a wrong node that was down during `trust` came back and served
 
+Found by the testers of a240445.
+
 ## How it showed
 
 In `tests/bugs/condemned_node_returns_and_serves.py` the wrong primary is stopped, a backup is trusted, and the old primary then starts and serves its value.
@@ -51,3 +53,6 @@ Trusting one node, then one that it had passed over, and restarting all, leaves 
 A `trust` that found all members up and in agreement recorded nothing, so a wrong member that had been removed served its value when it was added again. Sound nodes now always save the ruling,
 and keep their digests. `a_trust_that_finds_all_members_agreeing_still_passes_over_a_removed_one` (cluster) failed before that. Protocol: version 8.
 An empty member that is added after `trust` does not wait: `an_empty_member_that_is_added_after_trust_is_never_in_doubt` passed without any change.
+
+A tester read that last change, and ran `trust` 15 times on agreeing nodes under load, between kills and switchovers. None was rebuilt or left stopped.
+But a sound node also kept its digests when others were being rebuilt for differing from it, so its audit could overturn the operator. That is mended with [B111](bug-111-outvoted-primary-serves-again.md).

@@ -1,5 +1,7 @@
 # B83: a jump of the primary's monotonic clock ended keys early
 
+Found by a review of the fix for B15.
+
 ## How it showed
 
 `tests/bugs/monotonic_jump_ends_keys_early.py`: the primary's `CLOCK_BOOTTIME` jumped ahead by 0.42 s, and a lock of 1 s lasted 0.62 s. With `often`, twenty more jumps of 0.09 s a second left 0.26 s of it.
@@ -41,3 +43,9 @@ A request on the primary reads the clock once more: not measured. Protocol: vers
 - Two nodes cannot tell whose clock is wrong. If both clocks of one jump, deadlines are refused until the cluster has slewed to the later one, as in [B15](bug-15-lock-ends-early.md).
   And if the only peer lacks over 1 s at once, it is taken to have been paused, so that much in jumps of under 0.5 s, within two heartbeats or while that peer is away, is believed.
 - By reading: a jump that is shorter than the round trip to the peers is not taken back, and wears off at 5%.
+
+## Attack
+
+A tester timed about 7,100 locks of 1 s on two, three and four real nodes. Every two seconds one node's monotonic clock jumped, usually the primary's: once by 0.42 to 2 s, or up to thirty times by 15 to 300 ms.
+In eight runs of ten the primary or all its backups could be stopped meanwhile for up to 0.4 s, and in three a switchover could follow. The shortest lock lasted 0.78 s, and the longest 1.15 s.
+The shortest came of thirty jumps of 30 ms that began during a stall of the primary. That is within the 250 ms that are promised, but more than the 0.15 s and 5% above.

@@ -1,5 +1,7 @@
 # B89: a wrong primary served while the log was audited
 
+Found by a review of the fix for B21.
+
 ## How it showed
 
 `tests/bugs/wrong_primary_serves_during_audit.py` spoils a new value in the primary's memory, and makes the audit slow. Both backups agreed against the primary, and it went on serving the value.
@@ -33,3 +35,9 @@ A right primary pays that too if all its backups are wrong, or the only one that
 - The value is served until its checkpoint has been compared, since nothing shows it before.
 - A node whose own log cannot be audited goes on, as in B21, until another's audit ends. So does a primary that only one backup contradicts, until a second that is up has got there.
 - Backups that all share one bug in replay serve reads until the audit ends.
+
+## Attack
+
+A tester held the audit back on three real nodes. Meanwhile the primary, both backups or all were restarted, a backup was killed, emptied or rebuilt, or `switchover`, `backup` or `trust` was run.
+Emptying or rebuilding a backup brought the wrong value back, and a `trust` of the primary was overturned. Both are [B111](bug-111-outvoted-primary-serves-again.md).
+In the other cases no node served the value. After a restart of both backups, neither serves until the audit ends.

@@ -1,5 +1,7 @@
 # B91: a node that cannot open connections was not heard by nodes that restart
 
+Found by a review of the fix for B32.
+
 ## How it showed
 
 `tests/bugs/only_copy_cannot_call.py restarts`, in the attack on [B32](bug-32-leader-that-cannot-call.md). The primary's name lookups fail, and the other three nodes are restarted one by one.
@@ -35,3 +37,6 @@ Two nodes of which neither can call the other are cut off, as by a partition. An
 A second engineer read it for what one-way faults now do to leases and elections. A call back passes the usual handshake, and begins with the digests, as any control connection does.
 Leases and freshness are timed by their sender's own clock, so the way that a message takes cannot lengthen them. A sender uses one connection at a time, and what the last one still delivers is a late message, which the simulator has.
 A fault that lets old connections live and stops new ones in one direction was a one-way partition after a restart, and is now none. The scripts of B31 to B42 pass.
+
+A tester then ran [B92's model check](bug-92-slow-write-under-locks.md#attack) while every `connect` of one node failed. Which node it was changed 34 times, and each time one to three nodes were killed and started.
+One of the two runs also had pauses and switchovers. There was always a primary again, every node served again, and no answer was wrong.

@@ -1,5 +1,7 @@
 # B92: some slow writes still ran under their locks
 
+Found by a review of the fix for B73.
+
 ## How it showed
 `tests/bugs/slow_write_under_locks_stalls_reads.py`, also with `lost`: `GET`s of unrelated keys waited about 6 s. It is what remained of [B73](bug-73-slow-lock-holder.md).
 
@@ -29,3 +31,13 @@ and `tests/bugs/slow_write_among_others.py`, in which others' requests waited 3.
 ## What remains
 - A block that writes and also lists keys keeps all other writers waiting for one run. What it lists has to be true at its position, and any write could change that.
 - Validating, encoding and installing a large record are done under its locks. On a busy machine, `MSET` of 400,000 keys kept unrelated requests waiting for 0.4 s, and `DEL` of as many expiring ones for 0.8 s. That is [B119](bug-119-large-commit-holds-its-locks.md).
+
+## Attack
+
+A tester read the change, and then ran three real nodes of 64 MiB with five clients of slow blocks, four of quick ones and two readers, on fifteen shared keys and hashes.
+The blocks had `DBSIZE`, `KEYS`, `FLUSHALL`, `COPY` and keys that expire, beside large writes that force checkpoints. Every reply was compared with a serial model in the order of positions,
+up to the first write of a round whose outcome was unknown. After each round the nodes were compared with each other, and each client's count with its acknowledged writes.
+In ten runs, eight of them with switchovers, kills or pauses, about 147,000 replies were compared. None was wrong, nothing was lost, no node differed, and no request took over 4 s.
+
+Writers that have waited for a reservation might have kept each other on the slow path for good. They do not: 100 and 1,500 clients of one key had their old rate within two seconds of three slow writes.
+Blocks with `WATCH`, and lists and sorted sets, were not in the model.

@@ -1,5 +1,7 @@
 # B93: sealing a huge record holds up heartbeats
 
+Found by a review of the fixes for B64 to B71, in a test that failed on a busy machine.
+
 ## How it showed
 
 `memory::a_deep_pipeline_and_a_large_request_do_not_wait_for_each_other` got `NOREPLICAS` in 12 of 80 runs, eight at a time on a machine with a load of 150 to 400.
@@ -24,3 +26,9 @@ Only an epoch's first record is still sealed under the lock, before any client c
 ## Cost
 
 One more thread, and the sealer takes the driver's lock once more for each seal. Not measured.
+
+## Attack
+
+A tester read the orders of closing, stepping down, `verify` and `reset-clock` against a running seal, and found nothing. [B92's model check](bug-92-slow-write-under-locks.md#attack) then ran with writes of 40 MB,
+through 9 kills, 8 pauses, 4 switchovers and 5 `verify`s, and with writes of up to 4 MB through many more. Every switchover and `verify` succeeded, and no acknowledged write was lost.
+The faults came at random, so few can have met a seal. `reset-clock` was not run.

@@ -233,3 +233,21 @@ Only two of the first test's four seeds caught its planted bug. In the others a 
 
 **The last is still weaker in one way:** before `c4d6eaa` the modest ones had that room at once. That cannot come back as things are. The reserve must be able to hold a whole request, so their eighth would have to be
 half of the shared pool, and [keeping large holders out of that](bug-67-budget-deadlock.md) evicted clients that did no harm.
+
+## A second reading of the last edits
+
+A reader who wrote none of them compared each with its parent. Only B72's scene and B92's were run against older programs.
+
+| the edit | verdict |
+| --- | --- |
+| `4ffaaa7`, `55b6425`, `4c0ecf3`: a wipe's slow readers, the audit of a key's objects, the pause before a pipeline | stricter. Each keeps its check and adds one |
+| `db59676`, `7f4595c`, `d7b8dfa`, and the tests that came with B92 and B93 | new tests. The old test of `reset-clock` runs as before, and the constant that B92 removed is the same 50 ms |
+| `5286994`: the coordinator fails while two nodes go | as strict: it makes the scene certain, and no assertion changed |
+| `54312ac`: faults begin once the crowd has | as strict: they now have the whole time, and a crowd that ends early fails the run |
+| new modes in the scripts of B83 and B89 | the old modes are unchanged |
+| the forged handshakes name version 8 | as strict: over 100 must still get as far as the proof |
+| `cda693a`: two workloads in `contract/memory.rs` that now fit | as strict about refusal, with workloads that still do not fit. The old block must now succeed. The old list, of one-byte elements, is no longer run there |
+| `d87dc64`: the simulator's damaged logs | **changed:** half of the runs' plainly damaged logs now have holes instead, so that fault comes half as often. The seeds and assertions are the same |
+| `f47c9e0`: the scene of B72 and B92 goes on when `FLUSHALL` waits | the limits are the same, and B92's `lost` still fails on 37dc8b3. B72's showed on a240445 in two runs of three, and the old scene in two of two, on a busy machine |
+
+Since B92 no slow write holds a lock while it runs, so B72's script no longer reaches a wait for one. `a_patient_transaction_keeps_no_shard_while_it_waits_for_a_slow_one` still does.

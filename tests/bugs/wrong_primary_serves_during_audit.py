@@ -4,10 +4,11 @@ the digest out from its log. That takes up to a minute for the largest checkpoin
 primary goes on serving the value.
 Should: it serves nothing once it is contradicted, and yet a right primary is not replaced by backups that share a bug in replay.
 Needs gcc, and the right to write /proc/PID/mem.
-usage: wrong_primary_serves_during_audit.py ABREAST [elected|write|emptied]   (exit 1: the bug shows; 2: the scene could not be set)
+usage: wrong_primary_serves_during_audit.py ABREAST [elected|write|emptied|trusted]   (exit 1: the bug shows; 2: the scene could not be set)
 With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop.
 With `write` the primary must not build on the value either, and must keep its role while the backups go on serving.
-With `emptied` one of the backups then comes back with an empty folder, which must not bring the value back."""
+With `emptied` one of the backups then comes back with an empty folder, which must not bring the value back.
+With `trusted` an operator then trusts the primary, which must serve again without waiting for the audit."""
 
 from cluster import *
 
@@ -72,6 +73,14 @@ def main(folder):
         while WRONG not in (answers := [cl.conn(0)("GET", "balance")]) and time.time() < end:
             time.sleep(0.02)
         print("with n2 empty, the primary answers", answers)
+    if "trusted" in sys.argv and WRONG not in answers:
+        time.sleep(1)
+        assert cl.cli("trust", 0, "n0")[0] == 0
+        end = time.time() + 20
+        while isinstance(answer := cl.conn(0)("GET", "balance"), Err) and time.time() < end:
+            time.sleep(0.1)
+        print("once it is trusted, the primary answers", answer)
+        return 1 if isinstance(answer, Err) else 0
     return 1 if WRONG in answers else 0
 
 

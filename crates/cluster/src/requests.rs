@@ -325,10 +325,11 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         )
         .await?;
     }
-    // Even a sound one must forget its digests, if others may yet come back to dispute them.
+    // Even a sound one must forget its digests, if others dispute them or may come back to.
     // If not, it still keeps the ruling, for a store that is no member now.
+    let is_undisputed = wrong.is_empty() && !has_absentees;
     for (name, health) in right {
-        let request = match health == StoreHealth::Sound && !has_absentees {
+        let request = match health == StoreHealth::Sound && is_undisputed {
             true => Request::Abide(ruling.clone()),
             false => Request::Judge(StoreHealth::Sound, None, ruling.clone()),
         };
