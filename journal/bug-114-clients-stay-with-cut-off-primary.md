@@ -29,4 +29,4 @@ While all backups and the coordinator are down, the primary's clients reconnect 
 
 ## What remains
 
-By reading: node-redis stays with a Sentinel that has lost its link to the primary alone, and redis-py's `slave_for` with a backup that is cut off. Both get errors meanwhile, as on Redis.
+By reading: node-redis stays with a Sentinel that has lost its link to the primary alone, and gets errors meanwhile, as on Redis. For redis-py's `slave_for` see [B127](bug-127-redis-py-stays-on-stale-backup.md).

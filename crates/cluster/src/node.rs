@@ -38,12 +38,16 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 /// Lets a failed node's last messages out, which make the failover quicker.
 const LAST_WORDS: Duration = Duration::from_millis(50);
+/// How long a load balancer may go by a check that passed: three of `deploy/haproxy.cfg`'s rounds.
+const BALANCER_MEMORY: Duration = Duration::from_millis(1500);
 
 /// One running member of a cluster. Dropping it stops it without handing over.
 pub struct Node {
     shared: Arc<Shared>,
     /// None once stopped.
     workers: Mutex<Option<Vec<Worker>>>,
+    /// Until when a load balancer may take this node for the primary.
+    balanced_until: Mutex<Duration>,
 }
 
 impl Node {
@@ -143,7 +147,11 @@ impl Node {
                 );
             }),
         ];
-        Ok(Arc::new(Self { shared, workers: Some(workers).into() }))
+        Ok(Arc::new(Self {
+            shared,
+            workers: Some(workers).into(),
+            balanced_until: Mutex::default(),
+        }))
     }
 
     /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
@@ -172,6 +180,16 @@ impl Node {
     /// The cluster as this node sees it. It does no I/O.
     pub fn status(&self) -> Status {
         Status::gather(&self.shared)
+    }
+
+    /// Notes that a load balancer is being told that this node is the primary.
+    pub fn tell_balancer(&self) {
+        *self.balanced_until.lock() = clock::now() + BALANCER_MEMORY;
+    }
+
+    /// Whether a load balancer may still send it the primary's clients.
+    pub fn is_balancers_primary(&self) -> bool {
+        clock::now() < *self.balanced_until.lock()
     }
 
     /// What each backup that is in touch is known to have. It does no I/O.

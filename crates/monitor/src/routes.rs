@@ -49,7 +49,7 @@ pub(crate) fn router(
         // The rest are open, since few load balancers can sign in, and they say only yes or no.
         .route("/health", check(Watched::is_alive))
         .route("/ready", check(Watched::serves_reads))
-        .route("/primary", check(Watched::is_primary))
+        .route("/primary", check(Watched::claim_primary))
         .route("/backup", check(Watched::is_backup))
         .with_state(Watched { node, budget, history })
 }
@@ -92,9 +92,16 @@ impl Watched {
         }
     }
 
+    fn claim_primary(&self) -> Result<(), String> {
+        self.is_primary().inspect(|()| self.node.tell_balancer())
+    }
+
     fn is_backup(&self) -> Result<(), String> {
         match self.service()?.sequencer {
             Some(_) => Err("this node is the primary".to_owned()),
+            None if self.node.is_balancers_primary() => {
+                Err("this node was the primary until a moment ago".to_owned())
+            }
             None => self.serves_reads(),
         }
     }

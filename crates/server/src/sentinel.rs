@@ -264,6 +264,9 @@ impl PrimaryWatch {
 
     /// Whether a connection that is accepted now may have been sent here to find the master.
     pub(crate) fn may_be_sought(&self, node: &Node) -> bool {
+        if node.is_balancers_primary() {
+            return true;
+        }
         if !self.is_named.load(SeqCst) {
             return false;
         }

@@ -106,3 +106,18 @@ fn the_dashboard_shows_a_failover_and_says_when_its_node_has_gone() {
         assert!(eventually("the chart is read", || page.evaluate(&inked).as_bool()));
     }
 }
+
+#[test]
+fn an_old_primary_serves_no_reads_while_a_balancer_may_take_it_for_the_primary() {
+    let cluster = Cluster::start(3);
+    cluster.wait_acquainted();
+    let began = std::time::Instant::now();
+    assert_eq!(request(&cluster, 0, "GET /primary").0, 200);
+    cluster.admin("switchover", &[]).success();
+    wait_until("it is a backup to the balancer too", || {
+        let is_backup = request(&cluster, 0, "GET /backup").0 == 200;
+        let is_served = cluster.connect(0).ask("GET a") == "nil";
+        assert!(began.elapsed().as_millis() >= 1500 || !is_backup && !is_served);
+        is_backup && is_served
+    });
+}

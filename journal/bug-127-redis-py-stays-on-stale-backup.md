@@ -1,0 +1,25 @@
+# B127: redis-py's `slave_for` never left a stale backup
+
+Found by a tester of the clients, in the attack on [B114](bug-114-clients-stay-with-cut-off-primary.md).
+
+## How it showed
+
+One backup was cut off from the other nodes. Its client had all of 100 reads in 20 s refused, though two backups were well.
+
+## Cause
+
+redis-py asks a Sentinel only when it reconnects, and `MASTERDOWN` did not make it.
+
+## Fix
+
+The advised settings now have `retry_on_error=[MasterDownError]`. With no retries, that only closes the connection.
+
+For the node to close it was dropped: a backup is often stale for a moment, and would cut off clients that rightly wait for it.
+
+## Test
+
+`tests/bugs/redis_py_stays_on_stale_backup.py`, which fails with `earlier`.
+
+## Cost
+
+A new connection after each such refusal.
