@@ -15,12 +15,13 @@ The allocator then kept what had been freed for up to 5 s.
 - Replay waits for a checkpoint that is due if it would hold more log than a quarter of `--memory` and one record (`Store::has_room_to_replay`). That checkpoint goes flat out, and waits for no slow reader.
   Small batches still pass after one huge record. Nothing waits on a full disk, so a wipe gets in ([B44](bug-44-checkpoint-outgrows-disk.md)).
 - A *huge* batch, as large as the node's usual checkpoint and at least 8 MiB, is replayed alone, and eviction goes first. One that has to wait is dropped, and read again.
+  After one, a backup that is catching up reads no more of its log until there is room for another.
 - The primary ends each huge batch in a checkpoint. Otherwise clients that write at once put several in one, which no backup can divide.
 - The log writes a large group 5 MiB at a time, where it copied all of it. There is still one sync, so the crash argument is the same.
 - A node of under 1 GiB purges as soon as it is near its bound.
 
 A first attempt stalled as soon as one checkpoint was due and 48 MiB were unsaved. That also stopped a primary's writes after each huge record, and was not kept.
-The first rule alone took the script to 334 MiB, but to between 450 and 580 with records that do not compress. With all of them its six kinds of record peak at 273 to 318 MiB.
+The first rule alone took the script to 334 MiB, but to between 450 and 580 with records that do not compress. With all of them its six kinds of record peak at 273 to 320 MiB.
 
 ## Test
 
@@ -29,10 +30,11 @@ The script, which failed before, and in `crowd` too. `a_huge_record_waits_for_th
 
 ## Cost
 
-A backup of under about 256 MiB replays such records no faster than it checkpoints them, and refuses reads if that puts it 2 s behind. It reads each from its log twice.
+A backup of under about 256 MiB replays such records no faster than it checkpoints them, and refuses reads if that puts it 2 s behind. It may read one from its log twice.
 On nodes of up to 1 GiB, other batches are not replayed beside a huge one. Larger nodes have no huge batches. No format has changed. Speed was not measured.
 
 ## What remains
 
-Records of 60,000 small members take twice their size in the table, and leave the least margin. One run in about a dozen, before the primary's part and on a machine with four threads to a core, reached 392 MiB; the cause was not found.
+Records of 60,000 small members take twice their size in the table, and leave the least margin. Before reading waited too, two runs in about twenty reached 383 and 392 MiB, on a machine with four threads to a core.
+Fourteen runs since, under less load, peaked at 297 to 320, which is too few to be sure of the cause.
 A log that an earlier build wrote may have several huge records between two checkpoints, as in [B117](bug-117-start-with-less-memory.md).

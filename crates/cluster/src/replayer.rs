@@ -97,11 +97,15 @@ impl Replayer {
 
     /// Submits batches until there are other orders.
     fn feed(&self, replay: &Replay, store: &Store) -> Result<Orders, DiskError> {
-        let mut submitted = store.readable().position;
+        let (mut submitted, mut last_bytes) = (store.readable().position, 0);
         loop {
             let orders = self.next_orders(submitted);
             if orders.stop || orders.roll_back {
                 return Ok(orders);
+            }
+            // Reading another huge batch would take its size again, just as the last is being copied.
+            if last_bytes >= store.huge_bytes() && self.tail.read_memory(submitted).is_none() {
+                store.make_room_to_replay(last_bytes as u64);
             }
             let batches = self.tail.read(submitted)?;
             let committed = batches.first().is_some_and(|b| b.end().position <= orders.through);
@@ -109,8 +113,8 @@ impl Replayer {
             let mut batches =
                 batches.into_iter().take_while(|batch| batch.end().position <= orders.through);
             let outcome = batches.try_for_each(|batch| {
-                let end = batch.end().position;
-                replay.submit_if_room(batch).map(|()| submitted = end)
+                let taken = (batch.end().position, batch.header().batch_size());
+                replay.submit_if_room(batch).map(|()| (submitted, last_bytes) = taken)
             });
             // They are read again, and take no memory meanwhile.
             drop(batches);
