@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Position};
-use abreast_replication::{Command, Halt, History, Input, LogId, Name, Start};
+use abreast_replication::{Command, Halt, History, Input, LogId, Name, Stamp, Start};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -80,7 +80,7 @@ impl Node {
         let start = Start {
             name,
             client_address: options.client_address.clone(),
-            history: outline(&writer.log().history()),
+            history: outline(writer.log()),
             proven: proven && is_judged,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
@@ -342,11 +342,13 @@ fn parse(name: String) -> Result<Name, RequestError> {
 }
 
 /// The state machine knows epochs by their last records, and the log by their first.
-fn outline(log: &abreast_log::History) -> History {
-    let lasts = log.epochs.iter().skip(1).map(|(_, first)| Position(first.0 - 1));
-    let mut history = History::new(log.start.into());
-    for ((epoch, _), position) in log.epochs.iter().zip(lasts.chain([log.end.position])) {
-        history.push(LogId { epoch: *epoch, position });
+fn outline(log: &abreast_log::Log) -> History {
+    let abreast_log::History { start, end, epochs } = log.history();
+    let lasts = epochs.iter().skip(1).map(|(_, first)| Position(first.0 - 1));
+    let mut history = History::new(start.into());
+    for (&(epoch, _), position) in epochs.iter().zip(lasts.chain([end.position])) {
+        let epoch_id = log.id_of(epoch).expect("the log has just named that epoch");
+        history.push(Stamp { id: LogId { epoch, position }, epoch_id });
     }
     history
 }

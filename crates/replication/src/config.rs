@@ -8,7 +8,7 @@ use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::LogId;
+use crate::{LogId, Stamp};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -232,6 +232,17 @@ impl Config {
     fn floors(&self) -> impl Iterator<Item = LogId> {
         let present = (self.floor != LogId::default()).then_some(self.floor);
         self.earlier_floors.iter().copied().chain(present)
+    }
+
+    /// The same with their epochs' ids.
+    pub(crate) fn stamped_floors(&self) -> Vec<Stamp> {
+        let stamp = |id: LogId| Some(Stamp { id, epoch_id: *self.epoch_ids.get(&id.epoch)? });
+        self.floors().filter_map(stamp).collect()
+    }
+
+    /// Whether nobody has taken office on this value: the cluster is new, or the value was made anew.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.floor == LogId::default()
     }
 
     /// The last position before leaders of later epochs than `epoch` wrote, as far as is on record.

@@ -6,7 +6,7 @@ use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandError, Config, Edition, Envelope, History, Incarnation, LogId, Name, StoreHealth,
+    CommandError, Config, Edition, Envelope, History, Incarnation, LogId, Name, Stamp, StoreHealth,
     StreamId, Time, Timing,
 };
 
@@ -24,6 +24,10 @@ pub struct Seen {
     pub holdings: BTreeMap<Name, LogId>,
     /// The [ids](crate::Member::start_id) of the latest starts on this disk, oldest first.
     pub starts: Vec<EpochId>,
+    /// The floors of the newest config that had any, oldest first. A value that is made anew has
+    /// forgotten them. A file from before they were kept must encode as it did, for its checksum.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub floors: Vec<Stamp>,
 }
 
 impl Seen {

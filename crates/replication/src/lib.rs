@@ -48,7 +48,7 @@ mod weakening;
 
 pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
-pub use history::{History, LogId};
+pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 pub use node::Node;

@@ -22,6 +22,15 @@ pub struct StreamId {
 /// from an old copy looks sound to its own node, and this shows that it has gone back.
 pub(crate) type Holdings = BTreeMap<Name, LogId>;
 
+/// Which history a log is of. It is reported only while the coordinator's value cannot tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Descent {
+    /// See [`History::untrimmed`].
+    pub(crate) history: History,
+    /// It is known to be committed this far.
+    pub(crate) committed: Position,
+}
+
 /// A message and its sender. The driver only encodes and decodes it, in any serde format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
@@ -48,7 +57,7 @@ pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
     Config(Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
-    Report(u64, Report, Holdings),
+    Report(u64, Report, Holdings, Option<Box<Descent>>),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),

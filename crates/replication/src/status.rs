@@ -217,15 +217,16 @@ pub enum Trouble {
         /// See [`Trouble::loss_after`]. None unless it has stopped the cluster.
         after: Option<Position>,
     },
-    /// A primary was elected that lacked saved writes, and a node that has them has come back.
+    /// A primary was elected that lacked saved writes, and a node that has them has come back. Or the
+    /// value was made anew, and the best log cannot be shown to have them.
     #[error(
         "there is no primary: {holders:?} hold saved writes that the others have gone on without, \
          from old disks or an old state of the coordinator. Accept the loss, which may be any \
-         write after position {after}, to go on with the later history. To keep the earlier, first \
+         write after position {after}, to go on with the others' history. To keep theirs, first \
          empty the other nodes' folders"
     )]
     Forked {
-        /// The nodes that keep the earlier history.
+        /// The nodes whose history accepting the loss would give up.
         holders: Vec<Name>,
         /// See [`Trouble::loss_after`].
         after: Position,

@@ -77,12 +77,22 @@ pub enum Weakening {
     ElectWithoutPause,
     /// Take no log while a wrong store is replaced.
     LeaveLogForCopy,
+    /// On a value that was made anew, elect the best log, whatever is committed in the others.
+    ElectAmongHistories,
+    /// On such a value, compare only what the logs have not trimmed.
+    ForgetFloors,
+    /// Tell the operator of the loss by the logs that answer, though another history may be out of sight.
+    NameVisibleLoss,
+    /// Force an election though the loss has grown since it was accepted.
+    ForceGreaterLoss,
+    /// Give all records one epoch id, so that logs are matched by their numbers alone.
+    MatchByNumbers,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 34] = [
+    pub const ALL: [Self; 39] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -117,5 +127,10 @@ impl Weakening {
         Self::SkipTrialSwap,
         Self::ElectWithoutPause,
         Self::LeaveLogForCopy,
+        Self::ElectAmongHistories,
+        Self::ForgetFloors,
+        Self::NameVisibleLoss,
+        Self::ForceGreaterLoss,
+        Self::MatchByNumbers,
     ];
 }

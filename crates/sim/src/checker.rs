@@ -160,12 +160,12 @@ mod tests {
     use super::*;
     use crate::disk::Record;
     use crate::settings::ms;
-    use abreast_log::Epoch;
+    use abreast_log::{Epoch, EpochId};
     use abreast_replication::LogId;
 
     fn first(write: usize) -> State {
         let id = LogId { epoch: Epoch(1), position: Position(1) };
-        State::default().after(Record { id, write })
+        State::default().after(Record { id, epoch_id: EpochId(1), write })
     }
 
     /// What `then` breaks, after position 1 was properly saved and acknowledged at time zero.
@@ -200,7 +200,8 @@ mod tests {
         assert_eq!(broken_by(one_copy), Some(Promise::Saved));
         let two_meanings = |checker: &mut Checker| {
             let id = LogId { epoch: Epoch(1), position: Position(2) };
-            (1..3).for_each(|write| checker.observe(first(0).after(Record { id, write })));
+            let record = |write| Record { id, epoch_id: EpochId(1), write };
+            (1..3).for_each(|write| checker.observe(first(0).after(record(write))));
         };
         assert_eq!(broken_by(two_meanings), Some(Promise::Identical));
     }

@@ -1,27 +1,40 @@
 //! A machine's disk: a log behind a page cache, and a checkpoint.
 
-use abreast_log::{Outline, Position};
-use abreast_replication::{Config, History, LogId, Seen, StoreHealth};
+use abreast_log::{EpochId, Outline, Position};
+use abreast_replication::{Config, History, LogId, Seen, Stamp, StoreHealth};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record {
     pub(crate) id: LogId,
+    pub(crate) epoch_id: EpochId,
     /// Stands for its contents.
     pub(crate) write: usize,
+}
+
+impl Record {
+    pub(crate) fn stamp(self) -> Stamp {
+        Stamp { id: self.id, epoch_id: self.epoch_id }
+    }
 }
 
 /// A store: where it stands, and a digest of all that it has replayed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct State {
     pub(crate) id: LogId,
+    pub(crate) epoch_id: EpochId,
     pub(crate) digest: u64,
 }
 
 impl State {
+    pub(crate) fn stamp(self) -> Stamp {
+        Stamp { id: self.id, epoch_id: self.epoch_id }
+    }
+
     pub(crate) fn after(self, record: Record) -> Self {
         assert_eq!(record.id.position, self.id.position.next(), "replay leaves no gap");
         let mixed = (self.digest.rotate_left(23) ^ record.write as u64).wrapping_add(1);
-        Self { id: record.id, digest: mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15) }
+        let digest = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Self { id: record.id, epoch_id: record.epoch_id, digest }
     }
 }
 
@@ -29,6 +42,7 @@ impl State {
 pub(crate) struct Disk {
     /// The record before the first of `records`.
     pub(crate) start: LogId,
+    start_epoch_id: EpochId,
     records: Vec<Record>,
     /// A power cut may take anything after this.
     pub(crate) synced: Position,
@@ -54,6 +68,10 @@ impl Disk {
         self.records.last().map_or(self.start, |record| record.id)
     }
 
+    fn start_stamp(&self) -> Stamp {
+        Stamp { id: self.start, epoch_id: self.start_epoch_id }
+    }
+
     fn count_through(&self, position: Position) -> usize {
         let count = position.0.checked_sub(self.start.position.0);
         count.expect("the position is not trimmed") as usize
@@ -76,26 +94,29 @@ impl Disk {
 
     pub(crate) fn trim(&mut self, through: Position) {
         let count = self.count_through(through);
-        self.start = self.records.drain(..count).next_back().map_or(self.start, |last| last.id);
+        if let Some(last) = self.records.drain(..count).next_back() {
+            (self.start, self.start_epoch_id) = (last.id, last.epoch_id);
+        }
     }
 
     /// Makes the log an empty one that continues from the checkpoint.
     pub(crate) fn reset_log(&mut self) {
         self.records.clear();
-        self.start = self.checkpoint.id;
+        (self.start, self.start_epoch_id) = (self.checkpoint.id, self.checkpoint.epoch_id);
         self.synced = self.start.position;
     }
 
     /// What a starting process does: sees to it that the log holds the checkpoint or starts after
     /// it, and reads it.
     pub(crate) fn recover(&mut self) -> History {
-        let mark = self.checkpoint.id;
-        let is_held = self.start == mark || self.records.iter().any(|record| record.id == mark);
-        if !is_held && (self.unproven || self.start.position <= mark.position) {
+        let mark = self.checkpoint.stamp();
+        let is_held =
+            self.start_stamp() == mark || self.records.iter().any(|it| it.stamp() == mark);
+        if !is_held && (self.unproven || self.start.position <= mark.id.position) {
             self.reset_log();
         }
-        let mut history = History::new(self.start);
-        self.records.iter().for_each(|record| history.push(record.id));
+        let mut history = History::new(self.start_stamp());
+        self.records.iter().for_each(|record| history.push(record.stamp()));
         history
     }
 }

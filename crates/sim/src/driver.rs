@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use abreast_log::{Epoch, EpochId, Outline, Position};
 use abreast_replication::{
-    Halt, Input, Install, LogId, Node, Output, Search, Seen, Start, StoreHealth, StorePace,
+    Halt, Input, Install, LogId, Node, Output, Search, Seen, Stamp, Start, StoreHealth, StorePace,
     StreamId, Time, Timing,
 };
 
@@ -33,7 +33,7 @@ pub(crate) struct Process {
     replay_due: bool,
     is_searching: bool,
     /// While it takes writes: its epoch and the last position given out.
-    sequencer: Option<LogId>,
+    sequencer: Option<Stamp>,
     unsealed: Vec<Record>,
     /// Appended, and not yet answered.
     unanswered: VecDeque<Record>,
@@ -241,7 +241,7 @@ impl World {
             Output::SendCheckpoint { to, stream } => self.open_stream(machine, to, stream, None),
             Output::StopShipping { stream, .. } => self.stop_shipping(stream),
             Output::Cut(after) => self.queue_disk_job(machine, DiskJob::Cut(after)),
-            Output::Lead { epoch, after, .. } => self.lead(machine, epoch, after),
+            Output::Lead { epoch, id, after } => self.lead(machine, epoch, id, after),
             Output::Lease(until) => self.grant_lease(machine, until),
             Output::Close => {
                 assert!(
@@ -267,9 +267,9 @@ impl World {
         }
     }
 
-    fn lead(&mut self, machine: usize, epoch: Epoch, after: LogId) {
+    fn lead(&mut self, machine: usize, epoch: Epoch, epoch_id: EpochId, after: LogId) {
         assert_eq!(after, self.machines[machine].disk.end());
-        self.process(machine).sequencer = Some(LogId { epoch, ..after });
+        self.process(machine).sequencer = Some(Stamp { id: LogId { epoch, ..after }, epoch_id });
         self.append(machine);
         self.process(machine).unanswered.clear();
         self.ambush_leader();
@@ -295,9 +295,9 @@ impl World {
     pub(crate) fn append(&mut self, machine: usize) {
         let write = self.checker.new_write();
         let process = self.process(machine);
-        let Some(id) = &mut process.sequencer else { return };
+        let Some(Stamp { id, epoch_id }) = &mut process.sequencer else { return };
         id.position = id.position.next();
-        let record = Record { id: *id, write };
+        let record = Record { id: *id, epoch_id: *epoch_id, write };
         process.unanswered.push_back(record);
         process.unsealed.push(record);
         if process.unsealed.len() == 1 {
@@ -314,15 +314,16 @@ impl World {
 
     fn receive_batch(&mut self, machine: usize, stream: StreamId, record: Record) {
         let clock = self.clock(machine);
-        if self.process(machine).node.accept_batch(clock, stream, record.id.position, record.id) {
+        let node = &mut self.process(machine).node;
+        if node.accept_batch(clock, stream, record.id.position, record.stamp()) {
             self.write(machine, record);
         }
     }
 
     fn receive_checkpoint(&mut self, machine: usize, stream: StreamId, state: State) {
         let clock = self.clock(machine);
-        if let Some(install) = self.process(machine).node.accept_checkpoint(clock, stream, state.id)
-        {
+        let node = &mut self.process(machine).node;
+        if let Some(install) = node.accept_checkpoint(clock, stream, state.stamp()) {
             trace!(self, "{} installs {:?}, {install:?}", self.machines[machine].name, state.id);
             if install == Install::KeepLog {
                 self.process(machine).installing = Some(state);

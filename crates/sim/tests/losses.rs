@@ -472,3 +472,179 @@ fn a_node_of_an_epoch_that_the_value_never_knew_stops_those_that_have_gone_on() 
     };
     story(4, Some(Weakening::ServeOnOldValue), tell);
 }
+
+fn switch_over(world: &mut World, to: usize) -> Outcome {
+    let to = Some(name_of(to));
+    world.inject(Command(world.primary().unwrap(), Command::Switchover { to }));
+    assert_eq!(outcome(world)?, Ok(()));
+    world.run_for(ms(1000))
+}
+
+/// Machines 2 and 3 are down with one history, in which the role went to each of the `successors`.
+/// Machines 0 and 1 serve another, and have had so many `elections`. Gives where the two part.
+fn fork(world: &mut World, successors: &[usize], elections: usize) -> Result<Position, Violation> {
+    restore_value_from_before(world, false, successors)?;
+    each(world, 0..2, Start);
+    world.run_for(ms(100))?;
+    let shared = world.status(1).unwrap().members[1].report.unwrap().durable.position;
+    world.forgive_after(shared);
+    world.run_for(ms(4000))?;
+    (1..elections).try_for_each(|_| switch_over(world, 1 - world.primary().unwrap()))?;
+    Ok(shared)
+}
+
+fn require(holds: bool, how: &str) -> Outcome {
+    holds.then_some(()).ok_or_else(|| Violation { promise: Promise::Saved, how: how.into() })
+}
+
+/// Makes the value anew over such a fork. The cluster must stop, and name no later position.
+fn remake_value_over_fork(world: &mut World, shared: Position) -> Outcome {
+    each(world, 0..2, PowerCut);
+    world.inject(RemakeValue);
+    each(world, 0..4, Start);
+    for _ in 0..3000 {
+        world.run_for(ms(1))?;
+        require(world.config().leader.is_none(), "one history was chosen without a word")?;
+    }
+    assert!((0..4).all(|machine| matches!(trouble(world, machine), Trouble::Forked { .. })));
+    require(shown(world, 0) <= shared, "the loss begins earlier than is said")
+}
+
+#[test]
+fn two_histories_stop_a_cluster_whose_value_was_made_anew_until_a_loss_is_accepted() {
+    for (successors, elections) in
+        [(&[][..], 1), (&[], 2), (&[2], 2), (&[2, 3], 1), (&[2, 3, 2], 2)]
+    {
+        story(4, Some(Weakening::ElectAmongHistories), |world| {
+            let shared = fork(world, successors, elections)?;
+            remake_value_over_fork(world, shared)?;
+            if successors.len() > elections {
+                world.unforgive();
+            }
+            let Trouble::Forked { holders, after } = trouble(world, 0) else { unreachable!() };
+            assert_eq!(holders.contains(&name_of(0)), successors.len() > elections);
+            // The node that is asked may be of either history.
+            world.inject(Command(elections, Command::AcceptLoss { after }));
+            assert_eq!(outcome(world)?, Ok(()));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+/// With no checkpoints, which would show what is committed, and have logs replaced by copies.
+fn run_untrimmed(
+    seed: u64,
+    weakening: Option<Weakening>,
+    tell: impl Fn(&mut World) -> Outcome,
+) -> Outcome {
+    let settings = Settings { checkpoint_every: u64::MAX, weakening, ..Settings::default() };
+    let mut world = World::new(seed, settings);
+    world.run_until_whole().and_then(|_| tell(&mut world))
+}
+
+#[test]
+fn they_stop_it_though_no_disk_has_noted_what_was_committed() {
+    // Either two disks have the writes, or one has a primary's first record and more.
+    for (successors, emptied) in [(&[][..], 0..0), (&[2], 3..4)] {
+        let tell = |world: &mut World| {
+            let shared = fork(world, successors, 2)?;
+            each(world, 0..4, |machine| LoseDisk(machine, Loss::Seen));
+            each(world, emptied.clone(), |machine| LoseDisk(machine, Loss::Empty));
+            remake_value_over_fork(world, shared)
+        };
+        (0..10).try_for_each(|seed| run_untrimmed(seed, None, tell)).unwrap();
+    }
+}
+
+#[test]
+fn logs_of_two_histories_are_not_joined_in_an_epoch_that_both_have() {
+    let tell = |world: &mut World| {
+        fork(world, &[2], 2)?;
+        each(world, 0..2, PowerCut);
+        world.inject(RemakeValue);
+        each(world, 0..2, Start);
+        world.run_for(ms(3000))?;
+        // The others come when the loss has been accepted, and nobody has taken office.
+        each(world, 0..2, |machine| HoldStreams(machine, ms(6000)));
+        world.forgive_after(shown(world, 0));
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        world.run_until(|world| world.config().accepted_loss.is_some())?;
+        each(world, 2..4, Start);
+        world.run_until_whole().map(drop)
+    };
+    for seed in 0..10 {
+        run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        let broken = run_untrimmed(seed, Some(Weakening::MatchByNumbers), tell);
+        let broken = broken.map_err(|violation| violation.promise);
+        assert!(matches!(broken, Err(Promise::Saved | Promise::Identical)), "{seed}: {broken:?}");
+    }
+}
+
+#[test]
+fn the_other_history_of_such_a_cluster_is_kept_if_the_best_logs_are_emptied() {
+    story(4, None, |world| {
+        let shared = fork(world, &[2], 2)?;
+        remake_value_over_fork(world, shared)?;
+        each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
+        each(world, 0..2, Start);
+        world.run_for(ms(3000))?;
+        world.unforgive();
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        assert_eq!(outcome(world)?, Ok(()));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_node_that_is_epochs_behind_the_trimmed_logs_does_not_stop_a_value_that_was_made_anew() {
+    story(4, Some(Weakening::ForgetFloors), |world| {
+        world.inject(Kill(3));
+        world.run_until(|world| world.config().sync_set.len() == 3)?;
+        [1, 2, 0].into_iter().try_for_each(|to| switch_over(world, to))?;
+        world.run_for(ms(15_000))?;
+        each(world, 0..3, PowerCut);
+        world.inject(RemakeValue);
+        // What the disks have of the old value outlasts a start on the new one.
+        each(world, 0..3, Start);
+        world.run_for(ms(2000))?;
+        each(world, 0..3, PowerCut);
+        each(world, 0..4, Start);
+        world.run_for(ms(5000))?;
+        require(world.primary().is_some(), "the cluster has stopped")?;
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn the_loss_that_is_named_covers_a_history_that_is_out_of_sight() {
+    for is_remade in [false, true] {
+        story(4, Some(Weakening::NameVisibleLoss), |world| {
+            let shared = fork(world, &[2], 1)?;
+            if is_remade {
+                each(world, 0..2, PowerCut);
+                world.inject(RemakeValue);
+            }
+            each(world, if is_remade { 0..2 } else { 2..4 }, Start);
+            world.run_for(ms(5000))?;
+            require(shown(world, 0) <= shared, "the loss begins earlier than is said")
+        });
+    }
+}
+
+#[test]
+fn a_loss_is_not_forced_once_a_member_has_shown_that_it_is_greater() {
+    story(4, Some(Weakening::ForceGreaterLoss), |world| {
+        fork(world, &[2], 1)?;
+        each(world, 0..2, PowerCut);
+        world.inject(Start(0));
+        world.run_for(ms(3000))?;
+        world.inject(Command(0, Command::AcceptLoss { after: shown(world, 0) }));
+        assert_eq!(outcome(world)?, Err(CommandError::Unfinished));
+        world.inject(Start(2));
+        world.run_for(ms(500))?;
+        world.inject(LoseDisk(1, Loss::Empty));
+        world.inject(Start(1));
+        world.run_for(ms(15_000))?;
+        require(world.config().accepted_loss.is_none(), "more was given up than was accepted")
+    });
+}

@@ -44,7 +44,7 @@ pub use self::recover::end_at_damage;
 pub use self::remains::{Finds, Outline, save_finds};
 use self::spares::Spares;
 pub use self::writer::Writer;
-use crate::{Batch, Epoch, Mark, Position};
+use crate::{Batch, Epoch, EpochId, Mark, Position};
 
 /// One call of [`Log::read`] takes no more groups once it has this many bytes.
 const READ_SIZE: u64 = 1 << 20;
@@ -116,8 +116,8 @@ struct Segment {
     end: Mark,
     /// The last position of each group, and the offset just after the group.
     groups: Vec<(Position, u64)>,
-    /// Each epoch in this segment, and its first position here.
-    epochs: Vec<(Epoch, Position)>,
+    /// Each epoch in this segment, its id, and its first position here.
+    epochs: Vec<(Epoch, EpochId, Position)>,
     /// The size of the file, while `groups` is empty because only its header has been read.
     unscanned: Option<u64>,
 }
@@ -140,8 +140,8 @@ impl Segment {
     fn push_group(&mut self, batches: &[Batch], size: usize) {
         for batch in batches {
             self.end = batch.end();
-            if self.epochs.last().is_none_or(|(epoch, _)| *epoch != self.end.epoch) {
-                self.epochs.push((self.end.epoch, batch.header().first()));
+            if self.epochs.last().is_none_or(|(epoch, ..)| *epoch != self.end.epoch) {
+                self.epochs.push((self.end.epoch, self.end.epoch_id, batch.header().first()));
             }
         }
         self.groups.push((self.end.position, self.size() + size as u64));
@@ -150,7 +150,7 @@ impl Segment {
     fn end_at(&mut self, end: Mark) {
         self.end = end;
         self.groups.truncate(self.groups.partition_point(|(last, _)| *last < end.position) + 1);
-        self.epochs.retain(|(_, first)| *first <= end.position);
+        self.epochs.retain(|(.., first)| *first <= end.position);
     }
 }
 
@@ -159,13 +159,20 @@ impl Log {
     pub fn history(&self) -> History {
         let segments = self.segments.lock();
         let (start, end) = (self.start(&segments), segments[segments.len() - 1].end);
-        let mut epochs: Vec<_> = segments.iter().flat_map(|s| s.epochs.iter().copied()).collect();
+        let epochs = segments.iter().flat_map(|s| &s.epochs);
+        let mut epochs: Vec<_> = epochs.map(|&(epoch, _, first)| (epoch, first)).collect();
         // Of the epochs that began before the start, only the last can go on after it.
         let begun = epochs.iter().rposition(|(_, first)| *first <= start.position.next());
         epochs.drain(..if start == end { epochs.len() } else { begun.unwrap_or(0) });
         epochs.dedup_by_key(|(epoch, _)| *epoch);
         epochs.iter_mut().for_each(|(_, first)| *first = start.position.next().max(*first));
         History { start, end, epochs }
+    }
+
+    /// The id of `epoch`, if that is in the [`Self::history`].
+    pub fn id_of(&self, epoch: Epoch) -> Option<EpochId> {
+        let segments = self.segments.lock();
+        segments.iter().flat_map(|s| &s.epochs).find(|it| it.0 == epoch).map(|(_, id, _)| *id)
     }
 
     fn start(&self, segments: &VecDeque<Segment>) -> Mark {

@@ -79,7 +79,7 @@ pub(super) fn scan(
                     || (end.position <= checkpoint && end.epoch == segment.start.epoch) =>
             {
                 segment.end = end;
-                segment.epochs.push((end.epoch, segment.start.position.next()));
+                segment.epochs.push((end.epoch, end.epoch_id, segment.start.position.next()));
                 segment.unscanned = Some(segment.file.size()?);
                 (segment, None)
             }

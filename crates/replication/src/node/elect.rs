@@ -254,8 +254,7 @@ impl Node {
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
-        let holders: Vec<Name> =
-            voices.iter().filter(|(_, it)| self.dissents(it)).map(|(name, _)| *name).collect();
+        let holders = self.holders(voices);
         if !holders.is_empty() {
             return Err(Trouble::Forked { holders, after: self.loss_after(voices) });
         }

@@ -11,12 +11,17 @@
 //!   not start on an older config, and says so there, which stops the cluster. And it gives up no
 //!   committed record unless an operator has accepted a loss since. If a primary was elected
 //!   without one, the node *dissents*, and nobody leads while they hear that.
+//!
+//! A value that was made anew has no record of either, and the logs may be of two histories. Its
+//! first election hears every member, and so compares the logs themselves, by their [`Descent`].
 
 use abreast_log::Position;
 
+use super::elect::Voice;
 use super::{Node, State};
+use crate::message::Descent;
 use crate::weakening::Weakening;
-use crate::{Config, Edition, LogId, Output, Report, Seen, Time, Trouble};
+use crate::{Config, Edition, LogId, Name, Output, Report, Seen, Time, Trouble};
 
 const REMEMBERED_STARTS: usize = 64;
 
@@ -57,7 +62,11 @@ impl Node {
             starts.push(self.epoch_id);
             starts.drain(..starts.len().saturating_sub(REMEMBERED_STARTS));
         }
-        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts })
+        let floors = match self.config.is_blank() {
+            true => self.evidence.seen.floors.clone(),
+            false => self.config.stamped_floors(),
+        };
+        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts, floors })
     }
 
     /// Takes up what an earlier process knew of the members' disks, if that was in this history.
@@ -97,7 +106,7 @@ impl Node {
     }
 
     /// The last record that this node will not give up. It must be of an epoch that the coordinator
-    /// has on record, since a value that was made anew has also forgotten the accepted losses.
+    /// has on record. For a value that was made anew, see [`Self::partings`].
     pub(super) fn guarded(&self) -> LogId {
         let held = self.held();
         let is_guarded = self.config.epoch_ids.contains_key(&held.epoch)
@@ -115,6 +124,51 @@ impl Node {
     /// A report of an earlier epoch may be from before the loss was accepted.
     pub(super) fn dissents(&self, report: &Report) -> bool {
         report.dissent.is_some() && report.epoch == self.config.epoch && !report.stalled
+    }
+
+    pub(super) fn descent(&self) -> Option<Descent> {
+        let history = self.proven_history().filter(|_| self.config.is_blank())?;
+        let floors = match self.is_weakened(Weakening::ForgetFloors) {
+            false => self.evidence.seen.floors.as_slice(),
+            true => &[],
+        };
+        let committed = self.held().position.max(history.surely_committed());
+        Some(Descent { history: history.untrimmed(floors), committed })
+    }
+
+    /// On a blank value: the `voices` with saved records in whose place a log that could be elected
+    /// has others, or is not known to have the same. Each with the last position that they share.
+    pub(super) fn partings(&self, voices: &[Voice]) -> Vec<(Name, Position)> {
+        if !self.config.is_blank() || self.is_weakened(Weakening::ElectAmongHistories) {
+            return Vec::new();
+        }
+        let (own, counts) = (self.descent(), |name: &Name| self.config.sync_set.contains(name));
+        let descent_of = |name| self.peer(name).map_or(own.as_ref(), |it| it.descent.as_deref());
+        let (_, best) = self.best(voices.iter().filter(|(name, _)| counts(name)));
+        // Logs of two histories may end in the same numbers.
+        let electable = || voices.iter().filter(|(_, report)| report.durable >= best);
+        let parting = |&(name, _): &Voice| {
+            let Descent { history, committed } = descent_of(name)?;
+            let shared = electable().filter_map(|(other, _)| {
+                let theirs = &descent_of(*other)?.history;
+                history.common_end(theirs).filter(|shared| *shared < theirs.end().position)
+            });
+            // A disk's note of what is committed lags, but what is on two may have been acknowledged.
+            // Not so in a new cluster, whose sync set has only one.
+            let is_pair = |other: &Name| *other != name && counts(other) && counts(&name);
+            let others = voices.iter().filter(|(other, _)| is_pair(other));
+            let copied = others.filter_map(|it| history.common_end(&descent_of(it.0)?.history));
+            let saved = copied.fold(*committed, Position::max);
+            Some((name, shared.min().filter(|shared| *shared < saved)?))
+        };
+        voices.iter().filter_map(parting).collect()
+    }
+
+    /// The `voices` that stop an election, until an operator has chosen between two histories.
+    pub(super) fn holders(&self, voices: &[Voice]) -> Vec<Name> {
+        let parted = self.partings(voices).into_iter().map(|(name, _)| name);
+        let dissenting = voices.iter().filter(|(_, it)| self.dissents(it)).map(|(name, _)| *name);
+        dissenting.chain(parted.filter(|_| self.config.accepted_loss.is_none())).collect()
     }
 
     /// The edition that this disk has seen, if `config` is older.

@@ -14,7 +14,9 @@ use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
 use crate::weakening::Weakening;
-use crate::{Footing, History, Install, LogId, Name, Output, Role, StoreHealth, StreamId, Time};
+use crate::{
+    Footing, History, Install, LogId, Name, Output, Role, Stamp, StoreHealth, StreamId, Time,
+};
 
 #[derive(Debug)]
 pub(super) struct Follow {
@@ -47,14 +49,14 @@ impl Node {
         now: Time,
         stream: StreamId,
         first: Position,
-        end: LogId,
+        end: Stamp,
     ) -> bool {
         self.set_time(now);
         if self.matched().is_none_or(|follow| follow.stream != stream) {
             return false;
         }
-        let last = self.log.end();
-        if first != last.position.next() || !(last.epoch..=self.config.epoch).contains(&end.epoch) {
+        let follows = first == self.log.end().position.next() && self.log.history.may_go_on_to(end);
+        if !follows || end.id.epoch > self.config.epoch {
             self.lose_source();
             return false;
         }
@@ -73,21 +75,22 @@ impl Node {
         &mut self,
         now: Time,
         stream: StreamId,
-        mark: LogId,
+        mark: Stamp,
     ) -> Option<Install> {
         self.set_time(now);
         if !self.is_following(stream) {
             return None;
         }
+        let position = mark.id.position;
         let is_awaited = self.is_copying(stream) || self.awaits_checkpoint();
-        if !is_awaited || self.log.work != Work::Idle || self.is_too_old(mark.position) {
+        if !is_awaited || self.log.work != Work::Idle || self.is_too_old(position) {
             self.on_stream_failed(stream);
             return None;
         }
-        let keep = self.proven_history().is_some_and(|history| history.contains(mark))
-            && mark.position <= self.log.durable;
+        let keep = self.proven_history().is_some_and(|it| it.stamp_at(position) == Some(mark))
+            && position <= self.log.durable;
         let install = if keep { Install::KeepLog } else { Install::ResetLog };
-        if !keep && mark.position < self.guarded().position {
+        if !keep && position < self.guarded().position {
             self.on_stream_failed(stream);
             return None;
         }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use abreast_log::Position;
+use abreast_log::{EpochId, Position};
 
 use super::log::Work;
 use super::{Node, State};
@@ -89,8 +89,9 @@ impl Node {
 
     fn open(&mut self) {
         let (epoch, after) = (self.config.epoch, self.log.end());
-        self.log.work = Work::Appending;
         let id = *self.config.epoch_ids.get(&epoch).expect("an epoch is raised with its id");
+        let id = if self.is_weakened(Weakening::MatchByNumbers) { EpochId::default() } else { id };
+        self.log.open(id);
         self.outbox.push_back(Output::Lead { epoch, id, after });
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use abreast_log::Position;
+use abreast_log::{EpochId, Position};
 
-use crate::{History, Install, LogId, Time};
+use crate::{History, Install, LogId, Stamp, Time};
 
 #[derive(Debug)]
 pub(super) struct Log {
@@ -17,6 +17,8 @@ pub(super) struct Log {
     /// What the driver last said that reads see.
     pub(super) readable: Position,
     pub(super) work: Work,
+    /// The id of the epoch that this node last led.
+    led: EpochId,
     /// When the disk last finished something, or was given something to do after a rest.
     progressed: Time,
 }
@@ -32,7 +34,7 @@ pub(super) enum Work {
     Closing,
     Cutting,
     /// The checkpoint with this mark is replacing the store.
-    Installing(LogId, Install),
+    Installing(Stamp, Install),
 }
 
 impl Log {
@@ -44,6 +46,7 @@ impl Log {
             committed: checkpoint,
             readable: checkpoint,
             work: Work::Idle,
+            led: EpochId::default(),
             progressed: now,
         }
     }
@@ -65,12 +68,16 @@ impl Log {
         if self.is_at_rest() { Duration::ZERO } else { now - self.progressed }
     }
 
-    pub(super) fn append(&mut self, now: Time, end: LogId) {
-        assert!(matches!(self.work, Work::Appending | Work::Closing), "only a leader appends");
-        self.extend(now, end);
+    pub(super) fn open(&mut self, epoch_id: EpochId) {
+        (self.work, self.led) = (Work::Appending, epoch_id);
     }
 
-    pub(super) fn extend(&mut self, now: Time, end: LogId) {
+    pub(super) fn append(&mut self, now: Time, end: LogId) {
+        assert!(matches!(self.work, Work::Appending | Work::Closing), "only a leader appends");
+        self.extend(now, Stamp { id: end, epoch_id: self.led });
+    }
+
+    pub(super) fn extend(&mut self, now: Time, end: Stamp) {
         if self.is_at_rest() {
             self.progressed = now;
         }
@@ -115,9 +122,9 @@ impl Log {
         let Work::Installing(mark, install) = self.work else { panic!("no install was under way") };
         if install == Install::ResetLog {
             self.history = History::new(mark);
-            self.durable = mark.position;
+            self.durable = mark.id.position;
         }
-        (self.committed, self.readable) = (mark.position, mark.position);
+        (self.committed, self.readable) = (mark.id.position, mark.id.position);
         self.work = Work::Idle;
     }
 }

@@ -19,6 +19,8 @@ use crate::{AcceptedLoss, CommandError, Footing, LogId, Name, Report, StoreHealt
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Acceptance {
+    /// The position that the operator was shown.
+    shown: Position,
     /// The end of the best log then.
     kept: LogId,
     /// Nobody else answered, so it outlasts its command.
@@ -29,16 +31,16 @@ impl Node {
     /// The position through which the best log of `voices` has every acknowledged write. It holds
     /// all that is committed in the others, unless they dissent.
     pub(super) fn loss_after(&self, voices: &[Voice]) -> Position {
-        // The floors of epochs that the coordinator has forgotten are missing.
-        let has_all_floors =
-            self.config.outdated_by.values().all(|later| later.epoch <= self.config.floor.epoch);
+        if self.may_miss_a_history(voices) {
+            return Position::ZERO;
+        }
         let whole_through = |&Report { durable, committed, .. }: &Report| {
             if self.is_weakened(Weakening::NameLogEnd) {
                 return durable.position;
             }
             // What it knows to be committed may have been given up since.
             let committed = committed.min(self.config.limit_of(durable.epoch));
-            self.config.whole_through(durable).filter(|_| has_all_floors).unwrap_or(committed)
+            self.config.whole_through(durable).unwrap_or(committed)
         };
         let most = voices.iter().map(|(_, report)| whole_through(report)).max().unwrap_or_default();
         // A leader that was forced, and never took office, has the best log without the most.
@@ -48,7 +50,18 @@ impl Node {
             .accepted_loss
             .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
         let best = forced.map_or(most, |loss| most.min(loss.kept.position));
-        voices.iter().filter_map(|(_, report)| report.dissent).fold(best, Position::min)
+        let parted = self.partings(voices).into_iter().map(|(_, shared)| shared);
+        let dissent = voices.iter().filter_map(|(_, report)| report.dissent);
+        dissent.chain(parted).fold(best, Position::min)
+    }
+
+    /// Whether a member that does not answer may hold a history of which the value has no record.
+    /// That could part from the logs of `voices` anywhere.
+    fn may_miss_a_history(&self, voices: &[Voice]) -> bool {
+        let is_away = |name: &Name| voices.iter().all(|(present, _)| present != name);
+        (!self.config.outdated_by.is_empty()
+            || (self.config.is_blank() && self.config.sync_set.iter().any(is_away)))
+            && !self.is_weakened(Weakening::NameVisibleLoss)
     }
 
     /// Takes an operator's word that any write after `shown` may be lost.
@@ -60,7 +73,7 @@ impl Node {
         }
         let voices = self.usable_reports();
         let (_, kept) = self.best(voices.iter());
-        self.acceptance = Some(Acceptance { kept, alone: voices.len() < 2 });
+        self.acceptance = Some(Acceptance { shown, kept, alone: voices.len() < 2 });
         Ok(())
     }
 
@@ -92,7 +105,7 @@ impl Node {
     }
 
     pub(super) fn advance_acceptance(&mut self) {
-        let Some(Acceptance { kept, alone }) = self.acceptance else { return };
+        let Some(Acceptance { shown, kept, alone }) = self.acceptance else { return };
         if self.primary().is_some() || !(alone || self.is_accepting_loss()) {
             self.acceptance = None;
             return;
@@ -102,7 +115,9 @@ impl Node {
         }
         let voices = self.usable_reports();
         let (_, best) = self.best(voices.iter());
-        if best >= kept {
+        // A member that has started since may have shown another history.
+        let after = self.loss_after(&voices);
+        if best >= kept && (after >= shown || self.is_weakened(Weakening::ForceGreaterLoss)) {
             let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
             self.swap(|config| {
                 config.overtake_witnesses(leader, id);
@@ -112,7 +127,7 @@ impl Node {
         } else {
             self.acceptance = None;
             if self.is_accepting_loss() {
-                self.finish_operation(Err(CommandError::GreaterLoss(self.loss_after(&voices))));
+                self.finish_operation(Err(CommandError::GreaterLoss(after)));
             }
         }
     }

@@ -6,7 +6,7 @@ use super::copy::CopyFeed;
 use super::feed::Feed;
 use super::log::Work;
 use super::{Node, Phase, State};
-use crate::message::Message;
+use crate::message::{Descent, Message};
 use crate::weakening::Weakening;
 use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
@@ -20,6 +20,8 @@ pub(super) struct Peer {
     /// Its connection has broken since.
     pub(super) unreachable: bool,
     pub(super) report: Option<Report>,
+    /// What came with that report.
+    pub(super) descent: Option<Box<Descent>>,
     report_number: u64,
     /// The latest stream that it has asked for. No earlier one is fed again.
     pub(super) asked_for: Option<StreamId>,
@@ -44,6 +46,7 @@ impl Peer {
             heard: Time::ZERO,
             unreachable: false,
             report: None,
+            descent: None,
             report_number: 0,
             asked_for: None,
             feed: None,
@@ -160,8 +163,8 @@ impl Node {
         match message {
             Message::Config(_) => unreachable!("adopted above"),
             Message::Report(number, ..) if number <= peer.report_number => {}
-            Message::Report(number, report, holdings) => {
-                (peer.report_number, peer.report) = (number, Some(report));
+            Message::Report(number, report, holdings, descent) => {
+                (peer.report_number, peer.report, peer.descent) = (number, Some(report), descent);
                 self.watch_report(from, &report);
                 self.note_watermark(report.watermark);
                 holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
@@ -251,7 +254,8 @@ impl Node {
             if theirs.is_none_or(|theirs| theirs.version < report.version) {
                 self.send(name, Message::Config(Box::new(self.config.clone())));
             }
-            self.send(name, Message::Report(self.numbered, report, self.holdings.clone()));
+            let (holdings, descent) = (self.holdings.clone(), self.descent().map(Box::new));
+            self.send(name, Message::Report(self.numbered, report, holdings, descent));
         }
     }
 }
