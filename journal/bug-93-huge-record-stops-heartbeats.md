@@ -32,3 +32,13 @@ One more thread, and the sealer takes the driver's lock once more for each seal.
 A tester read the orders of closing, stepping down, `verify` and `reset-clock` against a running seal, and found nothing. [B92's model check](bug-92-slow-write-under-locks.md#attack) then ran with writes of 40 MB,
 through 9 kills, 8 pauses, 4 switchovers and 5 `verify`s, and with writes of up to 4 MB through many more. Every switchover and `verify` succeeded, and no acknowledged write was lost.
 The faults came at random, so few can have met a seal. `reset-clock` was not run.
+
+## A switchover gave up on the record
+
+`huge_record_meets_another_seal.py switchover` then failed 8 runs of 10 at a load of 140. The switchover succeeded and the record was saved, but its writer was told `UNCERTAIN`.
+A handover had one limit of 2 s, meant for a disk, for three steps: the seal, the primary's sync, and a backup's confirmation. A seal of 1.5 s left a healthy disk too little.
+
+Each step now has its own limit (`Drain` in `replication/src/node/lead.rs`): 5 s for the seal, which waits for no disk, and 2 s for each of the others. Together they fit in a command's 10 s.
+The script is unchanged. In the simulator, `a_switchover_answers_the_last_writes_though_each_step_is_slow` holds up all three, and catches the weakening `DrainInOneLimit`.
+
+It costs time only where a write would have gone unanswered: a switchover can stop writes for 9 s if every step is that slow, and not 2. A stuck disk is still given up on after 2 s. So is a handover on SIGTERM.

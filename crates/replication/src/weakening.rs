@@ -73,6 +73,8 @@ pub enum Weakening {
     ResumeResigned,
     /// Stop writes for a handover as soon as the coordinator answers a read.
     SkipTrialSwap,
+    /// Count every step of a handover's last writes from when it began.
+    DrainInOneLimit,
     /// Hold the next election as soon as one has failed.
     ElectWithoutPause,
     /// Take no log while a wrong store is replaced.
@@ -92,7 +94,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 39] = [
+    pub const ALL: [Self; 40] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -125,6 +127,7 @@ impl Weakening {
         Self::PassOverAnyLog,
         Self::ResumeResigned,
         Self::SkipTrialSwap,
+        Self::DrainInOneLimit,
         Self::ElectWithoutPause,
         Self::LeaveLogForCopy,
         Self::ElectAmongHistories,

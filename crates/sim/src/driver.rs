@@ -140,6 +140,7 @@ impl World {
         if !matches!(step, Step::Read(_) | Step::Write) {
             self.watch_for_pauses(machine);
         }
+        let sealing = self.machines[machine].seals_held_until.saturating_sub(self.now);
         let process = self.process(machine);
         match step {
             Step::Tick => {
@@ -157,6 +158,9 @@ impl World {
             Step::Input(input) => self.tell(machine, input),
             Step::Batch(stream, record) => self.receive_batch(machine, stream, record),
             Step::Checkpoint(stream, state) => self.receive_checkpoint(machine, stream, state),
+            Step::Seal | Step::Close if !sealing.is_zero() => {
+                self.after(sealing, self.for_process(machine, step));
+            }
             Step::Seal => self.seal(machine),
             Step::Close => {
                 self.seal(machine);

@@ -37,6 +37,8 @@ pub enum Fault {
     Resume(usize),
     /// The disk finishes nothing new for this long.
     StickDisk(usize, Duration),
+    /// No seal ends for this long, as when a huge record is being copied.
+    HoldSeals(usize, Duration),
     /// A sync fails.
     FailSync(usize),
     /// Log and checkpoints do not reach the machine for this long, though control messages do.
@@ -169,6 +171,9 @@ impl World {
             Fault::Resume(machine) => self.resume(machine),
             Fault::StickDisk(machine, span) => {
                 self.machines[machine].disk_stuck_until = self.now + span
+            }
+            Fault::HoldSeals(machine, span) => {
+                self.machines[machine].seals_held_until = self.now + span;
             }
             Fault::FailSync(machine) => self.give(machine, Input::DiskFailed),
             Fault::HoldStreams(machine, span) => {

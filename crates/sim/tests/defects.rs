@@ -208,6 +208,30 @@ fn a_switchover_stops_no_writes_while_the_coordinator_is_full() {
     });
 }
 
+/// Each step takes most of a disk's limit, and the seal longer than that.
+#[test]
+fn a_switchover_answers_the_last_writes_though_each_step_is_slow() {
+    needs((Weakening::DrainInOneLimit, Promise::Recovers), 3, |world| {
+        world.inject(HoldSeals(0, ms(2500)));
+        world.run_for(ms(100))?;
+        world.inject(Command(0, Command::Switchover { to: None }));
+        world.run_for(ms(2300))?;
+        inject(world, [StickDisk(0, ms(1500)), HoldStreams(1, ms(2500)), HoldStreams(2, ms(2500))]);
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome, Some(Ok(())));
+        expect(world.counts.uncertain_writes == 0, "writes were left without an answer")
+    });
+}
+
+#[test]
+fn a_switchover_does_not_wait_for_ever_for_a_seal() {
+    story(3, |world| {
+        inject(world, [HoldSeals(0, ms(60_000)), Command(0, Command::Switchover { to: None })]);
+        world.run_for(ms(6000))?;
+        expect(world.primary().is_some_and(|it| it != 0), "it has kept the role")
+    });
+}
+
 #[test]
 fn a_primary_goes_on_if_the_coordinator_fills_up_during_a_handover() {
     needs((Weakening::ResumeResigned, Promise::OneWriter), 3, |world| {

@@ -27,10 +27,21 @@ pub(super) struct Leader {
     pub(super) ready: Option<Time>,
     /// The record with which its sequencer last opened: `first`, unless a handover has failed.
     pub(super) opened: Position,
-    /// It has stopped taking writes, to hand over to this node, at this time.
-    handover: Option<(Name, Time)>,
+    /// It has stopped taking writes, to hand over to this node.
+    handover: Option<Name>,
+    /// How far the writes that it had then have come, and since when.
+    drain: (Drain, Time),
     /// Since when it has been trying to give the next epoch away.
     yielding: Option<Time>,
+}
+
+/// What the last writes before a handover are waiting for, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Drain {
+    Seal,
+    OwnDisk,
+    Backup,
+    Done,
 }
 
 impl Node {
@@ -82,6 +93,7 @@ impl Node {
             ready: None,
             opened: after.position.next(),
             handover: None,
+            drain: (Drain::Done, Time::ZERO),
             yielding: None,
         });
         self.open();
@@ -128,7 +140,7 @@ impl Node {
         self.advance_lease(opened);
         self.advance_commit();
         match handover {
-            Some((_, since)) => self.advance_handover(since),
+            Some(_) => self.advance_handover(),
             None => self.advance_sync_set(),
         }
     }
@@ -207,14 +219,35 @@ impl Node {
 
     pub(super) fn begin_handover(&mut self, to: Name) {
         self.close();
-        self.leader_mut().handover = Some((to, self.now));
+        let now = self.now;
+        let leader = self.leader_mut();
+        (leader.handover, leader.drain) = (Some(to), (Drain::Seal, now));
+    }
+
+    /// Whether the last writes have yet to be answered, and are still worth waiting for. Each step
+    /// has its own limit, so that a long one does not use up the time of the next.
+    fn is_draining(&mut self) -> bool {
+        let (now, end) = (self.now, self.log.end().position);
+        // A seal waits for no disk, but may have a huge record to copy.
+        let (step, limit) = match self.log.work {
+            Work::Closing => (Drain::Seal, self.timing.patience / 2),
+            // A disk that is merely slow is waited for: new writes would be no quicker.
+            _ if self.log.durable < end => (Drain::OwnDisk, self.timing.disk),
+            _ if self.log.committed < end => (Drain::Backup, self.timing.disk),
+            _ => (Drain::Done, Time::ZERO),
+        };
+        let restarts = !self.is_weakened(Weakening::DrainInOneLimit);
+        let drain = &mut self.leader_mut().drain;
+        if restarts && step > drain.0 {
+            *drain = (step, now);
+        }
+        let since = drain.1;
+        step != Drain::Done && self.is_within(limit, since)
     }
 
     /// Gives the next epoch away once every write has had its answer. Adopting it ends this one.
-    fn advance_handover(&mut self, since: Time) {
-        let drained = self.log.work == Work::Idle && self.log.committed == self.log.end().position;
-        // A disk that is merely slow is waited for: new writes would be no quicker.
-        if !drained && self.is_within(self.timing.disk, since) {
+    fn advance_handover(&mut self) {
+        if self.leader_mut().yielding.is_none() && self.is_draining() {
             return;
         }
         let now = self.now;
@@ -227,7 +260,7 @@ impl Node {
     /// The node that a handover is ready to give the next epoch to.
     pub(super) fn handover_successor(&self) -> Option<Name> {
         let leader = self.leader()?;
-        leader.yielding.and(leader.handover).map(|(to, _)| to)
+        leader.yielding.and(leader.handover)
     }
 
     /// Takes writes again, since nobody can raise the epoch and so nobody could be elected.
