@@ -77,7 +77,8 @@ pub(crate) struct Contact {
 impl Contact {
     pub(crate) async fn call(&self, shared: &Shared, purpose: Purpose) -> io::Result<Link> {
         let began = clock::now();
-        let outcome = shared.identity.call(self.name, &self.address, purpose).await;
+        let delay = shared.driver.lock().machine.delay(self.name);
+        let outcome = shared.identity.call(self.name, &self.address, purpose, delay).await;
         let peers = &mut shared.driver.lock().peers.0;
         if outcome.is_ok() {
             // If calls fail after this one, the others' may have begun to fail too.

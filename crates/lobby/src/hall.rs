@@ -182,6 +182,10 @@ impl Hall {
         Some((self.last_id, evicted))
     }
 
+    pub(crate) fn is_vouched_for(&self, id: u64) -> bool {
+        self.seats.get(&id).is_some_and(|seat| seat.stage == Stage::Vouched)
+    }
+
     /// Notes how far a guest has come, and how many bytes it has sent and been sent in all.
     pub(crate) fn note(&mut self, id: u64, stage: Stage, traffic: (usize, usize), now: Duration) {
         let Some(seat) = self.seats.get(&id) else { return };

@@ -40,6 +40,8 @@ use crate::hall::{Hall, Stage};
 
 /// How far into what a guest says first the [badge](Limits::badge) may lie.
 const FIRST_WORD_BYTES: usize = 1 << 10;
+/// How many times the usual patience a guest gets who is vouched for, since its link may be slow.
+const GRACE: u32 = 5;
 
 /// What a port allows.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +52,7 @@ pub struct Limits {
     pub bytes: usize,
     /// What the port's code holds for a guest that has said a little.
     pub bytes_each: usize,
-    /// How long a guest may stay.
+    /// How long a guest may stay. One that is [vouched for](Guest::vouch) has several times as long.
     pub patience: Duration,
     /// Threads that talk to guests.
     pub threads: usize,
@@ -183,7 +185,13 @@ impl Arrival<'_> {
                 in_turns(&ticket, || Box::pin(async { talk(Guest::open(socket).await?).await }))
                     .await
             });
-            let patience = ticket.shared.limits.patience;
+            let patience = async {
+                let Shared { limits, hall, .. } = &*ticket.shared;
+                tokio::time::sleep(limits.patience).await;
+                if hall.lock().is_vouched_for(ticket.id) {
+                    tokio::time::sleep(limits.patience * (GRACE - 1)).await;
+                }
+            };
             if let Err(error) = until_told_to_go(work, patience, evicted).await {
                 tracing::debug!(%error, "a caller was not let in");
             }
@@ -194,15 +202,16 @@ impl Arrival<'_> {
 
 async fn until_told_to_go(
     mut work: impl Future<Output = io::Result<()>> + Unpin,
-    patience: Duration,
+    patience: impl Future<Output = ()>,
     evicted: oneshot::Receiver<()>,
 ) -> io::Result<()> {
     tokio::select! {
         biased;
-        verdict = tokio::time::timeout(patience, evicted) => {
-            verdict?.map_err(|_| io::Error::other("it had to make room"))?;
+        verdict = evicted => {
+            verdict.map_err(|_| io::Error::other("it had to make room"))?;
             work.await
         }
+        () = patience => Err(io::ErrorKind::TimedOut.into()),
         outcome = &mut work => outcome,
     }
 }

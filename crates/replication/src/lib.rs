@@ -52,7 +52,9 @@ pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
-pub use status::{Ailment, Footing, MemberStatus, Report, Role, Status, StoreHealth, Trouble};
+pub use status::{
+    Ailment, Footing, MemberStatus, Reach, Report, Role, Status, StoreHealth, Trouble,
+};
 pub use timing::{Time, Timing};
 #[cfg(feature = "weakenings")]
 pub use weakening::Weakening;

@@ -4,6 +4,7 @@
 //! changed, and is said again with the next heartbeat, so there are no queues of retries.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
     Config(Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
-    Report(u64, Report, Holdings, Option<Box<Descent>>),
+    Report(u64, Report, Holdings, Option<Box<Descent>>, Echo),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),
@@ -76,6 +77,15 @@ pub(crate) enum Message {
     Commit { stream: StreamId, through: Position },
     /// The source does not feed this stream, or no longer does.
     Refuse(StreamId),
+}
+
+/// What measures the round trip between two nodes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    /// The sender's clock.
+    pub(crate) clock: Time,
+    /// The receiver's, from its last report, and how long ago that came.
+    pub(crate) yours: Option<(Time, Duration)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -76,6 +76,17 @@ pub enum Ailment {
     Streams,
 }
 
+/// Whether a node's round trips are quick enough for a lease, to the nodes that could back one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// To one of them at least.
+    Near,
+    /// It hears none, or their answers have only just become late.
+    Unsure,
+    /// To none of them, for seconds now.
+    Far,
+}
+
 /// What a node tells every other about itself, with each heartbeat. It is also the node's promise
 /// in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +111,8 @@ pub struct Report {
     pub ailment: Option<Ailment>,
     /// Its disk has hardly held it up of late.
     pub steady: bool,
+    /// Whether its links would let it hold a lease.
+    pub reach: Reach,
     /// Its leader has had more for it for seconds, and nothing has come.
     pub starved: bool,
     /// The coordinator answered its last request, and has not lately kept refusing its swaps.
@@ -237,6 +250,12 @@ pub enum Trouble {
     /// An election is due or under way.
     #[error("a primary is being elected")]
     Electing,
+    /// The leader is in office, and does not serve.
+    #[error(
+        "{0} is elected, and serves nothing until it has replayed its log and a backup confirms \
+         its heartbeats in time"
+    )]
+    NoLease(Name),
     /// One election after another has ended without a primary.
     #[error(
         "elections keep failing, and are tried ever more rarely. The newest log is on {holder}: \
@@ -292,6 +311,12 @@ pub enum Trouble {
          the primary can open connections to it"
     )]
     Starved(Name),
+    /// See [`Reach::Far`].
+    #[error(
+        "round trips between {0} and the other nodes take too long for a lease, so it is of no use \
+         as a primary or in the sync set: see to its network, or to its load"
+    )]
+    Far(Name),
     /// See [`Ailment`].
     #[error("{0} would hold up writes as a primary, since {1}")]
     Ailing(Name, Ailment),

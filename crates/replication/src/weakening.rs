@@ -89,12 +89,16 @@ pub enum Weakening {
     ForceGreaterLoss,
     /// Give all records one epoch id, so that logs are matched by their numbers alone.
     MatchByNumbers,
+    /// Keep a backup in the sync set however slow its link is.
+    KeepSlowBackup,
+    /// Time an election as if every link were quick.
+    IgnoreDelays,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 40] = [
+    pub const ALL: [Self; 42] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -135,5 +139,7 @@ impl Weakening {
         Self::NameVisibleLoss,
         Self::ForceGreaterLoss,
         Self::MatchByNumbers,
+        Self::KeepSlowBackup,
+        Self::IgnoreDelays,
     ];
 }

@@ -63,6 +63,8 @@ pub enum Fault {
     HideCoordinator(u32),
     /// Ends the last three.
     Heal,
+    /// From now on, what is sent to the machine takes so much longer, and then what it sends.
+    SlowLink(usize, Duration, Duration),
     /// Whether the coordinator is down.
     CoordinatorDown(bool),
     /// Whether it answers reads and refuses changes, as etcd does at its quota.
@@ -197,6 +199,7 @@ impl World {
             Fault::Isolate(set) => self.network.cuts.extend([(set, !set), (!set, set)]),
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
+            Fault::SlowLink(machine, to, from) => self.machines[machine].delays = (to, from),
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
             Fault::DelaySwaps(delay) => self.coordinator.delay = delay,
             Fault::CoordinatorFull(full) => self.coordinator.full = full,

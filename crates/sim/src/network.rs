@@ -32,8 +32,11 @@ struct Stream {
     to: (usize, u32),
     /// While it ships the log: the last record sent.
     sent: Option<Position>,
-    /// On its way. Unless this is empty, one [`Event::Stream`] is queued.
-    in_flight: VecDeque<Step>,
+    /// When its handshake is over.
+    opens: Duration,
+    /// On its way, with the soonest that each can arrive. Unless this is empty, one
+    /// [`Event::Stream`] is queued.
+    in_flight: VecDeque<(Duration, Step)>,
 }
 
 impl Network {
@@ -45,6 +48,11 @@ impl Network {
 impl World {
     fn is_running_as(&self, machine: usize, name: Name) -> bool {
         self.machines[machine].process.is_some() && self.machines[machine].name == name
+    }
+
+    /// What slow links add to the way between two machines.
+    fn delay(&self, from: usize, to: usize) -> Duration {
+        self.machines[from].delays.1 + self.machines[to].delays.0
     }
 
     /// Every process of that name gets it, since old connections outlive a change of address.
@@ -63,7 +71,8 @@ impl World {
             };
             for &delay in delays {
                 let step = Step::Input(Input::Message(envelope.clone()));
-                self.within(delay, self.for_process(machine, step));
+                let delay = self.up_to(delay) + self.delay(from, machine);
+                self.after(delay, self.for_process(machine, step));
             }
         }
     }
@@ -73,7 +82,8 @@ impl World {
         for peer in 0..self.machines.len() {
             if self.network.passes(machine, peer) {
                 let hint = Step::Input(Input::Unreachable(self.machines[machine].name));
-                self.within(self.settings.network, self.for_process(peer, hint));
+                let delay = self.up_to(self.settings.network) + self.delay(machine, peer);
+                self.after(delay, self.for_process(peer, hint));
             }
         }
     }
@@ -102,10 +112,11 @@ impl World {
             from: end(from),
             to: end(receiver),
             sent: after,
+            opens: self.now + (self.delay(from, receiver) + self.delay(receiver, from)) * 2,
             in_flight: VecDeque::new(),
         };
         if after.is_none() {
-            stream.in_flight.push_back(Step::Checkpoint(id, checkpoint));
+            stream.in_flight.push_back((stream.opens, Step::Checkpoint(id, checkpoint)));
             let takes = self.up_to(self.settings.transfer);
             self.after(takes, Event::Stream(self.network.streams.len()));
             for second in 1..=takes.as_secs() {
@@ -120,13 +131,15 @@ impl World {
     /// Puts whatever is new in the machine's log on its streams.
     pub(crate) fn ship(&mut self, from: usize) {
         for index in 0..self.network.streams.len() {
+            let Stream { to: (to, _), opens, .. } = self.network.streams[index];
+            let due = self.now.max(opens) + self.delay(from, to);
             let (stream, machine) = (&mut self.network.streams[index], &self.machines[from]);
             let Some(sent) = stream.sent.filter(|_| stream.from == (from, machine.run)) else {
                 continue;
             };
             let (was_idle, end) = (stream.in_flight.is_empty(), machine.disk.end().position);
             let records = machine.disk.between(sent, end).iter();
-            stream.in_flight.extend(records.map(|record| Step::Batch(stream.id, *record)));
+            stream.in_flight.extend(records.map(|record| (due, Step::Batch(stream.id, *record))));
             stream.sent = Some(end);
             if was_idle && !stream.in_flight.is_empty() {
                 self.within(self.settings.network, Event::Stream(index));
@@ -149,8 +162,11 @@ impl World {
 
     pub(crate) fn deliver_stream(&mut self, index: usize) {
         let Stream { id, from: (from, _), to: (to, run), .. } = self.network.streams[index];
-        let is_copy =
-            matches!(self.network.streams[index].in_flight.front(), Some(Step::Checkpoint(..)));
+        let next = self.network.streams[index].in_flight.front();
+        if let Some(&(due, _)) = next.filter(|(due, _)| *due > self.now) {
+            return self.after(due - self.now, Event::Stream(index));
+        }
+        let is_copy = matches!(next, Some((_, Step::Checkpoint(..))));
         let is_held = self.now < self.machines[to].streams_held_until
             || is_copy && self.now < self.machines[to].copies_held_until;
         if !self.network.passes(from, to) || is_held {
@@ -162,8 +178,9 @@ impl World {
             return self.refuse_stream(id);
         }
         let in_flight = &mut self.network.streams[index].in_flight;
-        let count = self.rng.random_range(1..=8).min(in_flight.len());
-        let arrived: Vec<Step> = in_flight.drain(..count).collect();
+        let due = in_flight.iter().take(8).take_while(|(due, _)| *due <= self.now).count();
+        let count = self.rng.random_range(1..=8).min(due);
+        let arrived: Vec<Step> = in_flight.drain(..count).map(|(_, step)| step).collect();
         if !in_flight.is_empty() {
             self.within(self.settings.network, Event::Stream(index));
         }

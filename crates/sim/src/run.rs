@@ -1,4 +1,4 @@
-//! One run for each seed: faults, then calm, and then a fault that stays.
+//! One run for each seed: faults, then calm, and then faults that stay.
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -35,7 +35,8 @@ pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Resul
         world.run_for(ms(10_000))?;
         world.end_faults();
         world.run_until_whole()?;
-        world.outlast_a_defect()
+        world.outlast_a_defect()?;
+        world.outlast_a_slow_link()
     }));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());

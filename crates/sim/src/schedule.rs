@@ -14,7 +14,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::settings::ms;
-use crate::world::Event;
+use crate::world::{Event, Machine};
 use crate::{Defect, Fault, Loss, Violation, World, name_of};
 
 /// With spares for new members and twins.
@@ -132,6 +132,46 @@ impl World {
         }
         self.inject(CoordinatorFull(false));
         (0..self.machines.len()).for_each(|machine| self.inject(Impair(machine, None)));
+        self.end_faults();
+        self.run_until_whole().map(drop)
+    }
+
+    /// The same for one node's link, which becomes slow at once or by degrees. Another node may die
+    /// meanwhile, if that leaves two to go on.
+    pub(crate) fn outlast_a_slow_link(&mut self) -> Result<(), Violation> {
+        if self.config().members.len() < 3 || !self.rng.random_bool(0.1) {
+            return Ok(());
+        }
+        self.run_for(ms(10_000))?;
+        self.run_until_whole()?;
+        let is_member = |&machine: &usize| {
+            let Machine { name, retired, .. } = self.machines[machine];
+            !retired && self.config().member(name).is_some()
+        };
+        let members: Vec<usize> = (0..self.machines.len()).filter(is_member).collect();
+        let Some(primary) = self.primary().filter(|_| members.len() >= 3) else { return Ok(()) };
+        let anyone = self.pick(&members);
+        let slow = self.pick(&[primary, anyone, anyone]);
+        if self.rng.random_bool(0.3) {
+            self.inject(Fault::HideCoordinator(1 << slow));
+        }
+        let delay = ms(200) + self.up_to(ms(1800));
+        let (to, from) = self.pick(&[(1, 0), (0, 1), (1, 1)]);
+        let (steps, pace) = (self.pick(&[1, 4, 20]), self.pick(&[ms(100), ms(500)]));
+        for step in 1..=steps {
+            let delay = delay * step / steps;
+            self.after(pace * step, Event::Fault(Fault::SlowLink(slow, delay * to, delay * from)));
+        }
+        let span = self.up_to(pace * steps + ms(4000));
+        self.run_for(span)?;
+        if members.len() >= 4 && self.rng.random() {
+            self.inject(Fault::Kill(primary));
+        }
+        self.run_until_steady()?;
+
+        self.begin_faults();
+        self.run_for(ms(8000))?;
+        self.inject(Fault::SlowLink(slow, Duration::ZERO, Duration::ZERO));
         self.end_faults();
         self.run_until_whole().map(drop)
     }

@@ -44,6 +44,8 @@ pub(crate) struct Machine {
     pub(crate) streams_held_until: Duration,
     pub(crate) copies_held_until: Duration,
     pub(crate) defect: Option<Defect>,
+    /// What its link adds on the way in, and on the way out.
+    pub(crate) delays: (Duration, Duration),
     /// The highest position that a client has seen here.
     pub(crate) shown: Position,
 }
@@ -182,6 +184,7 @@ impl World {
             streams_held_until: Duration::ZERO,
             copies_held_until: Duration::ZERO,
             defect: None,
+            delays: Default::default(),
             shown: Position::ZERO,
         });
         let machine = self.machines.len() - 1;

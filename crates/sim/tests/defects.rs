@@ -351,3 +351,125 @@ fn a_swap_that_lands_after_the_primary_has_gone_on_fences_it() {
         story(members, tell);
     }
 }
+
+/// Slows the machine's link by steps that are too small to pass for silence.
+fn congest(world: &mut World, machine: usize, (to, from): (u64, u64)) -> Outcome {
+    let steps = (to + from).div_ceil(600);
+    (1..=steps).try_for_each(|step| {
+        world.inject(SlowLink(machine, ms(to * step / steps), ms(from * step / steps)));
+        world.run_for(ms(if step < steps { 700 } else { 0 }))
+    })
+}
+
+const SLOW_LINKS: [(u64, u64); 6] =
+    [(460, 0), (0, 600), (300, 300), (1100, 0), (0, 2000), (2000, 0)];
+
+#[test]
+fn a_primary_behind_a_slow_link_gives_way() {
+    for delays in SLOW_LINKS {
+        for (members, hidden) in [(3, 1), (4, 0)] {
+            needs(GIVING_WAY, members, |world| {
+                world.inject(HideCoordinator(hidden));
+                congest(world, 0, delays)?;
+                recovers_within(world, 6000)?;
+                assert!(says(world, 1, &Trouble::Far(name_of(0))));
+                expect(world.config().epoch == Epoch(2), "one election is enough")
+            });
+        }
+    }
+}
+
+#[test]
+fn a_backup_behind_a_slow_link_is_out_of_the_sync_set_until_that_is_mended() {
+    for delays in SLOW_LINKS {
+        needs((Weakening::KeepSlowBackup, Promise::Recovers), 4, |world| {
+            congest(world, 3, delays)?;
+            recovers_within(world, 0)?;
+            expect(world.config().sync_set.len() == 3, "it has stayed")?;
+            world.inject(Kill(0));
+            world.run_for(ms(1000))?;
+            expect(world.primary().is_some_and(|it| it != 3), "it has held up the election")?;
+            inject(world, [SlowLink(3, ms(0), ms(0)), Start(0)]);
+            expect(world.run_until_whole()? < ms(6000), "it was long in coming back")
+        });
+    }
+}
+
+/// The primary could not drop it, for want of the coordinator.
+#[test]
+fn an_election_waits_for_a_backup_behind_a_slow_link_and_is_not_won_by_it() {
+    let tell = |world: &mut World, delays: (u64, u64)| {
+        world.inject(HideCoordinator(1));
+        congest(world, 3, delays)?;
+        world.run_for(ms(delays.0 + delays.1 + world.counts.events % 3000))?;
+        world.inject(Kill(0));
+        recovers_within(world, 2500 + 4 * (delays.0 + delays.1))?;
+        expect(world.config().epoch == Epoch(2), "one election is enough")
+    };
+    for delays in SLOW_LINKS {
+        story(4, |world| tell(world, delays));
+    }
+    needs((Weakening::IgnoreDelays, Promise::Recovers), 4, |world| tell(world, (0, 1100)));
+}
+
+/// It hears the others at once, and has yet to learn that they do not hear it.
+#[test]
+fn a_backup_whose_link_has_only_just_slowed_does_not_stand() {
+    needs((Weakening::IgnoreDelays, Promise::Recovers), 4, |world| {
+        inject(world, [SlowLink(1, ms(0), ms(1500)), Kill(0)]);
+        recovers_within(world, 4500)?;
+        expect(world.config().epoch == Epoch(2), "one election is enough")
+    });
+}
+
+#[test]
+fn nothing_moves_if_every_link_is_slow_and_status_says_why() {
+    for (members, delay) in [(2, 600), (3, 400), (4, 600), (4, 1500)] {
+        story(members, |world| {
+            let version = world.config().version;
+            for step in [1, 2, 3] {
+                inject(world, (0..members).map(|it| SlowLink(it, ms(0), ms(delay * step / 6))));
+                world.run_for(ms(1000))?;
+            }
+            world.run_for(ms(20_000))?;
+            if delay > 500 {
+                assert!(says(world, 1, &Trouble::NoLease(name_of(0))));
+                assert!(says(world, 1, &Trouble::Far(name_of(0))));
+            }
+            inject(world, (0..members).map(|it| SlowLink(it, ms(0), ms(0))));
+            recovers_within(world, 0)?;
+            expect(world.config().version == version, "the role or the sync set has changed")
+        });
+    }
+}
+
+#[test]
+fn a_link_that_still_allows_a_lease_changes_nothing() {
+    for machine in [0, 3] {
+        story(4, |world| {
+            let version = world.config().version;
+            world.inject(SlowLink(machine, ms(150), ms(200)));
+            world.run_for(ms(30_000))?;
+            expect(world.config().version == version, "the role or the sync set has changed")
+        });
+    }
+}
+
+/// Each process stands still for 0.3 to 0.7 s in every four, or all do so together in every second.
+#[test]
+fn a_busy_machine_changes_nothing() {
+    for is_together in [false, true] {
+        story(4, |world| {
+            let version = world.config().version;
+            for turn in 0..40 {
+                let stalled = || (0..4).filter(move |it| is_together || *it == turn % 4);
+                let stall = 300 + world.counts.events % 400;
+                inject(world, stalled().map(Pause));
+                world.run_for(ms(stall))?;
+                inject(world, stalled().map(Resume));
+                world.run_for(ms(1000 - stall))?;
+            }
+            expect(world.config().version == version, "the role or the sync set has changed")
+        });
+    }
+}

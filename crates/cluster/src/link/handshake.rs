@@ -126,27 +126,36 @@ impl Identity {
         *hash.first_chunk().expect("it is longer")
     }
 
-    /// Connects to the member `to`.
-    pub(crate) async fn call(&self, to: Name, address: &str, purpose: Purpose) -> io::Result<Link> {
+    /// Connects to the member `to`. Each step is a round trip, which is known to take `delay`.
+    pub(crate) async fn call(
+        &self,
+        to: Name,
+        address: &str,
+        purpose: Purpose,
+        delay: Duration,
+    ) -> io::Result<Link> {
         let Self { cluster, hash_fingerprint, name: from, .. } = *self;
         let hello = Hello { cluster, hash_fingerprint, from, to, purpose, nonce: rand::random() };
-        let steps = async {
-            let stream = TcpStream::connect(address).await?;
-            let socket = Socket::of(&stream)?;
-            socket.give_up_after(purpose.patience())?;
-            let transport =
-                Transport::call(stream, address, self.tls.as_ref(), &self.badge()).await?;
-            let secret = self.secret.bound_to(&transport.binding);
-            let mut link = Link::new(&socket, transport);
-            link.sender.put(&VERSION);
+        let limit = TIMEOUT + delay;
+        let stream = timeout(limit, TcpStream::connect(address)).await??;
+        let socket = Socket::of(&stream)?;
+        socket.give_up_after(purpose.patience())?;
+        let (tls, badge) = (self.tls.as_ref(), self.badge());
+        let transport = timeout(limit, Transport::call(stream, address, tls, &badge)).await??;
+        let secret = self.secret.bound_to(&transport.binding);
+        let mut link = Link::new(&socket, transport);
+        link.sender.put(&VERSION);
+        let greet = async {
             link.sender.send(&hello).await?;
-            let challenge = link.receiver.receive::<Answer<u128>>().await?.map_err(refused)?;
-            link.sender.send(secret.prove("caller", &hello, challenge).as_bytes()).await?;
-            let proof = link.receiver.receive::<Answer<[u8; 32]>>().await?.map_err(refused)?;
-            let genuine = secret.prove("called", &hello, challenge) == proof;
-            genuine.then_some(link).ok_or_else(|| refused("it does not know the secret".into()))
+            link.receiver.receive::<Answer<u128>>().await?.map_err(refused)
         };
-        timeout(TIMEOUT, steps).await?
+        let challenge = timeout(limit, greet).await??;
+        let prove = async {
+            link.sender.send(secret.prove("caller", &hello, challenge).as_bytes()).await?;
+            link.receiver.receive::<Answer<[u8; 32]>>().await?.map_err(refused)
+        };
+        let genuine = secret.prove("called", &hello, challenge) == timeout(limit, prove).await??;
+        genuine.then_some(link).ok_or_else(|| refused("it does not know the secret".into()))
     }
 
     /// Takes a call, and admits it if it is a member's.

@@ -18,7 +18,7 @@ use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
 use crate::weakening::Weakening;
-use crate::{Ailment, Footing, LogId, Name, Report, Role, StoreHealth, Time, Trouble};
+use crate::{Ailment, Footing, LogId, Name, Reach, Report, Role, StoreHealth, Time, Trouble};
 
 /// So many failed elections in a row are worth an operator's attention.
 const MANY_FAILURES: u32 = 5;
@@ -59,7 +59,7 @@ pub(super) fn is_fit(report: &Report) -> bool {
 }
 
 fn can_ship(report: &Report) -> bool {
-    report.ailment != Some(Ailment::Streams)
+    report.ailment != Some(Ailment::Streams) && report.reach != Reach::Far
 }
 
 impl Node {
@@ -141,7 +141,8 @@ impl Node {
         }
         let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
         let Some(rank) = self.rank_among(voices) else { return };
-        let turn = self.timing.stagger * rank;
+        // A node behind a slow link may see the quorum first, or see one that is long gone.
+        let turn = self.timing.stagger * rank + self.shortest_delay() * 2;
         // A coordinator that was away is not back for every node at the same moment. But this may
         // be the only one that reaches it.
         let is_just_back = |failed: Time| self.is_within(self.timing.poll * 2 + turn, failed);
@@ -173,7 +174,7 @@ impl Node {
         voices.retain(|(_, report)| is_fit(report));
         voices.sort_by_key(|&(name, report)| {
             let merit = (report.readable, report.durable, self.config.sync_set.contains(&name));
-            (report.ailment.is_some(), Reverse(merit), name)
+            (report.reach == Reach::Far, report.ailment.is_some(), Reverse(merit), name)
         });
         let place = voices.iter().position(|(name, _)| *name == self.name)?;
         // The fittest may keep failing for a reason that it cannot see, so each gets two tries.
@@ -183,7 +184,9 @@ impl Node {
 
     fn campaign(&mut self, Candidate { best }: Candidate) {
         // `heard` is when the campaign began, or when the node that it fetches from last answered.
-        if !self.is_within(self.timing.silence, self.watch.heard) || self.is_stalled() {
+        // A promise takes one round trip, and that node's first answer another.
+        let limit = self.timing.silence + self.longest_delay() * 2;
+        if !self.is_within(limit, self.watch.heard) || self.is_stalled() {
             return self.step_down();
         }
         let best = best.or_else(|| self.count_promises());

@@ -298,7 +298,9 @@ impl Node {
     }
 
     pub(super) fn on_pong(&mut self, stream: StreamId, pong: Pong) {
-        let (now, patience) = (self.now, self.timing.patience);
+        // It takes a stream a few round trips to open.
+        let delay = self.follow.as_ref().map_or(Time::ZERO, |follow| self.delay(follow.source));
+        let (now, patience) = (self.now, self.timing.patience + delay * 3);
         let matched = self.matched().is_some();
         // A stream can die with neither end's driver noticing.
         let is_behind = pong.end > self.log.end().position || self.awaits_checkpoint();

@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `coordinator` | announcing a start; reading, swapping and adopting the config |
 //! | `peers` | reports, and which messages count |
+//! | `links` | round trips, and which are too slow for a lease |
 //! | `log` | this node's own log and positions |
 //! | `elect` | when to raise the epoch, the quorum, the campaign |
 //! | `evidence` | what shows that disks or the coordinator have gone back |
@@ -29,6 +30,7 @@ mod feed;
 mod follow;
 mod fresh;
 mod lead;
+mod links;
 mod log;
 mod loss;
 mod operate;

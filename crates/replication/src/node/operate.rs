@@ -6,8 +6,8 @@ use super::log::Work;
 use super::{Node, Phase, State};
 use crate::weakening::Weakening;
 use crate::{
-    Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Report, Role,
-    Status, StoreHealth, Time, Trouble,
+    Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Report,
+    Role, Status, StoreHealth, Time, Trouble,
 };
 
 /// A command under way.
@@ -285,6 +285,9 @@ impl Node {
             if troubles.is_empty() && live.iter().all(|(_, report)| report.role != Role::Primary) {
                 troubles.push(self.failing_elections().unwrap_or(Trouble::Electing));
             }
+            if troubles.is_empty() {
+                troubles.extend(self.leader_without_lease(live).map(Trouble::NoLease));
+            }
         }
         if self.are_swaps_refused() {
             troubles.push(Trouble::CoordinatorRefuses);
@@ -303,7 +306,15 @@ impl Node {
             troubles.extend(report.stalled.then_some(Trouble::Stalled(name)).or(ailing));
             troubles
                 .extend((report.starved && !report.rebuilding).then_some(Trouble::Starved(name)));
+            troubles.extend((report.reach == Reach::Far).then_some(Trouble::Far(name)));
         }
         troubles
+    }
+
+    /// A primary is fresh for as long as it has a lease, so its lag says how long it has had none.
+    fn leader_without_lease(&self, live: &[(Name, Report)]) -> Option<Name> {
+        let (name, report) = live.iter().find(|(name, _)| self.config.leader == Some(*name))?;
+        let waits = !report.stalled && report.lag.is_none_or(|lag| lag > self.timing.silence);
+        (report.role == Role::Primary && waits).then_some(*name)
     }
 }

@@ -4,6 +4,7 @@ use abreast_log::Position;
 
 use super::copy::CopyFeed;
 use super::feed::Feed;
+use super::links::Link;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
@@ -23,6 +24,7 @@ pub(super) struct Peer {
     /// What came with that report.
     pub(super) descent: Option<Box<Descent>>,
     report_number: u64,
+    pub(super) link: Link,
     /// The latest stream that it has asked for. No earlier one is fed again.
     pub(super) asked_for: Option<StreamId>,
     /// The stream to it.
@@ -39,7 +41,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    fn new(name: Name, incarnation: Option<Incarnation>) -> Self {
+    fn new(now: Time, name: Name, incarnation: Option<Incarnation>) -> Self {
         Self {
             name,
             incarnation,
@@ -48,6 +50,7 @@ impl Peer {
             report: None,
             descent: None,
             report_number: 0,
+            link: Link::new(now),
             asked_for: None,
             feed: None,
             copy: CopyFeed::default(),
@@ -112,7 +115,7 @@ impl Node {
         self.holdings.retain(|name, _| self.config.member(*name).is_some());
         for member in &self.config.members {
             if member.name != self.name && self.peer(member.name).is_none() {
-                self.peers.push(Peer::new(member.name, member.incarnation));
+                self.peers.push(Peer::new(self.now, member.name, member.incarnation));
                 self.stirred = self.now;
                 // It may be the one that the elections have lacked.
                 self.watch.failures = 0;
@@ -163,8 +166,11 @@ impl Node {
         match message {
             Message::Config(_) => unreachable!("adopted above"),
             Message::Report(number, ..) if number <= peer.report_number => {}
-            Message::Report(number, report, holdings, descent) => {
+            Message::Report(number, report, holdings, descent, mut echo) => {
                 (peer.report_number, peer.report, peer.descent) = (number, Some(report), descent);
+                // It may still be echoing the clock of an earlier process.
+                echo.yours.take_if(|_| report.version < self.incarnation.0);
+                peer.link.hear(self.now, echo, &self.timing);
                 self.watch_report(from, &report);
                 self.note_watermark(report.watermark);
                 holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
@@ -218,6 +224,7 @@ impl Node {
             stalled: self.is_stalled(),
             ailment: self.ailment(),
             steady: self.is_steady(),
+            reach: self.reach(),
             starved: self.is_starved(),
             coordinated: !self.coordinator.failing && !self.are_swaps_refused(),
             successor: self.progress.successor,
@@ -236,12 +243,12 @@ impl Node {
         }
     }
 
-    /// Reports to every peer, with each heartbeat and whenever more than a position has changed.
+    /// Reports to every peer, with each heartbeat and whenever more than a measure has changed.
     pub(super) fn announce(&mut self) {
         let report = self.report();
         let is_news = |last: Report| {
-            let Report { durable, committed, watermark, readable, lag, .. } = report;
-            report != Report { durable, committed, watermark, readable, lag, ..last }
+            let Report { durable, committed, watermark, readable, lag, reach, .. } = report;
+            report != Report { durable, committed, watermark, readable, lag, reach, ..last }
         };
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;
@@ -255,7 +262,8 @@ impl Node {
                 self.send(name, Message::Config(Box::new(self.config.clone())));
             }
             let (holdings, descent) = (self.holdings.clone(), self.descent().map(Box::new));
-            self.send(name, Message::Report(self.numbered, report, holdings, descent));
+            let echo = self.peers[index].link.echo(self.now);
+            self.send(name, Message::Report(self.numbered, report, holdings, descent, echo));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! others could go on without it, names a successor in its reports. Whichever of the two reaches the
 //! coordinator raises the epoch. The leader keeps its lease until that fences it, so that it can go
 //! on if it recovers before the coordinator does. A new leader that turns out to be far behind
-//! passes the role on in the same way.
+//! passes the role on in the same way, and so does one whose links are too slow for a lease.
 //!
 //! All of this only decides when there is an election, and for whom. A wrong guess loses no write.
 
@@ -17,10 +17,10 @@ use super::log::Work;
 use super::peers::Peer;
 use super::{Node, State};
 use crate::weakening::Weakening;
-use crate::{Ailment, Incarnation, LogId, Name, Output, Report, Role, StorePace, Time};
+use crate::{Ailment, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.
-const FORGIVENESS: u32 = 4;
+pub(super) const FORGIVENESS: u32 = 4;
 /// How often the limit on lost time doubles, at most.
 const MAX_DOUBLINGS: u32 = 3;
 /// How long a node remembers that it gave way for lost time, and that its log reached nobody.
@@ -38,7 +38,7 @@ pub(super) struct Progress {
     store_doubted_until: Time,
     /// How long the disk has held this node up of late: a leaky bucket.
     lost: Duration,
-    /// How often it has given way for that. It may be the role that slows a disk.
+    /// How often it has given way for that, or for its links. It may be the role that slows them.
     yields: u32,
     yielded_at: Time,
     /// How long the leader has had more for this node, and nothing has come.
@@ -47,6 +47,8 @@ pub(super) struct Progress {
     muted: Option<(Time, Position)>,
     /// Since when it has led with an ailment, and had a successor.
     outdone: Option<Time>,
+    /// Since when its links have been too slow for a lease.
+    far: Option<Time>,
     /// See [`Report::successor`].
     pub(super) successor: Option<Incarnation>,
     /// The first record of an epoch that it has given up, which it is about to cut.
@@ -91,8 +93,8 @@ impl Node {
 
     /// Follows the adoption of a higher epoch, before the node has left the earlier.
     pub(super) fn leave_epoch(&mut self) {
-        if self.progress.successor.take().is_some() && self.progress.lost >= self.lost_time_limit()
-        {
+        let is_slow = self.progress.lost >= self.lost_time_limit() || self.progress.far.is_some();
+        if self.progress.successor.take().is_some() && is_slow {
             (self.progress.yields, self.progress.yielded_at) = (self.progress.yields + 1, self.now);
         }
         (self.progress.starved, self.progress.retracting) = (Duration::ZERO, None);
@@ -100,6 +102,8 @@ impl Node {
 
     pub(super) fn advance_progress(&mut self) {
         self.count_lost_time();
+        let since = self.progress.far.unwrap_or(self.now);
+        self.progress.far = (self.reach() == Reach::Far).then_some(since);
         if self.leader().is_some() {
             self.judge_streams();
             self.judge_replay();
@@ -199,16 +203,16 @@ impl Node {
         if matches!(self.state, State::Backup) || self.is_weakened(Weakening::KeepRole) {
             return None;
         }
-        if let Some(ahead) = self.node_far_ahead() {
-            return Some(ahead);
+        if let Some(better) = self.nearer_node().or_else(|| self.node_far_ahead()) {
+            return Some(better);
         }
         let is_stopped = self.is_stalled() || self.ailment() == Some(Ailment::Streams);
         if !self.is_in_office() || !is_stopped && self.ailment().is_none() {
             return None;
         }
-        let does_better = |report: &Report| is_stopped || report.steady;
+        let does_better = |it: &Report| (is_stopped || it.steady) && it.reach != Reach::Far;
         let mut voices = self.live_reports();
-        voices.retain(|(name, _)| self.peer(*name).is_some_and(|peer| self.is_healthy(peer)));
+        voices.retain(|(name, _)| self.peer(*name).is_some_and(|peer| self.is_sound(peer)));
         // The successor needs a backup other than this node.
         if voices.iter().filter(|(_, report)| does_better(report)).count() < 2 {
             return None;
@@ -227,6 +231,23 @@ impl Node {
         (!is_stopped || !self.is_within(self.timing.disk / 2, since)).then_some(successor)
     }
 
+    /// A node that could have a lease, if this leader's links are too slow for one. Its link to this
+    /// node is slow, so the quick one that it reports is to a third, which can be its backup.
+    fn nearer_node(&self) -> Option<Name> {
+        let wait = self.timing.disk * self.progress.yields.min(MAX_DOUBLINGS);
+        if self.is_within(wait, self.progress.far?) || self.has_lease() {
+            return None;
+        }
+        let mut voices = self.usable_reports();
+        self.quorum(&voices).ok()?;
+        voices.retain(|(name, it)| {
+            let is_beyond = self.peer(*name).is_some_and(|peer| peer.link.is_slow());
+            is_beyond && it.reach == Reach::Near && is_fit(it) && it.coordinated
+        });
+        let best = voices.into_iter().max_by_key(|(_, it)| (it.ailment.is_none(), it.readable));
+        best.map(|(name, _)| name)
+    }
+
     /// A node that was further, seconds ago, than this leader has got by now.
     fn node_far_ahead(&self) -> Option<Name> {
         let (ahead, since) = self.watch.ahead;
@@ -241,6 +262,7 @@ impl Node {
         let mut voices = self.usable_reports();
         self.quorum(&voices).ok()?;
         voices.retain(|(_, it)| is_fit(it) && it.coordinated && it.ailment.is_none());
+        voices.retain(|(_, it)| it.reach != Reach::Far);
         let (name, report) = voices.into_iter().max_by_key(|(_, report)| report.readable)?;
         (report.readable >= ahead).then_some(name)
     }

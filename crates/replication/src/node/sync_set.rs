@@ -13,8 +13,18 @@ use crate::weakening::Weakening;
 use crate::{Name, Report};
 
 impl Node {
-    /// Whether the peer could be relied on in an election, and is following.
+    /// Whether the peer belongs in the sync set. One behind a slow link backs no lease and would
+    /// hold up an election. But if no other's is quick, the fault may be this node's own.
     pub(super) fn is_healthy(&self, peer: &Peer) -> bool {
+        let does_better = |other: &Peer| other.link.is_quick(&self.timing) && self.is_sound(other);
+        let is_outrun = peer.link.is_slow()
+            && self.peers.iter().any(does_better)
+            && !self.is_weakened(Weakening::KeepSlowBackup);
+        self.is_sound(peer) && !is_outrun
+    }
+
+    /// Whether the peer could be relied on in an election, and is following.
+    pub(super) fn is_sound(&self, peer: &Peer) -> bool {
         let is_well = |report: &Report| report.trusted && !report.stalled && !report.rebuilding;
         self.live_report(peer).is_some_and(is_well)
             && self.is_within(self.timing.silence, peer.pinged)

@@ -50,7 +50,7 @@ async fn relayed(tls: Option<PeerTls>) -> (bool, Vec<u8>) {
         };
         tokio::try_join!(forth, tokio::io::copy(&mut far.reading, &mut near.writing))
     };
-    let call = async { drop(a.call(b.name, &address, Purpose::Log).await) };
+    let call = async { drop(a.call(b.name, &address, Purpose::Log, Duration::ZERO).await) };
     let (believed, (), _) = tokio::join!(async { b.answer(called).await.is_ok() }, call, relay);
     (believed, overheard)
 }

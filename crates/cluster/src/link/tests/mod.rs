@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use abreast_lobby::Guest;
 use abreast_replication::Name;
 use tokio::net::{TcpListener, TcpStream};
@@ -49,7 +51,7 @@ async fn connect(caller: Identity, to: &str) -> (io::Result<Link>, io::Result<Li
         let (stream, _) = listener.accept().await?;
         Ok(identity(1, "b", "secret").answer(stream).await?.2)
     };
-    tokio::join!(caller.call(to.parse().unwrap(), &address, Purpose::Log), answer)
+    tokio::join!(caller.call(to.parse().unwrap(), &address, Purpose::Log, Duration::ZERO), answer)
 }
 
 async fn pair() -> (Sender, Receiver) {
@@ -68,6 +70,30 @@ async fn the_wrong_secret_cluster_or_name_is_refused_at_both_ends() {
         assert_eq!(caller.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
         assert_eq!(called.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
     }
+}
+
+#[tokio::test]
+async fn a_member_behind_a_slow_link_gets_in() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let call = async {
+        let (caller, address) = (identity(1, "a", "secret"), address.to_string());
+        caller.call("b".parse().unwrap(), &address, Purpose::Log, Duration::from_secs(60)).await
+    };
+    let answer = async {
+        let (mut near, _) = listener.accept().await?;
+        let mut far = TcpStream::connect(address).await?;
+        tokio::spawn(async move {
+            let ((mut calls, mut back), (mut answers, mut forth)) = (near.split(), far.split());
+            tokio::join!(tokio::io::copy(&mut calls, &mut forth), async {
+                tokio::time::sleep(Duration::from_millis(2500)).await;
+                tokio::io::copy(&mut answers, &mut back).await
+            })
+        });
+        identity(1, "b", "secret").answer(listener.accept().await?.0).await
+    };
+    let (caller, called) = tokio::join!(call, answer);
+    caller.and(called).unwrap();
 }
 
 #[tokio::test]
