@@ -47,7 +47,7 @@ fn trusting_a_restarted_node_loses_a_write() {
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Weakening::ElectLongest, Promise::Saved, 6858);
+    breaks(Weakening::ElectLongest, Promise::Saved, 22310);
 }
 
 #[test]
@@ -62,17 +62,17 @@ fn taking_the_promise_from_disk_loses_a_write() {
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Weakening::TrustAtCommitted, Promise::Saved, 10050);
+    breaks(Weakening::TrustAtCommitted, Promise::Saved, 10876);
 }
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Weakening::CountOutsiders, Promise::Saved, 4836);
+    breaks(Weakening::CountOutsiders, Promise::Saved, 4974);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Weakening::ShrinkEarly, Promise::Saved, 2914);
+    breaks(Weakening::ShrinkEarly, Promise::Saved, 3776);
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn counting_a_leaving_backup_loses_a_write() {
 
 #[test]
 fn leading_without_the_best_log_loses_a_write() {
-    breaks(Weakening::LeadWithoutBestLog, Promise::Saved, 9);
+    breaks(Weakening::LeadWithoutBestLog, Promise::Saved, 28);
 }
 
 #[test]
