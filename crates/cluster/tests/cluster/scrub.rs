@@ -270,6 +270,8 @@ fn a_wrong_primary_that_has_not_heard_the_verdict_rebuilds_nobody() {
     cluster.kill(2);
     cluster.launch(2);
     await_refusal(&cluster, 2);
+    // So far only the primary is known to have heard from the new process.
+    eventually(|| cluster.node(0).status().member(&name(2)).filter(|it| it.reachable).map(drop));
 
     assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
     cluster.check();
