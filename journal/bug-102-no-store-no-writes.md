@@ -1,6 +1,6 @@
 # B102: a node with no store saves no writes until its copy has arrived
 
-Open.
+Mended for a node that has kept its log. Open for one that the primary's log no longer reaches.
 
 ## How it showed
 
@@ -9,17 +9,30 @@ and another fails. None of 148 deletions was then taken, in 15 s. `status` says 
 
 ## Cause
 
-Such a node gives up the stream of the log to ask for its copy, since it could trim none of that log, which would take the copy's room. One that the log no longer reaches has no log to go on with.
+Such a node gave up the stream of the log to ask for its copy, since it could trim none of that log, which would take the copy's room. One that the log no longer reaches has no log to go on with.
 
 ## Fix
 
-None was tried. It takes two failures among three nodes, or one among two. The first kind of node could take its copy beside the log, and leave the log only while two others stand in.
-That changes who may confirm a write, and needs the simulator to know about room. The second kind would need a log that begins after a gap.
+A node that has kept its log takes its copy beside the log, as one with a wrong store does. It trims nothing, so two rules keep the log out of the copy's room:
+
+- Unless it has room for the copy twice over, it takes no log while two other members can save writes. A member that is stalled or waits for a checkpoint is no longer counted as one.
+- What has yet to arrive of a copy counts as used. So a sole backup is short of room, and writes are refused, before the log can take that.
 
 ## Test
 
-`tests/bugs/node_without_store_saves_no_writes.py`, which is expected to fail.
+- The simulator's `so_does_one_that_has_lost_its_store` catches `LeaveLogForCopy`, which is the old rule. `writes_that_a_backup_with_no_store_confirms_outlive_the_primarys_disk` checks that nothing is lost.
+- `room::a_backup_with_no_store_and_no_room_for_one_saves_writes_only_when_no_other_can` and `room::a_log_with_no_store_leaves_its_copy_the_room_that_it_has_been_given` (cluster). Each failed without its rule.
+- `tests/bugs/node_without_store_saves_no_writes.py`: 145 of 145 deletions were taken.
 
 ## Cost
 
-None, since nothing was changed.
+The log that such a node takes as the sole backup, while its copy does not fit, adds to the room that it lacks. If it has left the log to others and one of them fails, writes wait until it has caught up.
+No format or protocol has changed.
+
+## What remains
+
+A node with an empty disk, or that was away until the primary's log was trimmed past its own, saves no writes until its copy has arrived. That is the script with `emptied`, which is expected to fail: none of 147 deletions was taken.
+It takes two failures among three nodes, or one among two, and loses no write.
+
+No code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
+An empty one could, but it would then report a position without holding one record before it, and elections and the evidence against old disks would have to be argued again for that.

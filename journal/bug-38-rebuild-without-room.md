@@ -23,7 +23,7 @@ See B37.
 
 ## What remains
 
-A node that has lost its store, and has no room for a copy, still leaves the log while it waits. It could trim none of it, which would take the room that it is waiting for. That is [B102](bug-102-no-store-no-writes.md).
+A node that has lost its store, and has no room for a copy, still left the log while it waited. It could trim none of it, which would take the room that it was waiting for. That became [B102](bug-102-no-store-no-writes.md).
 
 ## Attack
 

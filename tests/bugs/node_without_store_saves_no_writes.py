@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Of three nodes, one has lost its store, and has kept its log. Its copy waits for room, and it saves no log meanwhile.
 So when the other backup fails, the two that run take no writes, though the disk of each has room for them.
+`emptied`: it has lost its log as well, and the others have trimmed theirs.
 Should: writes go on, as they do while a node whose store is wrong waits for its copy. Needs root, for unshare -m.
-usage: node_without_store_saves_no_writes.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: node_without_store_saves_no_writes.py ABREAST [emptied]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -33,6 +34,8 @@ def main():
     time.sleep(3)
     cl.kill(1)
     shutil.rmtree(f"{cl.dir}/n1/store")
+    if "emptied" in sys.argv:
+        shutil.rmtree(f"{cl.dir}/n1/log")
     size = (shutil.disk_usage(f"{cl.dir}/n1").used >> 20) + 300
     subprocess.run(["mount", "-o", f"remount,size={size}m", f"{cl.dir}/n1"], check=True)
     cl.start(1)

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::Batch;
-use abreast_replication::{Input, MemberStatus, Name, StoreHealth, StreamId};
+use abreast_replication::{
+    Footing, Input, MemberStatus, Name, Report, Role, StoreHealth, StreamId,
+};
 
 use crate::link::{Link, Sender};
 use crate::relay::inlet::Inlet;
@@ -55,19 +57,30 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
 }
 
 /// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the
-/// log waits for the copy, while two others that need no copy can go on taking writes.
+/// log waits for the copy, while two others that need no copy can go on taking writes. So does a log
+/// that has no store, since it cannot be trimmed, unless there is room for the copy twice over.
 fn should_let_copy_catch_up(shared: &Shared) -> bool {
-    if !matches!(*shared.snag.lock(), Some(Snag::Outrun(_))) {
+    let is_outrun = matches!(*shared.snag.lock(), Some(Snag::Outrun(_)));
+    let room = *shared.room.lock();
+    let driver = shared.driver.lock();
+    let is_outrun = is_outrun && driver.machine.is_being_rebuilt();
+    if !is_outrun && !matches!(driver.machine.footing(), Footing::LogOnly(_)) {
         return false;
     }
-    let driver = shared.driver.lock();
+    let members = driver.machine.status().members;
+    let has_too_much = |member: &MemberStatus| {
+        let copy_bytes = driver.peers.remarks(member.name).store_bytes;
+        member.report.is_some_and(|it| it.role == Role::Primary)
+            && copy_bytes.is_some_and(|bytes| room.lacks_for_copy(2 * bytes) > 0)
+    };
+    let is_well =
+        |it: Report| it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled);
     let stands_in = |member: &&MemberStatus| {
         (member.name != shared.name && member.in_sync_set && member.reachable)
-            && member.report.is_some_and(|it| it.store != StoreHealth::Wrong && !it.copying)
+            && member.report.is_some_and(is_well)
             && !driver.peers.remarks(member.name).room.is_short()
     };
-    driver.machine.is_being_rebuilt()
-        && driver.machine.status().members.iter().filter(stands_in).count() >= 2
+    (is_outrun || members.iter().any(has_too_much)) && members.iter().filter(stands_in).count() >= 2
 }
 
 /// Waits for one batch, and takes all others that have arrived. What one read returns

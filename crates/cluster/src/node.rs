@@ -121,6 +121,7 @@ impl Node {
             swapping: Mutex::new(()),
             reserve,
             room: Mutex::default(),
+            claimed_bytes: 0.into(),
             snag: Mutex::default(),
             evidence: Default::default(),
             stopping: false.into(),

@@ -26,7 +26,7 @@ pub(crate) const UNLIMITED: u64 = u64::MAX;
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Room {
-    /// What is free, or in this node's own reserve.
+    /// What is free and not [claimed](Shared::claimed_bytes), or in this node's own reserve.
     available: u64,
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
@@ -57,8 +57,9 @@ impl Room {
         let unsaved = log.bytes_after(store.checkpointed().position);
         let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
         let spare_files = log.spare_files() * segment;
+        let available = pretended.map_or_else(|| shared.reserve.available(), Ok)?;
         let room = Self {
-            available: pretended.map_or_else(|| shared.reserve.available(), Ok)?,
+            available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
             owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
             // The last segment is never trimmed.
             kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,

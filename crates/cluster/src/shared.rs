@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use abreast_log::Position;
 use abreast_replication::{Envelope, Input, Name, StreamId};
@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub(crate) reserve: Arc<Reserve>,
     /// As it was last measured.
     pub(crate) room: Mutex<Room>,
+    /// What has yet to arrive of a copy whose room the log must not take. It counts as used.
+    pub(crate) claimed_bytes: AtomicU64,
     pub(crate) snag: Mutex<Option<Snag>>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,

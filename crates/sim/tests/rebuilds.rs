@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use abreast_replication::Weakening;
 use abreast_sim::Fault::*;
-use abreast_sim::{Promise, Settings, Violation, World};
+use abreast_sim::{Loss, Promise, Settings, Violation, World};
 
 type Outcome = Result<(), Violation>;
 
@@ -71,6 +71,53 @@ fn a_backup_that_waits_for_its_copy_stands_in_for_one_that_fails() {
         world.inject(Start(2));
         world.run_until_whole().map(drop)
     });
+}
+
+/// Waits until the logs have been trimmed, so that machine 1's is of no use without its store.
+fn lose_store(world: &mut World) -> Outcome {
+    world.run_until(|world| {
+        let own = world.status(1).and_then(|status| status.members[1].report);
+        own.is_some_and(|own| own.committed.0 > 4 * Settings::default().checkpoint_every)
+    })?;
+    world.inject(LoseDisk(1, Loss::Store));
+    world.inject(Start(1));
+    Ok(())
+}
+
+#[test]
+fn so_does_one_that_has_lost_its_store() {
+    story(3, |world| {
+        world.inject(HoldCopies(1, ms(60_000)));
+        lose_store(world)?;
+        world.run_for(ms(3000))?;
+        world.inject(Kill(2));
+        keep_writing(world, ms(15_000))?;
+        assert_eq!(world.counts.installs, 0);
+        world.inject(Start(2));
+        world.run_for(ms(45_000))?;
+        world.run_until_whole().map(drop)
+    });
+}
+
+/// Machine 1, which has no store, alone saves the writes. Then the primary's disk is lost for good.
+#[test]
+fn writes_that_a_backup_with_no_store_confirms_outlive_the_primarys_disk() {
+    for seed in 0..100 {
+        let settings = Settings { members: 3, transfer: ms(1000), ..Settings::default() };
+        let mut world = World::new(seed, settings);
+        let mut tell = || {
+            world.run_until_whole()?;
+            lose_store(&mut world)?;
+            let is_trusted = |world: &World| Some(world.status(1)?.members.get(1)?.report?.trusted);
+            world.run_until(|world| is_trusted(world) == Some(true))?;
+            world.inject(Kill(2));
+            world.run_for(ms(seed * 10))?;
+            world.inject(LoseDisk(0, Loss::Empty));
+            [0, 2].into_iter().for_each(|machine| world.inject(Start(machine)));
+            world.run_until_whole().map(drop)
+        };
+        tell().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position};
@@ -100,6 +101,7 @@ async fn take_rounds(
 ) -> io::Result<Mark> {
     let (mut rounds, mut held, mut whole, mut is_outrun) = (0, 0, None, false);
     let (vfs, mut new) = (shared.folder.vfs(), BTreeSet::new());
+    let mut claim = Claim { shared, bytes: 0 };
     loop {
         // Whatever comes now, but for the order to install, changes the files.
         match (link.receiver.receive().await?, whole.take()) {
@@ -120,10 +122,14 @@ async fn take_rounds(
                     *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
                     return Err(io::Error::other("there is no room for it"));
                 }
+                if matches!(shared.driver.lock().machine.footing(), Footing::LogOnly(_)) {
+                    claim.set(bytes);
+                }
                 link.sender.send(&Receipt::Done).await?;
             }
             (Part::File { name, size }, _) => {
-                let saved = save_file(shared, stream, link, &plain_file(dir, &name)?, size).await;
+                let path = plain_file(dir, &name)?;
+                let saved = save_file(shared, stream, link, &path, size, &mut claim).await;
                 // A quota shows only while this half of a copy is still there.
                 if saved.as_ref().is_err_and(abreast_vfs::is_no_room) {
                     shared.reserve.note_refusal();
@@ -133,6 +139,7 @@ async fn take_rounds(
                 new.insert(name);
             }
             (Part::End(mark), _) => {
+                claim.set(0);
                 rounds += 1;
                 let new = Some(std::mem::take(&mut new)).filter(|_| rounds > 1);
                 if !keep_alive(shared, stream, is_whole(shared, dir, mark, new)).await? {
@@ -149,6 +156,26 @@ async fn take_rounds(
             (Part::Install, whole) => return whole.ok_or(io::Error::other("it ended too soon")),
         }
         shared.handle(Input::StreamProgress(stream));
+    }
+}
+
+/// The room for the rest of a round. A log that has no store cannot be trimmed, so if it took that,
+/// no copy would ever fit. The node is short of room before then, and writes wait for the copy.
+struct Claim<'a> {
+    shared: &'a Shared,
+    bytes: u64,
+}
+
+impl Claim<'_> {
+    fn set(&mut self, bytes: u64) {
+        self.shared.claimed_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 
@@ -191,6 +218,7 @@ async fn save_file(
     link: &mut Link,
     path: &Path,
     size: u64,
+    claim: &mut Claim<'_>,
 ) -> io::Result<u64> {
     // On a full disk the copy is given up, and leaves the reserve to the log.
     let file = shared.options.storage.vfs.open(path, Open::CreateNew)?;
@@ -200,6 +228,7 @@ async fn save_file(
         file.write_all_at(&chunk, written)?;
         shared.handle(Input::StreamProgress(stream));
         written += chunk.len() as u64;
+        claim.set(claim.bytes.saturating_sub(chunk.len() as u64));
         if written % SYNC_SIZE == 0 {
             // Not crash-tested: it only spreads the writing over time.
             file.sync()?;

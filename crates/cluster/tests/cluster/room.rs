@@ -233,6 +233,63 @@ fn backups_that_have_no_room_for_their_copies_go_on_saving_writes() {
     cluster.check();
 }
 
+/// Stops `backup`, and leaves it only a log that has been trimmed.
+fn lose_store(cluster: &mut Cluster, backup: usize) {
+    write_noise(cluster, 16_000);
+    put_in_checkpoint(cluster, b"ballast", b"");
+    cluster.check();
+    eventually(|| (cluster.node(backup).status().log_bytes < 3 << 20).then_some(()));
+    cluster.kill(backup);
+    fs::remove_dir_all(cluster.dir(backup).join("store")).unwrap();
+}
+
+#[test]
+fn a_backup_with_no_store_and_no_room_for_one_saves_writes_only_when_no_other_can() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let tuning = Tuning { timing, max_log_bytes: 1 << 20, ..unsuspecting() };
+    let mut cluster = Cluster::start_with(tuning, None);
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    lose_store(&mut cluster, backup);
+    cluster.set_free_bytes(backup, 8 << 20);
+    cluster.launch(backup);
+    wait_for_trouble(&cluster, primary, "has no room for");
+    let durable = |cluster: &Cluster| cluster.node(backup).status().members[backup].durable;
+    eventually(|| {
+        let before = durable(&cluster);
+        cluster.write(10);
+        std::thread::sleep(Duration::from_millis(200));
+        (durable(&cluster) == before).then_some(())
+    });
+
+    let others = || (0..4).filter(move |index| ![primary, backup].contains(index));
+    others().for_each(|index| cluster.kill(index));
+    cluster.write(100);
+    others().for_each(|index| cluster.launch(index));
+    cluster.set_free_bytes(backup, PLENTY);
+    cluster.check();
+}
+
+#[test]
+fn a_log_with_no_store_leaves_its_copy_the_room_that_it_has_been_given() {
+    let mut cluster = Cluster::start_with(unsuspecting(), Some(32 << 20));
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    let gate = Arc::clone(&cluster.link_gate);
+    lose_store(&mut cluster, backup);
+    let stall = gate.write();
+    cluster.launch(backup);
+    eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).ok()?.flatten();
+        scratches.find(|it| fs::read_dir(it.path()).is_ok_and(|mut files| files.next().is_some()))
+    });
+    // That would be ample, but for the rest of the copy.
+    cluster.set_free_bytes(backup, 8 << 20);
+    wait_for_trouble(&cluster, backup, &format!("the disk of {}", name(backup)));
+    cluster.set_free_bytes(backup, PLENTY);
+    drop(stall);
+    cluster.check();
+    eventually(|| cluster.node(primary).status().troubles.is_empty().then_some(()));
+}
+
 #[test]
 fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
     let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };

@@ -46,10 +46,10 @@ impl Node {
         self.copy.as_ref().is_some_and(|copy| copy.stream == stream)
     }
 
-    /// Whether the log goes on while the store is rebuilt. With no store to replay it into, the log
-    /// could not be trimmed, and would take the copy's room.
+    /// Whether the log goes on while the store is rebuilt. It does with no store to replay it into,
+    /// too. The driver then has to keep the log from taking the copy's room.
     pub(super) fn copies_beside_log(&self) -> bool {
-        self.footing == Footing::Whole && !self.is_weakened(Weakening::LeaveLogForCopy)
+        self.footing != Footing::Unproven && !self.is_weakened(Weakening::LeaveLogForCopy)
     }
 
     fn may_copy(&self) -> bool {
