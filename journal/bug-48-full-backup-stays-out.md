@@ -26,11 +26,11 @@ Protocol 7: `store_bytes` in each node's remarks. Speed was not measured.
 ## What remains
 
 Such a backup has about 200 MiB free at most. If more data than that remains after the deletions, or another program has taken that room, it stays out until an operator grows its disk or empties its folder.
-To mend that, it would have to delete its store before it has a replacement. That was not tried: it gives up a copy of saved data.
+A fix that deletes its store before it has a replacement was [tried, and not kept](#a-second-try).
 
 ## Attack
 
-With 300 MB of 800 left, on a disk of 900 MiB, the backup stays out. That is `full_backup_never_sees_deletions.py partly`, which is expected to fail, so B48 stays open. No fix was tried.
+With 300 MB of 800 left, on a disk of 900 MiB, the backup stays out. That is `full_backup_never_sees_deletions.py partly`, which is expected to fail, so B48 stays open.
 The case with `FLUSHALL` passed. A sound node that takes a copy is in half of the runs of [B37's new story](bug-37-trust-stops-the-cluster.md#attack), and lost no write.
 
 ## A second try
@@ -40,7 +40,12 @@ before it had a replacement, on its own judgment of other nodes' disks. Every no
 the rule since then is that only an operator accepts such a loss. A backup that is out costs no write.
 
 Within that rule, the copy has to fit beside the store. Lending it the reserve would give the script 265 MiB, where it needs 287. Taking the missed log after all would help only if that is under 200 MiB.
-Replacing the store a partition at a time would leave, after a crash, one that is the state at no position. So B48 stays open. What was mended:
+Replacing the store a partition at a time would leave, after a crash, one that is the state at no position. These three were weighed, and not written.
+
+No fix within the rule covers every case. If the data that remains was written after the backup left the log, and is larger than its free room, then the disk cannot hold the old state and the new at once, however they are sent.
+Where the backup already has most of what remains, as in the script, sending only the difference could fit. Two stores share no files, so that needs a way to compare them key by key, and a new kind of transfer. It was not tried.
+
+So B48 stays open. What was mended:
 
 - `status` said to delete data, which does not reach such a node. It now says so, how much room or how small a store would do, and when the folder may be emptied.
 - That way out could fail: a node with no store was refused a copy that would leave it short, though the others may be short on disks of the same size. It now takes one, unless it shares its disk.
