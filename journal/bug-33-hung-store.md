@@ -23,7 +23,7 @@ Not measured. The driver reads two more counters in each tick.
 
 ## What remains
 
-A store that is merely slow keeps the role, which is [B118](bug-118-slow-store-keeps-role.md). One that stands still gives way only once writes are held back, since until then it harms nobody.
+A store that was merely slow kept the role, which was [B118](bug-118-slow-store-keeps-role.md). One that stands still gives way only once writes are held back, since until then it harms nobody.
 
 So did one with a few hung reads among many that end, whose requests were never answered. Reads are now counted by the round in which they began, and a round ends only when those of the last have, so one hung read shows.
 `primary_with_failing_store_stays.py one` failed before, and `one_call_that_hangs_shows_among_any_that_end` in `engine/src/lsm/pool.rs` tests the count. The node cannot take office again until that read ends.

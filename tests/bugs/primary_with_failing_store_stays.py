@@ -3,8 +3,9 @@
   reads: reads of the store's file hang, so no write to a key that is not in memory is ever answered.
   one:   a single read hangs, while others end. Its request is never answered, and nothing says so.
   slow:  each write to that file takes 0.3 s, and the primary slows all writes down to that pace. They come ten at a time.
-Should: the primary gives way within seconds, or writes go on at a good part of their pace. Needs gcc.
-usage: primary_with_failing_store_stays.py ABREAST [reads|one|slow]   (exit 1: the bug shows; 2: the scene could not be set)"""
+Should: the primary gives way within seconds, or writes go on at a good part of their pace.
+  all:   every node's store is as slow as that. Should: the role stays where it is. Needs gcc.
+usage: primary_with_failing_store_stays.py ABREAST [reads|one|slow|all]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -20,7 +21,7 @@ SOURCE = r"""
 static int is_sick(const char *flag, int fd) {
     char link[32], path[512] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
-    return !access(flag, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/n0/store/");
+    return !access(flag, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/");
 }
 ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
     while (is_sick(FOLDER "/reads", fd)) usleep(10000);
@@ -28,7 +29,7 @@ ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
     return syscall(SYS_pread64, fd, bytes, size, at);
 }
 ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t at) {
-    if (is_sick(FOLDER "/slow", fd)) usleep(300000);
+    if (is_sick(FOLDER "/slow", fd) || is_sick(FOLDER "/all", fd)) usleep(300000);
     return syscall(SYS_pwrite64, fd, bytes, size, at);
 }
 """
@@ -40,6 +41,7 @@ class Sick(Cluster):
             open(f"{s.dir}/disk.c", "w").write(SOURCE)
             flags = ["-shared", "-fPIC", f'-DFOLDER="{s.dir}"']
             subprocess.run(["gcc", *flags, "-o", f"{s.dir}/disk.so", f"{s.dir}/disk.c"], check=True)
+        if i == 0 or MODE == "all":
             os.environ["LD_PRELOAD"] = f"{s.dir}/disk.so"
         super().start(i)
         os.environ.pop("LD_PRELOAD", None)
@@ -51,7 +53,7 @@ def write_for(cl, seconds):
     while time.time() < end:
         try:
             c = c or cl.conn(next((i for i in (1, 2, 3) if b"role:master" in cl.conn(i, 2)("INFO", "replication")), 0), 2)
-            others = [("SET", random.randrange(KEYS), os.urandom(40_000)) for _ in range(9 if MODE == "slow" else 0)]
+            others = [("SET", random.randrange(KEYS), os.urandom(40_000)) for _ in range(9 if MODE in ("slow", "all") else 0)]
             last = c.pipe([*others, ("GETSET", random.randrange(KEYS), os.urandom(40_000))])[-1]
         except OSError:
             last = Err("no answer")
@@ -83,6 +85,8 @@ def main():
     if MODE == "one":
         assert not os.path.exists(f"{cl.dir}/one"), "nothing was read"
         return int(stopped > 10 or cl.primary() == 0)
+    if MODE == "all":
+        return int(cl.primary() != 0)
     if MODE == "slow":
         print(f"before the fault there were {usual * 20:.0f}")
     return 1 if stopped > 10 or len(times) - 2 < usual * 20 / 3 else 0

@@ -56,6 +56,8 @@ pub(crate) struct Remarks {
     pub(crate) memory: Option<u64>,
     pub(crate) store_pressure: f64,
     pub(crate) sync_latency: Option<Duration>,
+    /// The means of [`abreast_store::Store::write_times`].
+    pub(crate) store_times: [Option<Duration>; 3],
     pub(crate) room: Room,
     /// See [`crate::intake::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,

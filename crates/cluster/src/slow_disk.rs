@@ -8,6 +8,10 @@
 //!
 //! The log's syncs only raise a suspicion. A slow primary sends few batches, and a backup's disk
 //! that is just as short of operations syncs those quickly. So the successor must pass a probe.
+//!
+//! The store may be slow while the log is not. That it holds back writes shows nothing, since a
+//! healthy one does so under the heaviest load. But every node writes the same checkpoints, so the
+//! times of their stores' writes can be compared. Those of reads cannot: each node has its own.
 
 use std::io;
 use std::sync::Arc;
@@ -26,6 +30,10 @@ use crate::sync_times::SyncTimes;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Quicker syncs than this are not worth a switchover, however quick the others are.
 const SLOW: Duration = Duration::from_millis(20);
+/// The same for a store's writes, which are far larger.
+const SLOW_STORE: Duration = Duration::from_millis(50);
+/// A store's pressure falls after each checkpoint, so it counts for this long.
+const PRESSED_LATELY: Duration = Duration::from_secs(2);
 /// How many times as long as a backup's a sync must take. Disks that share a load are all slow.
 const RATIO: u32 = 10;
 /// How long that must last without a break. One stall shows for a second, and is not enough.
@@ -91,6 +99,31 @@ impl Syncs {
     }
 }
 
+/// Whether a backup's store, by the means of its calls, is far quicker at something that is slow by
+/// this one's medians, and clearly so in all. Stalls thus count against a handover, wherever they are.
+fn is_quicker_store(own: [Option<Duration>; 3], other: [Option<Duration>; 3]) -> bool {
+    let pairs = || own.into_iter().zip(other);
+    let slow =
+        || pairs().filter_map(|(own, other)| Some((own.filter(|it| *it >= SLOW_STORE)?, other)));
+    let total = |times: [Option<Duration>; 3]| times.into_iter().flatten().sum::<Duration>();
+    slow().any(|(own, other)| other.is_some_and(|other| other * RATIO <= own))
+        && total(other) * 2 <= total(own)
+}
+
+/// The backups that could take over, keep up, and have far quicker stores than this primary.
+/// There are none unless half of the backups would be quick afterwards, since they set the pace too.
+fn quicker_stores(shared: &Shared) -> Vec<Name> {
+    let driver = shared.driver.lock();
+    let own = driver.store.write_times().map(|times| Some(times?.median));
+    let is_quicker = |name: &Name| {
+        let remarks = driver.peers.remarks(*name);
+        !remarks.congested && is_quicker_store(own, remarks.store_times)
+    };
+    let backups: Vec<_> = successors(&driver).into_iter().flatten().collect();
+    let quicker: Vec<_> = backups.iter().copied().filter(is_quicker).collect();
+    if quicker.len() > backups.len().div_ceil(2) { quicker } else { Vec::new() }
+}
+
 /// The latency of syncs that follow each other without a break, as a busy primary's do.
 pub(crate) fn probe(shared: &Shared) -> io::Result<Duration> {
     let scratch = shared.folder.scratch()?;
@@ -139,7 +172,8 @@ impl Watch {
 }
 
 pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
-    let [mut watch, mut jumps, mut calls]: [Watch; 3] = Default::default();
+    let [mut watch, mut jumps, mut calls, mut stores]: [Watch; 4] = Default::default();
+    let mut pressed_until = Time::ZERO;
     loop {
         tokio::time::sleep(INTERVAL).await;
         if jumps.persists(clock::now(), std::mem::take(&mut shared.driver.lock().has_woken))
@@ -175,7 +209,30 @@ pub(crate) async fn keep_watch(shared: &Arc<Shared>) {
             }
             tokio::time::sleep(PAUSE).await;
         }
+        if shared.driver.lock().store.pressure() > 0.0 {
+            pressed_until = clock::now() + PRESSED_LATELY;
+        }
+        let quicker =
+            if clock::now() < pressed_until { quicker_stores(shared) } else { Vec::new() };
+        if stores.persists(clock::now(), !quicker.is_empty()) {
+            if hand_over_to_quicker_store(shared, quicker).await {
+                stores.note_handover(clock::now());
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
+}
+
+/// The successor's log must not be much slower than this one.
+async fn hand_over_to_quicker_store(shared: &Arc<Shared>, quicker: Vec<Name>) -> bool {
+    let own_sync = shared.disk.syncs.lock().latency(clock::now()).unwrap_or_default();
+    for to in quicker {
+        if requests::ask(shared, to, Request::ProbeDisk(SLOW.max(own_sync * 2))).await.is_ok() {
+            tracing::warn!(%to, "this store is far slower than a backup's; handing over");
+            return hand_over(shared, to).await;
+        }
+    }
+    false
 }
 
 async fn hand_over_to_quicker(shared: &Arc<Shared>, syncs: &Syncs) -> bool {
@@ -232,6 +289,17 @@ mod tests {
         for no_gain in [syncs(50, &[40, 6, 40]), syncs(50, &[]), syncs(15, &[1, 1, 1])] {
             assert_eq!(no_gain.quicker().next(), None);
         }
+    }
+
+    #[test]
+    fn it_takes_a_slow_store_and_one_that_is_far_quicker_and_not_slow_in_another_way() {
+        let times = |ms: [u64; 3]| ms.map(|ms| (ms > 0).then(|| Duration::from_millis(ms)));
+        let is_quicker = |own, other| is_quicker_store(times(own), times(other));
+        assert!(is_quicker([300, 1, 1], [30, 5, 0]) && is_quicker([1, 1, 300], [1, 1, 30]));
+        for no_gain in [[31, 1, 1], [0, 1, 1], [1, 1, 300]] {
+            assert!(!is_quicker([300, 1, 1], no_gain));
+        }
+        assert!(!is_quicker([40, 40, 40], [1, 1, 1]));
     }
 
     #[test]

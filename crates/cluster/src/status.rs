@@ -125,6 +125,7 @@ impl Remarks {
             sentinel_address: shared.options.sentinel_address.clone(),
             holdup: shared.replayer.holdup(),
             sync_latency: shared.disk.syncs.lock().latency(clock::now()),
+            store_times: store.write_times().map(|times| Some(times?.mean)),
             congested: store.is_congested(),
             memory: Some(shared.options.memory),
             store_pressure: store.pressure(),

@@ -22,6 +22,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(300);
 #[derive(Debug, Default)]
 struct Syncs {
     are_slow: AtomicBool,
+    are_writes_slow: AtomicBool,
     /// They wait while this is locked for writing.
     gate: RwLock<()>,
     count: AtomicUsize,
@@ -88,6 +89,9 @@ impl Watched {
 
 impl File for Watched {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.syncs.are_writes_slow.load(SeqCst) {
+            thread::sleep(SLOW_SYNC);
+        }
         self.syncs.written.fetch_add(bytes.len(), SeqCst);
         self.file.write_all_at(bytes, offset)
     }
@@ -152,6 +156,25 @@ fn a_slow_primary_hands_over_only_to_a_disk_that_passes_the_probe() {
         service.has_ended().then_some(())
     });
     assert_eq!(cluster.primary().0, backups[1]);
+    cluster.check();
+}
+
+#[test]
+fn a_primary_whose_store_alone_is_slow_hands_over() {
+    let (mut cluster, disks) = start(unsuspecting().timing);
+    let (primary, service) = cluster.primary();
+    disks[primary].pool.are_writes_slow.store(true, SeqCst);
+    let mut seeds = 0_u64..;
+    eventually(|| {
+        let seed = seeds.next()?;
+        if service.store.pressure() == 0.0 && service.may_write().is_ok() {
+            put(&service, &seed.to_le_bytes().repeat(2), &noise(seed, 64 << 10));
+        }
+        service.has_ended().then_some(())
+    });
+    disks[primary].pool.are_writes_slow.store(false, SeqCst);
+    assert_ne!(cluster.primary().0, primary);
+    cluster.write(100);
     cluster.check();
 }
 

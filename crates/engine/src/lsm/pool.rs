@@ -32,8 +32,9 @@ use std::time::{Duration, Instant};
 use abreast_vfs::{BLOCK, File, Open, Vfs};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::timer::Timer;
 use super::writeback::Throttle;
-use crate::{Error, Result};
+use crate::{CallTimes, Error, Result};
 
 pub(super) const FILE: &str = "pool";
 /// The pool keeps one spare extent for every so many that are in use.
@@ -65,6 +66,9 @@ pub(super) struct Pool {
     waiting_reads: Tally,
     /// Those that should not wait for the disk. On a file system that has failed, they may.
     quick_reads: Tally,
+    writes: Timer,
+    write_backs: Timer,
+    syncs: Timer,
 }
 
 /// The calls under way, by the *round* in which they began. A round ends only once all calls of the
@@ -149,12 +153,20 @@ impl Pool {
             writeback: Throttle::default(),
             waiting_reads: Tally::default(),
             quick_reads: Tally::default(),
+            writes: Timer::default(),
+            write_backs: Timer::default(),
+            syncs: Timer::default(),
         }))
     }
 
     /// See [`Engine::read_progress`](crate::Engine::read_progress).
     pub(super) fn read_progress(&self) -> [Option<u64>; 2] {
         [self.waiting_reads.progress(), self.quick_reads.progress()]
+    }
+
+    /// See [`Engine::write_times`](crate::Engine::write_times).
+    pub(super) fn write_times(&self) -> [Option<CallTimes>; 3] {
+        [&self.writes, &self.write_backs, &self.syncs].map(Timer::times)
     }
 
     /// The file of a run that the manifest places in `ranges`.
@@ -214,7 +226,7 @@ impl Pool {
             return Err(Error::Io(io::Error::other("an earlier sync failed")));
         }
         // Not `Error::NoSpace`, whatever the cause, since trying again cannot help.
-        self.file().sync().map_err(Error::Io)?;
+        self.syncs.time(|| self.file().sync()).map_err(Error::Io)?;
         *has_failed = false;
         Ok(())
     }
@@ -388,11 +400,12 @@ impl RunFile {
         let (mut done, mut written) = (0, Vec::new());
         while done < bytes.len() {
             let (file, place, len) = self.locate(start + done as u64, bytes.len() - done);
-            file.write_all_at(&bytes[done..done + len], place)?;
+            self.pool.writes.time(|| file.write_all_at(&bytes[done..done + len], place))?;
             written.push(place..place + len as u64);
             done += len;
         }
-        self.pool.writeback.run(bytes.len() as u64, || self.pool.file().write_back(&written));
+        let write_back = || self.pool.file().write_back(&written);
+        self.pool.writeback.run(bytes.len() as u64, || self.pool.write_backs.time(write_back));
         Ok(())
     }
 }
