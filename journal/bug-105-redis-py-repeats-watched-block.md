@@ -22,3 +22,7 @@ No node can mend it, since the second block is a new one, with a `WATCH` of its 
 ## Cost
 
 The caller sees an uncertain write, as with any other command. An application that goes on using redis-py's own `transaction` still has the fault, unless its blocks carry a request's id.
+
+## Attack
+
+The function did not know the error of redis-py 5: [B130](bug-130-advice-fails-on-redis-py-5.md). The asyncio client words its errors as the other does, by reading.

@@ -25,3 +25,8 @@ A thread whose primary has just failed asks for itself. A block of several comma
 ## Cost
 
 During a failover each waiting thread asks a Sentinel, and not just one.
+
+## Attack
+
+A tester put each of 16 odd or bad commands in a block, in both protocols, and compared the error's class with what was written. `WATCH` and `MULTI` gave the wrong one: [B137](bug-137-python-block-with-watch.md).
+The fix for a frozen primary was only read.

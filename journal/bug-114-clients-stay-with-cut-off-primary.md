@@ -30,3 +30,8 @@ While all backups and the coordinator are down, the primary's clients reconnect 
 ## What remains
 
 By reading: node-redis stays with a Sentinel that has lost its link to the primary alone, and gets errors meanwhile, as on Redis. For redis-py's `slave_for` see [B127](bug-127-redis-py-stays-on-stale-backup.md).
+
+## Attack
+
+A tester dropped the primary's traffic in silence, where the script closes its connections. redis-py, node-redis and ioredis all followed. Where only some calls were refused, the primary stayed, and their writes went on.
+With the silence in one direction only, node-redis stayed behind: [B134](bug-134-node-redis-one-way-cut.md).

@@ -21,3 +21,8 @@ The fault is the library's. The advice is now to watch on a connection of one's 
 ## Cost
 
 One more connection for each check-and-set at a time.
+
+## Attack
+
+A tester had eight such clients raise two shared counters through nine freezes, switchovers and kills. None hung for good, and no update was lost or made twice.
+A watcher does wait for a frozen primary until it thaws, since the advice gives it no timeout. docs/clients.md warns of that in general.

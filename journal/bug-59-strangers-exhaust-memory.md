@@ -1,5 +1,7 @@
 # B59: strangers can exhaust a node's memory
 
+Found by the review of a240445.
+
 ## How it showed
 
 Ten thousand unfinished TLS handshakes took a node of 64 MiB to some 700 MiB (`tests/bugs/strangers_exhaust_memory.py`).
@@ -34,3 +36,9 @@ Descriptors of guests that had been told to go were allowed an eighth of the pla
 
 Two or more threads on a node with passwords or TLS, and a handover between threads for each new connection. Handshakes have half as many threads as requests have. Not measured.
 If over 5,900 honest clients are in mid-handshake at one moment on a node of under 6 GiB, some are hung up on, and must call again.
+
+## Attack
+
+A second tester found one bug: time in the lobby hid a connection from the rule of B95 ([B129](bug-129-late-sign-in-stays-on-old-primary.md)).
+Nothing else broke, with a password, TLS or both. 1,000 clients sent up to 1 MiB along with their password or their handshake's end, cut at odd places, and half of them closed their side at once.
+After 39,000 calls that were abandoned at every stage, all of `--max-clients` was still free. A stranger got nothing but `NOAUTH`.

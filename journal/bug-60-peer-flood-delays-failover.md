@@ -1,5 +1,7 @@
 # B60: a flood on the peer port delays a failover
 
+Found by the review of a240445.
+
 ## How it showed
 
 With members 30 ms apart and 3,000 silent calls a second, a failover took from 3 to over 20 s (`tests/bugs/peer_flood_blocks_failover.py`).
@@ -21,3 +23,7 @@ That script, and `strangers_on_every_port.py tls`, in which the primary dies dur
 ## Cost
 
 One or two more threads. The messages between peers are the same. Whoever overhears a member's call can pass as likely to be one, and so compete with members for the lobby, but no more.
+
+## Attack
+
+A tester found nothing. With 400 idle callers on each port and more arriving, a backup and a primary each stopped within 0.3 s of `SIGTERM`, and served again within a second, with and without TLS.

@@ -1,5 +1,7 @@
 # B61: idle callers make health checks time out
 
+Found by the review of a240445.
+
 ## How it showed
 
 300 silent connections made `/primary` and `/health` time out (`tests/bugs/idle_callers_fail_health_checks.py`).
@@ -19,3 +21,7 @@ That script, and `strangers_on_every_port.py plain 1024`, in which the nodes hav
 ## Cost
 
 One or two more threads, and up to a twenty-fourth of the descriptors.
+
+## Attack
+
+A tester found nothing. 5,400 requests for checks, metrics and the dashboard, 600 at a time and each slow to ask and to read, were all answered in full, with and without TLS.

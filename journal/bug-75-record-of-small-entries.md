@@ -1,5 +1,7 @@
 # B75: a record of very many small entries was refused under 64 MiB
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/record_under_64_mib_refused.py` and `block_under_64_mib_refused.py`: one `SADD` of 17.5 MB, and a block of a million `SET`s.
 
@@ -45,3 +47,12 @@ A block's commands and replies still count ([B104](bug-104-block-of-millions.md)
 ## Cost
 The waits in the table: a record is installed under its locks. The ordinary path gains a counter and some branches, which were not measured.
 `SPOP` and its kin, asked for a large share of over 65,536 members, give their random choice in the set's order.
+
+## Attack
+A tester found nothing, on nodes of 64 and 128 MiB:
+
+- 444 blocks that turned compact at a random point, with hundreds of random commands each and entries around a page's size, agreed with Redis. So did the data, read with `AT` after kills.
+- Three writers of 40,000 keys at a time, two of them with `WATCH`, ran through 49 kills, pauses and switchovers. None of 118,000 reads saw part of a record, and no block was lost or applied twice.
+- Eight writers of 1.5 to 3 million members at once all succeeded, and their data survived a kill of both nodes.
+
+`verify` passed after each.

@@ -1,5 +1,7 @@
 # B76: `LREM` of a few tiny elements was refused for ever
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/lrem_refused.py`: 1,600 elements of a list of 80 MB, and one element between others of 33 MiB.
 
@@ -19,6 +21,7 @@ A large list can have more runs than the square root of its length, so work in i
 An independent review compared 35,000 random list commands with Redis, on lists of up to 6,000 elements with some of 1 MB, alone and in blocks. All agreed, and `verify` passed.
 The limits were for one command, so a block of six `LREM`s of 15 tiny elements, or of two `LTRIM`s, was still refused for ever. They now count what the block has written before (`View::written_bytes`).
 `tests/bugs/block_of_lrems_refused.py` failed without that.
+A tester later compared 17 random blocks of trims of lists and sorted sets with Redis, under `WATCH` and each with a value of 30 to 62 MB. All ran and agreed, on the backup too. How many ran twice was not counted.
 
 ## What a later command needs
 A list cannot know what a block will write after it. One that wrote up to 60 MiB of a list again, and then more than the rest of a record, was still refused.

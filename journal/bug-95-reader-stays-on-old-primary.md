@@ -34,3 +34,8 @@ An idle connection to the old primary gets one `TRYAGAIN`.
 
 A client that is slow between its question and its connection, or that connects to a restarted master though it is flagged `s_down`, reaches a backup. The node cannot tell it from a reader of backups.
 Sentinel's rules for clients have them check `ROLE` for this reason.
+
+## Attack
+
+A tester ran twelve of redis-py's readers through twelve each of switchovers, pauses, and kills and stops with an immediate restart. All ended on the primary.
+With a password or TLS the fix had a hole: [B129](bug-129-late-sign-in-stays-on-old-primary.md).

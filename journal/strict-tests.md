@@ -251,3 +251,12 @@ A reader who wrote none of them compared each with its parent. Only B72's scene 
 | `f47c9e0`: the scene of B72 and B92 goes on when `FLUSHALL` waits | the limits are the same, and B92's `lost` still fails on 37dc8b3. B72's showed on a240445 in two runs of three, and the old scene in two of two, on a busy machine |
 
 Since B92 no slow write holds a lock while it runs, so B72's script no longer reaches a wait for one. `a_patient_transaction_keeps_no_shard_while_it_waits_for_a_slow_one` still does.
+
+## Two edits for B75
+
+A reader who wrote neither ran the old and the new workloads of `contract/memory.rs` on 37dc8b3 and on the mended program. Both edits are as strict. Each old workload was refused only through B75, and now succeeds.
+
+| the edit | verdict |
+| --- | --- |
+| 30,000 `COPY`s of 16 KiB, no longer each with a `DEL` | both programs refuse it, with the budget's own error and a peak of about 420 MiB, where the old workload took 396. The old one is now asserted to succeed, under the same bound on memory |
+| a list's 3 million elements have 50 bytes, and not one | both programs refuse its `COPY` and `RENAME` with the budget's error. With one byte both now succeed. The assertions are unchanged |

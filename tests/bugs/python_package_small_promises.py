@@ -7,7 +7,9 @@ frozen: "a failover is only a pause", and a frozen node costs one `socket_timeou
 error:  after `redis.ResponseError` "a block's other commands have run". They have not if the node refused the block as a whole:
         `mget([])`, which redis-py answers by itself even in a transaction; a block of over 64 MiB; any wrong arity.
 
-usage: python_package_small_promises.py PROGRAM frozen|error [control]
+nested: a block with WATCH or the like in it ran, and the error said that none of it had (B137).
+
+usage: python_package_small_promises.py PROGRAM frozen|error|nested [control]
 """
 
 import signal, sys, threading, time
@@ -19,6 +21,13 @@ old = nodes.ready()
 cluster = abreast.Cluster([f"127.0.0.1:{7400 + (old + i) % 3}" for i in range(3)])
 session = cluster.session()
 session.set("k", 0)
+if sys.argv[2] == "nested":
+    for command in (["WATCH", "k"], ["multi"], [b"EXEC"], ["DISCARD"]):
+        try:
+            session.block().incr("k").execute_command(*command).incr("k").execute()
+        except redis.RedisError as error:
+            print(command, type(error).__name__, error)
+    sys.exit(int(session.get("k").value != b"0"))
 if sys.argv[2] == "error":
     for value, add in enumerate([lambda it: it.mget([]), lambda it: it.execute_command("GET"), lambda it: it.llen("k")], 1):
         is_said_to_have_run = True

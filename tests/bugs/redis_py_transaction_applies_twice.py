@@ -7,10 +7,12 @@ numbers to a list of their own, each number in one call, and the primary is kill
 
 Should: with the function that docs/clients.md gives, which is read from there, no write is applied twice.
 
-usage: redis_py_transaction_applies_twice.py PROGRAM [earlier]     earlier: with redis-py's own `transaction`. Needs redis-py.
+With `wording` it only checks that the function knows the error as redis-py 5 words it (B130).
+
+usage: redis_py_transaction_applies_twice.py PROGRAM [earlier|wording]     earlier: with redis-py's own `transaction`. Needs redis-py.
 """
 
-import itertools, pathlib, re, sys, threading, time
+import contextlib, itertools, pathlib, re, sys, threading, time
 from cluster import Cluster
 from redis import RedisError, Sentinel
 from redis.backoff import NoBackoff
@@ -24,6 +26,20 @@ page = (pathlib.Path(__file__).parents[2] / "docs/clients.md").read_text()
 exec(re.search(r"```python\n(from redis import WatchError.*?)```", page, re.S)[1])
 if "earlier" in sys.argv:
     transaction = lambda client, *arguments: client.transaction(*arguments)
+
+if "wording" in sys.argv:
+    errors = [WatchError("A ConnectionError occurred on while watching one or more keys")]
+
+    def break_once(pipe):
+        if errors:
+            raise errors.pop()
+
+    if cluster.ready() is None:
+        sys.exit(2)
+    with contextlib.suppress(WatchError):
+        transaction(primary, break_once, "key")
+        sys.exit("the block was run again")
+    sys.exit(0)
 
 
 def append(key):

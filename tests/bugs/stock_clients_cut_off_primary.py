@@ -7,15 +7,17 @@ redis-py: it looks for the master only when it reconnects, or gets READONLY. The
 redis (node-redis): it stays with the first Sentinel that answers, which is the old primary. That says `s_down` to SENTINEL MASTER
   for as long as the cut lasts, so the client gets "no valid master node".
 
-usage: stock_clients_cut_off_primary.py PROGRAM redis-py|redis|ioredis6|ioredis5 [control]
+usage: stock_clients_cut_off_primary.py PROGRAM redis-py|redis|ioredis6|ioredis5 [control|one-way]
 Needs redis-py, or NODE_PATH at target/test-clients/node_modules.
 control: for redis-py, the old primary still reaches the coordinator. For the others, it is the last of the client's Sentinels.
+one-way: the old primary still hears the others, and what it sends on its own calls is dropped in silence (B134).
 """
 
 import os, re, select, shutil, socket, subprocess, sys, threading, time
 from cluster import Cluster
 
 BASE, PROXY, split = 7400, 7420, threading.Event()
+IS_ONE_WAY = "one-way" in sys.argv
 os.environ.setdefault("NODE_PATH", os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../target/test-clients/node_modules"))
 CLIENT = """
 const [library, ...ports] = process.argv.slice(1), nodes = ports.map((port) => ({ host: "127.0.0.1", port: +port }));
@@ -54,6 +56,8 @@ def carry(source, sink, crosses):
             sink.sendall(data)
     except OSError:
         pass
+    if IS_ONE_WAY and crosses and split.is_set():
+        time.sleep(99)
     for end in (source, sink):
         try:
             end.shutdown(socket.SHUT_RDWR)
@@ -68,7 +72,7 @@ def join_up(near, called):
             if not (data := near.recv(1 << 16)):
                 return near.close()
             hello += data
-        crosses = 0 in (int(names[1]), called)
+        crosses = int(names[1]) == 0 or called == 0 and not IS_ONE_WAY
         if crosses and split.is_set():
             return near.close()
         far = socket.create_connection(("127.0.0.1", BASE + 10 + called))

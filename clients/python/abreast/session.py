@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from redis.client import EMPTY_RESPONSE
 from redis.commands import CoreCommands
-from redis.exceptions import ExecAbortError, ResponseError
+from redis.exceptions import DataError, ExecAbortError, ResponseError
 from redis.utils import str_if_bytes as text
 
 from .errors import Declined
@@ -61,6 +61,9 @@ class Block(CoreCommands):
         self._pending: list[tuple[tuple, dict]] = []
 
     def execute_command(self, *args, **options) -> "Block":
+        # A node runs these at once, so the reply would not say whether the block has run.
+        if text(args[0]).upper() in ("DISCARD", "EXEC", "MULTI", "QUIT", "RESET", "WATCH"):
+            raise DataError(f"{text(args[0])} cannot be part of a block")
         self._commands.append((args, options))
         return self
 

@@ -41,6 +41,9 @@ pub(crate) fn changed(draft: Draft<'_>) -> Option<Settings> {
 pub(crate) struct Client {
     pub(crate) server: Arc<Server>,
     pub(crate) port: Port,
+    /// The node was named as the master when it accepted the call, which may be long before the
+    /// client has signed in.
+    pub(crate) may_seek_primary: bool,
     pub(crate) protocol: Protocol,
     /// Where the last data command ran. None if that is a position that may never commit.
     pub(crate) position: Option<Position>,
@@ -73,6 +76,7 @@ impl Client {
         let (position, role) = (Some(Position::ZERO), server.users.anonymous());
         Self {
             settings: Settings { max_delay: server.max_delay, ..Settings::default() },
+            may_seek_primary: server.primary_watch.may_be_sought(&server.node),
             server,
             port,
             protocol,

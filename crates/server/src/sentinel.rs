@@ -28,6 +28,8 @@ const SERVICE: &str = "abreast";
 const NOWHERE: &str = "?:0";
 /// For how long after a primary's loss questions wait. Clients often give a Sentinel one second.
 const ELECTION_WAIT: Duration = Duration::from_millis(900);
+/// A member that lags less than this has a primary, or has only just lost it.
+const CURRENT_LAG_MS: u64 = 400;
 const POLL: Duration = Duration::from_millis(50);
 const ELECTION_POLL: Duration = Duration::from_millis(10);
 /// A look that is this late shows a stall. The connections that were made during it are accepted
@@ -87,6 +89,13 @@ fn may_be_left_out(status: &Status) -> bool {
     status.primary.is_none() && unheard.count() >= 2
 }
 
+/// Whether it knows of no primary, though a member that it hears has just been in touch with one.
+fn lacks_primary_alone(status: &Status) -> bool {
+    let is_current = |it: &MemberStatus| it.lag_ms.is_some_and(|lag| lag < CURRENT_LAG_MS);
+    status.primary.is_none()
+        && status.members.iter().any(|it| it.name != status.name && is_current(it))
+}
+
 /// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
 pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
     let subcommand = keyword(args[1]);
@@ -119,7 +128,9 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
             describe_primary(status, master, reply);
         }
         // Some clients try the next Sentinel only after an error.
-        (b"master", [name]) if is_ours(name) && may_be_left_out(status) => {
+        (b"master", [name])
+            if is_ours(name) && (may_be_left_out(status) || server.primary_watch.is_left_out()) =>
+        {
             reply.error("TRYAGAIN this node is cut off from the others: ask another Sentinel");
         }
         (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
@@ -232,6 +243,8 @@ pub(crate) struct PrimaryWatch {
     is_outgoing: AtomicBool,
     /// There may be another primary, and nothing would tell this node so.
     is_stranded: AtomicBool,
+    /// Since when others have had a primary that this node knows nothing of.
+    left_out_since: Mutex<Option<Instant>>,
     /// When the last look was taken, and the last one that found a stall while it was named.
     looks: Mutex<(Instant, Option<Instant>)>,
     /// Fires at each look, unless questions should go on waiting.
@@ -242,10 +255,20 @@ pub(crate) struct PrimaryWatch {
 
 impl PrimaryWatch {
     pub(crate) fn new() -> Self {
-        let (last_seen, is_named, is_outgoing, is_stranded, settled, published) =
+        let (last_seen, is_named, is_outgoing, is_stranded, left_out_since, settled, published) =
             Default::default();
         let (looks, events) = (Mutex::new((Instant::now(), None)), broadcast::Sender::new(64));
-        Self { last_seen, is_named, is_outgoing, is_stranded, looks, settled, events, published }
+        Self {
+            last_seen,
+            is_named,
+            is_outgoing,
+            is_stranded,
+            left_out_since,
+            looks,
+            settled,
+            events,
+            published,
+        }
     }
 
     /// How many messages there have been.
@@ -264,7 +287,8 @@ impl PrimaryWatch {
 
     /// Whether a connection that is accepted now may have been sent here to find the master.
     pub(crate) fn may_be_sought(&self, node: &Node) -> bool {
-        if node.is_balancers_primary() {
+        let is_primary = || node.service().is_some_and(|service| service.sequencer.is_some());
+        if node.is_balancers_primary() || is_primary() {
             return true;
         }
         if !self.is_named.load(SeqCst) {
@@ -279,6 +303,11 @@ impl PrimaryWatch {
     /// Whether this node's clients had better look for the primary again, even if it is in office.
     pub(crate) fn is_stranded(&self) -> bool {
         self.is_stranded.load(SeqCst)
+    }
+
+    /// Whether the others have had a primary for longer than the news should take to come.
+    fn is_left_out(&self) -> bool {
+        self.left_out_since.lock().is_some_and(|since| since.elapsed() > ELECTION_WAIT)
     }
 
     /// Waits until no node would send a client back to this one, or it is no use waiting for that.
@@ -307,6 +336,8 @@ impl PrimaryWatch {
         let is_stranded = status.lacks_coordinator && may_be_left_out(status);
         self.is_stranded.store(is_stranded && !self.saw_primary_lately(), SeqCst);
         self.is_outgoing.store(is_named && !is_primary(status), SeqCst);
+        let mut since = self.left_out_since.lock();
+        *since = lacks_primary_alone(status).then(|| since.unwrap_or(now));
     }
 
     fn last_address(&self) -> Option<String> {

@@ -67,8 +67,6 @@ pub(crate) struct Session {
     pub(crate) service: Option<Arc<Service>>,
     /// The node has been the primary at some time during this connection, or was to be at its start.
     pub(crate) met_primary: bool,
-    /// The connection was made while the node was named as the master, though it was not working.
-    may_seek_primary: bool,
     /// A data command has run on it as the primary, or been refused since.
     pub(crate) used_primary: bool,
     /// The client has sent what will never be answered, since the connection is closing.
@@ -104,7 +102,6 @@ impl Session {
             account: Account::new(client.server.budget),
             input_bytes: 0,
             waits_to_read: false,
-            may_seek_primary: client.server.primary_watch.may_be_sought(&client.server.node),
             client,
             output,
             service: None,
@@ -305,7 +302,7 @@ impl Session {
         };
         // A node that is about to be promoted serves as a backup until then.
         self.met_primary = self.met_primary
-            || self.may_seek_primary
+            || self.client.may_seek_primary
                 && service.may_read().is_ok()
                 && !sentinel::names_itself(&self.client.server.node.status());
         self.met_primary

@@ -104,6 +104,17 @@ fn strangers_cannot_sit_on_the_connections() {
 }
 
 #[test]
+fn who_called_the_primary_and_signs_in_after_a_switchover_is_sent_on() {
+    let cluster = start_guarded(3, &[]);
+    let mut client = stranger(&cluster);
+    assert_eq!(client.ask("PING").code(), "NOAUTH");
+    cluster.admin("switchover", &[]).success();
+    cluster.wait_ready();
+    assert_eq!(codes(&mut client, "AUTH sesame-d; GET a"), "OK; TRYAGAIN");
+    assert_eq!(client.read_to_end().unwrap(), "");
+}
+
+#[test]
 fn the_commands_sign_in_and_no_secret_is_ever_shown() {
     let cluster = start_guarded(2, &["--log", "trace"]);
     let address = cluster.address(cluster.primary());

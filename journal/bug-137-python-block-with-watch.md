@@ -1,0 +1,19 @@
+# B137: the Python package said that none of a block had run, though it had
+
+Found by a tester, in the attack on [B106](bug-106-python-package-two-promises.md).
+
+## How it showed
+
+A block that was given `WATCH` or `MULTI` through `execute_command` ran, and raised `ExecAbortError`.
+
+## Cause
+
+A node refuses those two inside a block without spoiling it, as Redis does. The package took any error before `EXEC` for a refusal of the whole.
+
+## Fix
+
+A block takes no command that a node would run at once. `execute_command` raises `DataError`, and sends nothing.
+
+## Test
+
+`tests/bugs/python_package_small_promises.py nested`, which fails without the fix.
