@@ -55,6 +55,10 @@ pub(crate) fn primary(status: &Status) -> Option<(&MemberStatus, &str)> {
     Some((member, member.client_address.as_ref()?))
 }
 
+fn leader_address(status: &Status) -> Option<String> {
+    status.member(status.leader.as_ref()?)?.client_address.clone()
+}
+
 /// Every other member that has ever started, and its address.
 pub(crate) fn backups(status: &Status) -> impl Iterator<Item = (&MemberStatus, &str)> {
     let others = status.members.iter().filter(|m| Some(&m.name) != status.primary.as_ref());
@@ -109,7 +113,7 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
     let (status, subcommand) = (&server.node.status(), keyword(args[1]));
     let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
     let working = primary(status).map(|(_, address)| address.to_owned());
-    let leader = || status.member(status.leader.as_ref()?)?.client_address.clone();
+    let leader = || leader_address(status);
     let known = working.clone().or_else(leader).or_else(|| server.primary_watch.last_address());
     let master = known.as_deref().unwrap_or(NOWHERE);
     // A bare address has no flags, and clients believe the first one that they get. So a node that
@@ -349,12 +353,16 @@ impl PrimaryWatch {
     }
 
     pub(crate) fn run(&self, node: &Node) {
+        // The first master may be lost before any look has seen it working.
+        let mut first_named = None;
         loop {
             let status = node.status();
             self.note_naming(&status);
+            first_named = first_named.or_else(|| leader_address(&status));
             if let Some((_, address)) = primary(&status) {
                 let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
-                if let Some((old, _)) = before.filter(|(old, _)| old != address) {
+                let old = before.map(|(old, _)| old).or_else(|| first_named.clone());
+                if let Some(old) = old.filter(|old| old != address) {
                     self.publish_switch(&status, &old, address);
                 }
             } else if self.saw_primary_lately() {
