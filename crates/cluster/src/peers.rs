@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use crate::callback::{self, Callbacks, Flow};
 use crate::clock::{self, Reading, Stamp};
 use crate::digests::Bulletin;
-use crate::link::{Link, Purpose, was_put_off};
+use crate::link::{Link, Purpose, is_incompatible, was_put_off};
 use crate::room::Room;
 use crate::shared::Shared;
 use crate::transfer::Snag;
@@ -91,6 +91,7 @@ impl Contact {
             && let Some(peer) = peers.get_mut(&self.name)
         {
             peer.failing_since = outcome.is_err().then(|| peer.failing_since.unwrap_or(began));
+            peer.is_incompatible = outcome.as_ref().is_err_and(is_incompatible);
         }
         outcome
     }
@@ -104,6 +105,8 @@ struct Peer {
     heard: Time,
     /// Since when calls to it have failed.
     failing_since: Option<Time>,
+    /// Whether the last of them found it [so](is_incompatible).
+    is_incompatible: bool,
     /// When it last called, if this node has made no call since.
     called: Option<Time>,
     callbacks: Callbacks,
@@ -128,7 +131,17 @@ impl Peers {
                 let worker =
                     shared.spawn("control-out", async |s| keep_sending(s, to, notes).await);
                 let (remarks, heard, failing_since, called, callbacks) = Default::default();
-                Peer { contact, remarks, heard, failing_since, called, callbacks, outbox, worker }
+                Peer {
+                    contact,
+                    remarks,
+                    heard,
+                    failing_since,
+                    is_incompatible: false,
+                    called,
+                    callbacks,
+                    outbox,
+                    worker,
+                }
             });
         }
     }
@@ -144,6 +157,14 @@ impl Peers {
 
     pub(crate) fn remarks(&self, name: Name) -> Remarks {
         self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
+    }
+
+    /// The members at whose addresses a node runs with another protocol or secret.
+    pub(crate) fn incompatible(&self) -> Vec<Name> {
+        let peers = self.0.iter().filter(|(_, peer)| peer.is_incompatible);
+        let mut names = Vec::from_iter(peers.map(|(name, _)| *name));
+        names.sort();
+        names
     }
 
     /// One that is away counts too, since it will have to replay what is logged meanwhile.
@@ -209,7 +230,8 @@ async fn keep_sending(shared: &Arc<Shared>, to: Contact, mut notes: mpsc::Receiv
         if last_error.replace(error.kind()) != Some(error.kind()) && shared.is_running() {
             tracing::info!(peer = %to.name, "no connection: {error}");
         }
-        let input = if was_put_off(&error) { Input::Opening } else { Input::Unreachable };
+        let is_running = was_put_off(&error) || is_incompatible(&error);
+        let input = if is_running { Input::Opening } else { Input::Unreachable };
         shared.handle(input(to.name));
         tokio::time::sleep(REDIAL_PAUSE).await;
         while notes.try_recv().is_ok() {}

@@ -152,7 +152,11 @@ impl Status {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
         let own = Remarks::own(shared);
         let driver = shared.driver.lock();
-        let seen = driver.machine.status();
+        let mut seen = driver.machine.status();
+        // Those members may be serving, and no loss is accepted while they run.
+        if !driver.peers.incompatible().is_empty() {
+            seen.troubles.retain(|trouble| !matches!(trouble, Trouble::Waiting { .. }));
+        }
         let members = seen.config.iter().flat_map(|config| &config.members);
         let members: Vec<_> =
             members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
@@ -180,6 +184,13 @@ fn clock_troubles(members: &[MemberStatus]) -> Vec<String> {
 
 fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {
     let mut troubles: Vec<_> = seen.troubles.iter().map(ToString::to_string).collect();
+    let incompatible = driver.peers.incompatible();
+    if !incompatible.is_empty() {
+        troubles.push(format!(
+            "{incompatible:?} run with another peer protocol or peer secret than this node, and may be \
+             serving: restart them, so that all members have the same"
+        ));
+    }
     let remarks_of =
         |name| if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
     for member in seen.members.iter().filter(|member| member.reachable) {

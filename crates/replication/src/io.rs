@@ -108,7 +108,8 @@ pub enum Input {
     /// The control connection to this peer was closed or refused. Only a hint, to act sooner.
     /// Any message takes it back, so give it again with each attempt that is refused.
     Unreachable(Name),
-    /// The same, but a process there has said that it is still opening its data.
+    /// The same, but a process there has said that it is still opening its data, or that it has another
+    /// protocol or secret. So the member is not gone.
     Opening(Name),
     /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
     /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.

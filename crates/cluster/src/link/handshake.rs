@@ -32,6 +32,9 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// No frame of the handshake is larger.
 const MAX_GREETING_SIZE: usize = 1 << 10;
 const OPENING: &str = "it is still opening its data";
+/// Every build words these alike, since the others [go by that](is_incompatible).
+const OTHER_VERSION: &str = "only peer protocol ";
+const OTHER_SECRET: &str = "the peer secrets differ";
 
 /// What the nodes of a cluster know, and strangers do not.
 #[derive(Clone)]
@@ -163,7 +166,7 @@ impl Identity {
         let secret = self.secret.bound_to(&guest.tls().map_or(Ok([0; 32]), |tls| binding(tls))?);
         let mut caller = Caller { guest, heard: BytesMut::new() };
         if caller.hear::<u32>().await? != VERSION {
-            return caller.refuse(format!("only peer protocol {VERSION} is spoken here")).await;
+            return caller.refuse(format!("{OTHER_VERSION}{VERSION} is spoken here")).await;
         }
         let hello: Hello = caller.hear().await?;
         if (hello.cluster, hello.hash_fingerprint) == (self.cluster, self.hash_fingerprint) {
@@ -174,7 +177,7 @@ impl Identity {
         caller.say(Answer::Ok(challenge)).await?;
         let proof: [u8; 32] = caller.hear().await?;
         if secret.prove("caller", &hello, challenge) != proof {
-            return caller.refuse("the peer secrets differ".into()).await;
+            return caller.refuse(OTHER_SECRET.into()).await;
         }
         if (hello.cluster, hello.to) != (self.cluster, self.name) {
             let reason = format!("this is {} of cluster {:016x}", self.name, self.cluster);
@@ -238,6 +241,13 @@ pub(crate) async fn put_off(guest: Guest) -> io::Result<()> {
 /// Whether a call has failed because it was [put off](put_off).
 pub(crate) fn was_put_off(error: &io::Error) -> bool {
     error.to_string() == OPENING
+}
+
+/// Whether a call has been refused by a node with another protocol or secret. That is what a member
+/// says which has yet to be restarted with this node's, and it may be serving.
+pub(crate) fn is_incompatible(error: &io::Error) -> bool {
+    let reason = error.to_string();
+    reason.starts_with(OTHER_VERSION) || reason == OTHER_SECRET
 }
 
 /// Frames to and from one who has proved nothing, and so gets none of a link's buffers.
