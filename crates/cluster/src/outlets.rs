@@ -54,7 +54,8 @@ impl Outlets {
         store: &Store,
     ) -> Result<(), Error> {
         let (lineage, coverage, case) = (folder.lineage(name)?, folder.coverage()?, folder.case()?);
-        self.digests.lock().begin(lineage, coverage, case, store.earlier_checkpoints());
+        let end = store.checkpointed().position;
+        self.digests.lock().begin(lineage, coverage, case, end, store.earlier_checkpoints());
         Ok(())
     }
 

@@ -297,10 +297,13 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         .partition(|name| judged.iter().any(|(other, _)| other == name));
     let has_absentees = !names.is_empty();
     // The digests that differed may be forgotten by now, but not which side served and which did not.
-    // Two condemned stores have only that in common, so one is no voucher for the other.
+    // Two condemned stores have only that in common, so one is no voucher for the other. Nor is one
+    // that may be suspect only for its doubt.
+    let may_vouch =
+        standing == StoreHealth::Sound || standing == StoreHealth::Suspect && !is_doubted(trusted);
     let is_on_its_side = |&(name, health): &(Name, StoreHealth)| {
         let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
-        let is_alike = health == standing && health != StoreHealth::Wrong;
+        let is_alike = health == standing && may_vouch;
         name == trusted || is_alike && !matches!(check, DigestCheck::Differs(_))
     };
     let (right, mut wrong): (Vec<_>, Vec<_>) = judged.into_iter().partition(is_on_its_side);

@@ -73,6 +73,8 @@ pub(crate) struct Digests {
     saved: Option<Case>,
     /// The checkpoint that the store was opened with, until it begins to serve.
     opened: Position,
+    /// The store was opened with a checkpoint. One that an earlier build wrote comes with no digest.
+    had_checkpoint: bool,
     /// Where the log ended when it was last elected. It only replayed what came before.
     ran_after: Position,
     /// The votes that it was losing when they were last counted.
@@ -87,12 +89,13 @@ pub(crate) struct Digests {
 }
 
 impl Digests {
-    /// Starts afresh, with a store that has just been opened, and its `earlier` checkpoints.
+    /// Starts afresh, with a store that has just been opened at `end`, and its `earlier` checkpoints.
     pub(crate) fn begin(
         &mut self,
         lineage: Lineage,
         coverage: Coverage,
         case: Case,
+        end: Position,
         earlier: &[Checkpoint],
     ) {
         let void = case.overruled;
@@ -111,6 +114,7 @@ impl Digests {
             case,
             saved,
             opened,
+            had_checkpoint: end > Position::ZERO,
             ran_after,
             losses,
             outvoted: Vec::new(),

@@ -48,7 +48,8 @@ impl Digests {
     /// Takes up the last ruling, to pass it on, unless it is about this store. One that has no
     /// checkpoint is not the store that was passed over.
     pub(super) fn take_up_ruling(&mut self, me: Name) {
-        let is_empty = self.case.overruled.max(self.own.changes.end()) == Position::ZERO;
+        let is_empty = !self.had_checkpoint
+            && self.case.overruled.max(self.own.changes.end()) == Position::ZERO;
         if is_empty || !self.is_passed_over(me) {
             self.abide_by(self.last_ruling().clone());
         }

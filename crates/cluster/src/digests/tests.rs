@@ -12,6 +12,10 @@ fn at(position: u64) -> LogId {
     LogId { position: Position(position), ..LogId::default() }
 }
 
+fn end_of(saved: &[Checkpoint]) -> Position {
+    saved.last().map_or(Position::ZERO, |last| last.end)
+}
+
 /// Four nodes whose stores are independent. The first is primary while it is sound.
 struct Nodes {
     digests: [Digests; 4],
@@ -26,7 +30,13 @@ impl Nodes {
         let (digests, saved) = Default::default();
         let mut nodes = Self { digests, health: [Sound; 4], saved, logs: [Some(0); 4] };
         for (index, node) in nodes.digests.iter_mut().enumerate() {
-            node.begin(Lineage::root(name(index)), Coverage::default(), Case::default(), &[]);
+            node.begin(
+                Lineage::root(name(index)),
+                Coverage::default(),
+                Case::default(),
+                Position::ZERO,
+                &[],
+            );
         }
         nodes.settle();
         nodes
@@ -40,7 +50,13 @@ impl Nodes {
         );
         let case = self.digests[from].case_of_copy();
         self.saved[to] = self.saved[from].clone();
-        self.digests[to].begin(lineage, Coverage::default(), case, &self.saved[to]);
+        self.digests[to].begin(
+            lineage,
+            Coverage::default(),
+            case,
+            end_of(&self.saved[to]),
+            &self.saved[to],
+        );
     }
 
     /// It forgets all that is not on its disk.
@@ -48,7 +64,13 @@ impl Nodes {
         let mut old = std::mem::take(&mut self.digests[index]);
         let case = serde_json::to_vec(&old.take_case(true)).unwrap();
         let (case, node) = (serde_json::from_slice(&case).unwrap(), &mut self.digests[index]);
-        node.begin(old.own.lineage, Coverage::default(), case, &self.saved[index]);
+        node.begin(
+            old.own.lineage,
+            Coverage::default(),
+            case,
+            end_of(&self.saved[index]),
+            &self.saved[index],
+        );
     }
 
     /// A digest of 0 stands for none.
@@ -261,7 +283,13 @@ fn a_primary_stays_outvoted_though_those_that_outvoted_it_lose_their_stores() {
     for backup in 1..4 {
         assert!(nodes.outvoted(4)[0]);
         let lineage = Lineage::root(name(backup));
-        nodes.digests[backup].begin(lineage, Coverage::default(), Case::default(), &[]);
+        nodes.digests[backup].begin(
+            lineage,
+            Coverage::default(),
+            Case::default(),
+            Position::ZERO,
+            &[],
+        );
         nodes.settle();
     }
     assert!(nodes.outvoted(4)[0]);
@@ -335,10 +363,26 @@ fn a_member_learns_from_the_others_that_it_was_passed_over() {
     assert_eq!(nodes.settle(), [Sound; 4]);
 
     // The ruling stays, but is not about the member's later stores, whether empty or copied.
-    nodes.digests[3].begin(Lineage::root(name(3)), Coverage::default(), Case::default(), &[]);
+    nodes.digests[3].begin(
+        Lineage::root(name(3)),
+        Coverage::default(),
+        Case::default(),
+        Position::ZERO,
+        &[],
+    );
     assert_eq!(nodes.settle(), [Sound; 4]);
     nodes.copy(0, 3);
     assert_eq!(nodes.settle(), [Sound; 4]);
+}
+
+#[test]
+fn a_store_whose_checkpoint_has_no_digest_is_passed_over_like_any_other() {
+    let mut nodes = Nodes::new();
+    nodes.checkpoint(5, [1; 4]);
+    nodes.digests[1].abide_by(Ruling::default().next((0..3).map(name).collect(), 0));
+    let lineage = Lineage::root(name(3));
+    nodes.digests[3].begin(lineage, Coverage::default(), Case::default(), Position(5), &[]);
+    assert_eq!(nodes.settle(), [Sound, Sound, Sound, Suspect]);
 }
 
 #[test]
@@ -410,7 +454,7 @@ fn a_backup_that_is_far_behind_is_compared_with_what_it_heard_earlier() {
     ahead.heard(me, digests.own.latest(), primary);
     assert_eq!(ahead.check(me, primary, primary), DigestCheck::Differs(Position(6)));
 
-    ahead.begin(Lineage::default(), Coverage::default(), Case::default(), &[]);
+    ahead.begin(Lineage::default(), Coverage::default(), Case::default(), Position::ZERO, &[]);
     digests.heard(primary, ahead.own.latest(), me);
     assert_eq!(digests.check(me, primary, me), DigestCheck::Unknown);
 }
