@@ -198,6 +198,10 @@ fn serve(args: Args) -> anyhow::Result<()> {
     let deadline = Instant::now() + STOP_WAIT;
     node.stop();
     server.drain(deadline.max(Instant::now() + STOP_WAIT / 2));
+    // The next process would not know, and would serve the write port's readers as a backup.
+    while node.is_balancers_primary() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
     Ok(())
 }
 

@@ -121,3 +121,12 @@ fn an_old_primary_serves_no_reads_while_a_balancer_may_take_it_for_the_primary()
         is_backup && is_served
     });
 }
+
+#[test]
+fn a_primary_that_is_stopped_cannot_be_restarted_while_a_balancer_may_take_it_for_the_primary() {
+    let mut cluster = Cluster::start(3);
+    let (primary, began) = (cluster.primary(), std::time::Instant::now());
+    assert_eq!(request(&cluster, primary, "GET /primary").0, 200);
+    assert!(cluster.terminate(primary).success());
+    assert!(began.elapsed().as_millis() >= 1500);
+}
