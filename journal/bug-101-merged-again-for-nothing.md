@@ -1,5 +1,7 @@
 # B101: a short disk merged the same data after every checkpoint
 
+Found by the attack on the fix for B47.
+
 ## How it showed
 
 [B47's journal](bug-47-merge-outgrows-inputs.md#attack) foresaw it by reading. With five kinds of data in a partition, and a disk that is short, one new member made the whole partition due again.
@@ -20,3 +22,8 @@ The outputs of one merge share a number, in memory, and the estimate of garbage 
 ## Cost
 
 The number is not saved, so a restart or a copy may bring one such merge. No format has changed.
+
+## Attack
+
+A backup that was short of room held a hash of 115 MiB with five kinds of text, and took ten checkpoints of one new member. It wrote 65 to 130 KiB for each. But so did a build from before the fix,
+so that scene does not show the bug, and the mend has been seen only in the engine's test. Reading it found nothing.

@@ -21,3 +21,10 @@ Sound nodes always save the ruling, and keep their digests.
 ## Cost
 
 One more kind of request between peers: protocol 8.
+
+## Attack
+
+A store that `a240445` had written last still escaped: [B135](bug-135-upgraded-store-escapes-trust.md).
+
+`member remove` was also tried as etcd failed. If that happens while its swap is on the way, the backup no longer counts until etcd answers, and writes stop if the other backup dies meanwhile.
+That is as it must be: in one run the swap took effect 15 s later. No write was lost.

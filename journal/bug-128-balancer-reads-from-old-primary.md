@@ -23,6 +23,7 @@ A node that has restarted remembers none of this, so the file also has HAProxy d
 
 Where `/primary` is asked, an old primary takes new readers up to 1.5 s later.
 
-## What remains
+## Attack
 
-By reading: a primary that is killed, and serves as a backup within a second with no client having called in between, can still get the write port's clients for the rest of that second.
+HAProxy ran with the shipped file, and readers of the write port were checked against a writer's acknowledgements. No read missed a write after five switchovers, two double ones, one there and back, or a pause.
+Some did when the primary was restarted at once, after SIGTERM or SIGKILL. That is [B136](bug-136-balancer-reads-from-restarted-primary.md).

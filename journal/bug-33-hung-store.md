@@ -1,5 +1,7 @@
 # B33: a primary whose store hangs refuses writes for ever
 
+Found by the testers of `a240445`.
+
 ## How it showed
 
 `tests/bugs/stuck_primary_never_gives_way.py`, and `sick_primary_keeps_its_role.py store`.
@@ -35,3 +37,8 @@ The engine now counts the reads that begin and end, and a second in which some a
 `a_primary_whose_reads_hang_gives_way` in `crates/cluster/tests/cluster/bad_disks.rs` tests it. Each read of the pool costs two more atomic additions; not measured.
 
 With each write to the store taking 0.8 s (`slow`), writes went on at about 50 of 40 KB a second, with no gap of a second. That was left.
+
+## Attack on the last mend
+
+With one read of 1.5 s on every node every 5 s, the role stayed where it was, as it should. With one read hung for good, the primary of three gave way. When the next primary's hung too, it kept the role, since a successor needs
+a sound backup, and so did the primary of a pair. Writes went on at first, and a probe timed out once two or three reads hung on that node. `status` named the sick nodes of the three. A node with a hung read should be restarted.

@@ -1,5 +1,7 @@
 # B48: a backup whose disk was full stayed out, even after `FLUSHALL`
 
+Found by the testers of `a240445`.
+
 ## How it showed
 
 `tests/bugs/full_backup_never_sees_deletions.py`: the cluster was empty, and the backup still refused reads.
@@ -52,3 +54,8 @@ So B48 stays open. What was mended:
 - The size that the primary announces was of its last checkpoint, so on an idle cluster it did not fall with the merges that followed. This one has no test of its own.
 
 Test: `room::a_full_backup_keeps_its_store_and_says_what_it_waits_for_and_once_emptied_it_returns`. Protocol 8: `leaves_log` in each node's remarks.
+
+## Attack on the last mend
+
+Each of the three things that `status` advises was done in the scene of `partly`. With the disk grown by just the 103 MiB that it named, the backup served reads after 3 s. With the data deleted down to the size that it named,
+after 35 s, though it was then short again. With its folder emptied, after 9 s, on a disk that its copy left short.

@@ -1,5 +1,7 @@
 # B53: clients that only read made the primary refuse every write
 
+Found by the testers of `a240445`.
+
 ## How it showed
 
 With the table over its bound as in [B52](bug-52-reads-fill-memory.md), lookups of absent keys stopped all writes for as long as they went on. The script is `tests/bugs/reads_stop_all_writes.py`.
@@ -35,3 +37,8 @@ Log that was written before the small member was heard is [B117](bug-117-start-w
 ## Attack
 
 In [B52's run](bug-52-reads-fill-memory.md#attack) of tiny writes and whole reads, no write was refused, and no batch of them took over 0.2 s. Nothing else was tried.
+
+## Attack on the last mend
+
+Two nodes of 2 GiB ran with one of 16 MiB, under large writes, through a failover, the small one's turn as primary, its absence, its return and its removal. The pace of writes stayed the same, none was lost,
+and the small node peaked at 186 MiB as it caught up, for a bound of 218. Nothing was found.

@@ -1,5 +1,7 @@
 # B90: a backlog of huge records outgrew a small node's memory
 
+Found by a review of the fix for B54.
+
 ## How it showed
 
 A backup of 128 MiB that caught up on ten records of 60 MB peaked at 464 to 488 MiB, where its bound is 341 (`tests/bugs/backlog_of_huge_records_outgrows_memory.py`).
@@ -38,3 +40,10 @@ On nodes of up to 1 GiB, other batches are not replayed beside a huge one. Large
 Records of 60,000 small members take twice their size in the table, and leave the least margin. Before reading waited too, two runs in about twenty reached 383 and 392 MiB, on a machine with four threads to a core.
 Fourteen runs since, under less load, peaked at 297 to 320, which is too few to be sure of the cause.
 A log that an earlier build wrote may have several huge records between two checkpoints, as in [B117](bug-117-start-with-less-memory.md).
+
+## Attack
+
+Two clients wrote blocks of 9 to 60 MB among small writes, to four nodes of 128 MiB to 1 GiB that were killed, left out and switched over. In two runs of a minute, with 197 such blocks and 21 faults, no write was lost,
+the digests agreed, and writes never stopped for over 1.4 s.
+
+Backups of 128 MiB peaked at 306, 346, 359, 373 and 374 MiB, where the bound is 341. They followed a live load with a full cache, so that is taken to be [B116](bug-116-huge-value-beside-full-cache.md), which is open.

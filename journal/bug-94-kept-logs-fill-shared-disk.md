@@ -1,5 +1,7 @@
 # B94: logs that are kept for an absent member fill a shared disk
 
+Found by the promise check.
+
 ## How it showed
 
 The staged check `long_absence` of `tests/promises` has four nodes share 2.5 GiB while one is away, and failed now and then: in 5 runs of 11 on `bba117a`, and in 3 of 8 on `a240445`.
@@ -29,3 +31,8 @@ They are no room for a copy, since the log grows into them meanwhile. At first t
 ## Cost
 
 Protocol 8: the disk in each node's remarks. Nodes that share a disk keep less log each, so an absent member needs a copy sooner. Members of different clusters, or on machines that share a network disk, know nothing of each other's logs.
+
+## Attack
+
+Four nodes shared a disk of 1,500 MiB, which was filled, shrunk and grown while nodes were killed, paused, left out and emptied. In seven rounds every write that was sampled was there, deletions and `FLUSHALL` were always taken,
+and all nodes were back, and agreed, within 7 s of the wipe. Nothing was found. Members of two clusters on one disk were not tried.

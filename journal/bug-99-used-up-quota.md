@@ -1,5 +1,7 @@
 # B99: a quota that was used up was not a full disk
 
+Found by a review of the fixes for full disks.
+
 ## How it showed
 
 A review of the fixes for full disks gave four nodes a simulated disk each, with a quota of 48 MiB, and wrote until it was used up. No write was refused as on a nearly full disk.
@@ -27,3 +29,8 @@ Asking the kernel for the quota would not work on every file system, nor in most
 
 A node learns of its quota only by running into it, once in each process. It then has its reserve but not the 512 MiB of margin, as if another program had filled the disk.
 Each measurement takes the rest of the quota for a moment, so another write of the same user may fail. On a disk that shows less than about 1 GiB beyond the reserve, a quota is not looked for.
+
+## Attack
+
+No quota could be mounted, so the measuring of one has still run only on the simulated disk. The code also runs after every `ENOSPC`, and did no harm on the real full disks of [B100's attack](bug-100-flushall-behind-backlog.md#attack).
+Reading it found nothing.

@@ -260,3 +260,14 @@ A reader who wrote neither ran the old and the new workloads of `contract/memory
 | --- | --- |
 | 30,000 `COPY`s of 16 KiB, no longer each with a `DEL` | both programs refuse it, with the budget's own error and a peak of about 420 MiB, where the old workload took 396. The old one is now asserted to succeed, under the same bound on memory |
 | a list's 3 million elements have 50 bytes, and not one | both programs refuse its `COPY` and `RENAME` with the budget's error. With one byte both now succeed. The assertions are unchanged |
+
+## A second reading of the edits for full disks and memory
+
+The reader wrote none of them, and compared each with its parent.
+
+| the edit | verdict |
+| --- | --- |
+| `backlog_of_huge_records_outgrows_memory.py` has five more modes | as strict: the default has the same ten records and the same bound |
+| `small_backup_outgrows_memory.py` has the mode `shrunk` | the default is unchanged |
+| `primary_with_failing_store_stays.py` has the mode `one` | `reads` sends the same requests, and has the same limit |
+| its mode `slow` delays by 0.3 s for 0.8, pipelines, and judges the pace | another scene, with one more way to fail. It was no case before, and is now B118's. No case has a store that takes 0.8 s |
