@@ -1,6 +1,6 @@
 # B119: a write of a million keys stalls other requests while it commits
 
-Open.
+Open for requests of many keys.
 
 ## How it showed
 
@@ -8,16 +8,23 @@ A review of what [B73](bug-73-slow-lock-holder.md) had left. During an `MSET` of
 
 ## Cause
 
-The write runs with no locks, but is validated, encoded and installed under those of all its keys, which here is every shard. The limit on a record bounds that time.
+The write ran with no locks, but was validated, encoded and installed under those of all its keys, which here is every shard. The limit on a record bounds that time.
 
 ## Fix
 
-Not tried. It could be encoded beforehand, and installed a shard at a time under a reservation, as replay does. But its position must not become readable, nor a later write build on it, until all is in.
+In part. A run that has made or named 32,768 writes or keys reserves its keys when it is over, and is then validated and encoded with no locks (`server/src/execute/slow.rs`).
+It locks only to take its position and to install. It lets go of each shard as it is done, and does first those that others have asked for.
+
+With a million keys, on a machine with six threads to a core, the longest wait of a `GET` or a `SET` fell from 0.4 s to 0.05 or less. That of an `MGET` of 100 keys fell only to 0.16, since it needs most of the install.
+
+To end that too, the record would have to be installed with the shards unlocked. Its position must then not become readable, nor a roll-back begin, nor a later write read its keys, until all is in.
+A reservation holds back only those that write the keys, so that needs a second kind of lock on every write's path. It was not built: a mistake there is a wrong answer.
 
 ## Test
 
-The script, which is expected to fail.
+The script passes as it first was, and is expected to fail with `wide`. `a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile` and `a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped`
+are in `slow/tests.rs`, and the order of shards is tested in `store/src/txn/scope.rs`.
 
 ## Cost
 
-None.
+Such a write takes 8 bytes for each key that it names, outside the clients' budget, as its second run always did. Every slow write goes through its keys once more, to count them.

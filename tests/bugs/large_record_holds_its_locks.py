@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""A write runs with no locks, but is validated, encoded and installed under those of all its keys. An MSET of very many keys
-has every shard, so reads of unrelated keys on the primary wait for all of that.
+"""A write runs with no locks, but is installed under those of all its keys. An MSET of very many keys has every shard,
+so reads of unrelated keys on the primary may have to wait. A shard that a GET asks for is installed first.
+  wide: the read is an MGET of 100 keys, and the MSET has four million.
 Should: "nothing slow holds up other clients" (ARCHITECTURE.md).
-usage: large_record_holds_its_locks.py ABREAST   (exit 1: a GET waited over 0.25 s, and five times as long as any PING)"""
+usage: large_record_holds_its_locks.py ABREAST [wide]   (exit 1: a read waited over 0.25 s, and five times as long as any PING)"""
 
 from cluster import *
 import multiprocessing, traceback
+
+READ, KEYS = (["MGET", *range(100)], 4_000_000) if "wide" in sys.argv else (["GET", "unrelated"], 1_000_000)
 
 
 def keep_asking(command, worst):
@@ -21,13 +24,13 @@ try:
     cl = Cluster(sys.argv[1], 24940, n=2, memory="2GiB", oom_mib=3000, extra=["--max-cpu-ms", "0"])
     p = cl.ready()
     get, ping, forking = multiprocessing.Value("d"), multiprocessing.Value("d"), multiprocessing.get_context("fork")
-    askers = [forking.Process(target=keep_asking, args=it, daemon=True) for it in [(["GET", "unrelated"], get), (["PING"], ping)]]
+    askers = [forking.Process(target=keep_asking, args=it, daemon=True) for it in [(READ, get), (["PING"], ping)]]
     [asker.start() for asker in askers]
-    reply = cl.conn(p, 200)("MSET", *(x for n in range(1_000_000) for x in (f"k{n}", 1)))
+    reply = cl.conn(p, 200)("MSET", *(x for n in range(KEYS) for x in (f"k{n}", 1)))
     time.sleep(0.5)
     assert reply == "OK", reply
 except Exception:
     traceback.print_exc()
     sys.exit(2)
-print(f"a GET waited {get.value:.2f} s, and a PING {ping.value:.2f} s")
+print(f"a read waited {get.value:.2f} s, and a PING {ping.value:.2f} s")
 sys.exit(int(get.value > max(0.25, 5 * ping.value)))

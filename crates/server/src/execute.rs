@@ -264,7 +264,7 @@ fn commit<J: Job>(
     if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
         return Ok(distrusted(clock));
     }
-    let bytes = transaction.record_bytes();
+    let bytes = full.map_or(0, |_| transaction.record_bytes());
     if full.is_some_and(|service| !service.take_room(bytes)) {
         return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
     }

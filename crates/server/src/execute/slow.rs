@@ -5,6 +5,9 @@
 //! back their writers alone, and runs on their newest versions. No write or checkpoint can spoil that
 //! run. So no command is ever run under a lock here.
 //!
+//! Checking and encoding a million writes takes long too. So such a run reserves its keys when it is
+//! over, does both with no locks, and locks only to take its position and to install.
+//!
 //! A block that lists keys depends on them all, and reserves them all. One that only counts them
 //! does not: its counts are filled in as it commits.
 //!
@@ -27,6 +30,8 @@ use crate::errors;
 mod tests;
 
 const MOST_RUNS: usize = 8;
+/// Validating so many takes some milliseconds.
+const VERY_MANY_KEYS: usize = 32 << 10;
 /// How many runs a job loses to deadlines before it aims.
 const AIM_AFTER: u32 = 2;
 /// What an aim allows for, besides the work that has been measured.
@@ -54,6 +59,7 @@ pub(super) fn transact<J: Job>(
                 false => store.reserve(sequencer, keys)?,
             });
         }
+        let late_reservation;
         let mut transaction = store.rehearse(sequencer, now_ms(), Pace::Patient)?;
         if let Some(reservation) = &reservation {
             transaction.rely_on(reservation);
@@ -76,6 +82,15 @@ pub(super) fn transact<J: Job>(
             Err(Interrupted::SnapshotTooOld | Interrupted::Retry) => continue,
             ran => ran?,
         };
+        if transaction.is_bulky() || names_very_many(job) {
+            if reservation.is_none() {
+                late_reservation = store.reserve(sequencer, keys)?;
+                if !transaction.rely_on_if_unchanged(&late_reservation, keys) {
+                    continue;
+                }
+            }
+            transaction.encode_early();
+        }
         running = began.elapsed();
         wait_for(allow(committing));
         let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
@@ -106,6 +121,12 @@ pub(super) fn transact<J: Job>(
         }
     }
     Ok(Outcome::Refused(errors::INTERRUPTED))
+}
+
+fn names_very_many(job: &impl Job) -> bool {
+    let mut count = 0;
+    job.keys(&mut |_| count += 1);
+    count >= VERY_MANY_KEYS
 }
 
 /// Says whether `time_ms` came. The next deadline may be a millisecond later, and other

@@ -212,7 +212,7 @@ impl Compact {
             self.keys.from((index, &[])).take_while(move |(name, _)| name.0 == index)
         };
         assert!((0..SHARDS).all(|index| of_shard(index).next().is_none() || locks.holds(index)));
-        locks.release(|index, shard| {
+        locks.release_one_by_one(|index, shard| {
             for ((_, bytes), state) in of_shard(index) {
                 let (key, state) = (Key::new(&self.secret, bytes), State::decode(state));
                 let install = |shard: &mut Shard| {

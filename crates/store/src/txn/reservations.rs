@@ -88,10 +88,12 @@ impl Reservations {
             }
         }
         reservation.claim.is_granted.store(true, Relaxed);
-        let mut shards: Vec<_> =
-            hashes().map_or_else(|| (0..SHARDS).collect(), |all| all.map(shard_of).collect());
-        shards.dedup();
-        shards.into_iter().for_each(|shard| drop(memory.read_at(shard, Pace::Patient)));
+        let pass = |shard| drop(memory.read_at(shard, Pace::Patient));
+        match &reservation.claim.hashes {
+            Some(hashes) => (hashes.chunk_by(|a, b| shard_of(*a) == shard_of(*b)))
+                .for_each(|run| pass(shard_of(run[0]))),
+            None => (0..SHARDS).for_each(pass),
+        }
         Ok(reservation)
     }
 

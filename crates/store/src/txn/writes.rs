@@ -200,6 +200,10 @@ impl Writes {
         !self.wiped && self.places.is_empty() && self.compact.is_none()
     }
 
+    pub(crate) fn is_compact(&self) -> bool {
+        self.compact.is_some()
+    }
+
     pub(crate) fn wipe(&mut self) {
         *self = Self { wiped: true, ..Self::default() };
     }
@@ -216,8 +220,11 @@ impl Writes {
         self.charge.bytes() + self.compact.as_ref().map_or(0, |compact| compact.memory_bytes())
     }
 
-    /// Fills in `record`.
+    /// Fills in `record`, unless that has been done.
     pub(crate) fn encode(&mut self) -> Result<(), Refusal> {
+        if self.record.record().size() > 0 {
+            return Ok(());
+        }
         if let Some(compact) = &self.compact {
             let bytes = compact.encoded_bytes().exact + usize::from(self.wiped);
             if bytes > MAX_RECORD_BYTES || abreast_budget::admit(bytes).is_err() {

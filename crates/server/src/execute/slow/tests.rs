@@ -443,3 +443,67 @@ impl Primary {
         }
     }
 }
+
+/// A command that calls a function whenever its keys are gone through, as they are to validate it.
+struct Listed<'a>(Single<'a>, &'a dyn Fn());
+
+impl Job for Listed<'_> {
+    type Effect = ();
+
+    fn writes(&self) -> bool {
+        true
+    }
+
+    fn scope(&self, store: &Store) -> Scope {
+        self.0.scope(store)
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        (self.1)();
+        self.0.keys(visit);
+    }
+
+    fn run(&self, view: &mut dyn Versioned, reply: &mut Reply<'_>) -> Result<(), Interrupted> {
+        self.0.run(view, reply).map(drop)
+    }
+}
+
+fn very_many_pairs() -> String {
+    (0..40_000).map(|n| format!(" k{n} 1")).collect()
+}
+
+#[test]
+fn a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile() {
+    let (primary, line) = (Primary::new(), format!("MSET{}", very_many_pairs()));
+    let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+    let answers = std::cell::RefCell::new(Vec::new());
+    let ask = || answers.borrow_mut().extend(["GET k0", "DEL other"].map(|it| primary.quick(it)));
+    let has_reserved = Cell::new(false);
+    let meanwhile = || {
+        ask();
+        if has_reserved.replace(true) {
+            assert_eq!(primary.quick("SET k0 2"), "Locked");
+        }
+    };
+    let job = Listed(Single { command: Command::find(b"MSET").unwrap(), args: &args }, &meanwhile);
+    let (Primary { store, sequencer, .. }, mut out) = (&primary, Vec::new());
+    let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+    let outcome = transact(&job, store, sequencer, || primary.now_ms(), Limits::default(), reply);
+    assert!(matches!(outcome, Ok(Outcome::Tentative(..))));
+    assert_eq!(answers.take(), ["$-1", ":0", "$-1", ":0"]);
+}
+
+#[test]
+fn a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped() {
+    for (meanwhile, reply) in [("SET k39999 2", ":0"), ("FLUSHALL", ":1")] {
+        let (primary, runs) = (Primary::new(), Cell::new(0));
+        let answer = primary.slow(&format!("MSETNX{}", very_many_pairs()), &|run| {
+            runs.set(run + 1);
+            if run == 0 {
+                primary.slow(meanwhile, &|_| {});
+            }
+        });
+        primary.publish();
+        assert_eq!((runs.get(), primary.quick("EXISTS k0")), (2, reply.to_owned()), "{answer}");
+    }
+}
