@@ -1,11 +1,9 @@
 # B117: a node that starts with far less memory holds one large checkpoint's log
 
-Open.
-
 ## How it showed
 
 A review of what [B53](bug-53-reads-stop-writes.md) had left. All members have 8 GiB, 400 MB are written, and one starts again with 64 MiB. It replays all of that into memory (`tests/bugs/small_backup_outgrows_memory.py shrunk`).
-So would a small member that a new primary has never heard from. `abreast verify` marks a checkpoint, so run it before lowering `--memory`.
+So would a small member that a new primary has never heard from.
 
 ## Cause
 
@@ -13,12 +11,17 @@ Nothing is evicted before a checkpoint, and those fall where the log says, so th
 
 ## Fix
 
-Not tried. The node would have to take checkpoints of its own in between, and leave that stretch out of the comparison, or else ask for a copy instead of replaying.
+Replay takes a checkpoint of its own (`Store::keep_up_with_larger_nodes`), as a last resort. The log since the last must be half as long again as a primary that knew of this node would make it,
+and the table must still be 64 MiB over its budget once the checkpoints that are due, and eviction, have done what they can. That also divides an earlier build's several huge records in a row.
+
+No other node has such a checkpoint, so neither it nor the next has a change digest. The metadata says so (`is_unmarked`), which carries that through a restart, a copy or an archive.
+Asking for a copy was not chosen: it needs a primary, and the whole cluster may have been restarted smaller.
 
 ## Test
 
-The script, which is expected to fail.
+The script peaks at 184 MiB, of 270. `a_small_node_divides_a_large_checkpoint_and_gives_no_digest_that_differs` (`replay/tests/replay/large.rs`) restarts the node within the stretch.
+By hand, a node of 64 MiB replayed two million keys, sets, deletions and a `FLUSHALL`, and was killed after its first such checkpoint. It peaked at 214 MiB, and `verify` agreed, also after a switchover to it.
 
 ## Cost
 
-None.
+On that node, only the scrub and `verify` compare that one stretch, as with all that a rebuilt node was sent. It logs a warning. Replay waits for each such checkpoint.

@@ -38,6 +38,10 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(5);
 const HURRIED_PURGE_SHARE: u32 = 4;
 /// Writers wait this far below the bound, since what they have already written is yet to be copied.
 const MARGIN: u64 = 64 << 20;
+/// A checkpoint and a merge each hold a large value twice, and nothing makes them wait. So the margin
+/// is at least so many times the largest batch or block, up to one part in so many of `--memory`.
+const COPIES: u64 = 4;
+const MARGIN_SHARE: u64 = 2;
 /// Writers wait for at most this long at a time, and beyond that for one part in so many of the time.
 const LONGEST_WAIT: Duration = Duration::from_millis(750);
 const WAIT_SHARE: u32 = 3;
@@ -52,6 +56,7 @@ pub(crate) fn start(node: Arc<Node>, memory: u64, budget: &'static Budget) -> io
         while let Some(resident) = machine::resident_memory() {
             let had_pressure = controller.pressure > 0.0;
             let elapsed = std::mem::replace(&mut polled, Instant::now()).elapsed();
+            controller.allow_for(node.largest_piece_bytes());
             let level = controller.poll(resident, budget.used() as u64, elapsed);
             if had_pressure || level != Level::Below {
                 node.note_memory_pressure(controller.pressure, controller.holds_writers);
@@ -91,6 +96,8 @@ enum Level {
 
 struct Controller {
     memory: u64,
+    /// It never shrinks.
+    margin: u64,
     pressure: f64,
     holds_writers: bool,
     /// How much longer writers have waited of late than their share of the time.
@@ -99,13 +106,17 @@ struct Controller {
 
 impl Controller {
     fn new(memory: u64) -> Self {
-        Self { memory, pressure: 0.0, holds_writers: false, waited: Duration::ZERO }
+        Self { memory, margin: MARGIN, pressure: 0.0, holds_writers: false, waited: Duration::ZERO }
+    }
+
+    fn allow_for(&mut self, piece_bytes: u64) {
+        self.margin = self.margin.max((COPIES * piece_bytes).min(self.memory / MARGIN_SHARE));
     }
 
     /// What `clients` hold comes on top of the bound. It costs cache, but makes no writer wait.
     fn poll(&mut self, resident: u64, clients: u64, elapsed: Duration) -> Level {
         let memory = self.memory;
-        let full = memory + memory / 10 + (200 << 20) - MARGIN;
+        let full = memory + memory / 10 + (200 << 20) - self.margin;
         let (level, change) = if resident.saturating_sub(clients) > full && self.pressure < 1.0 {
             (Level::Full, RISE.max(HURRIED_RISE_BYTES as f64 / memory as f64))
         } else if resident > full - memory / 100 {
@@ -143,6 +154,17 @@ mod tests {
     #[test]
     fn the_cache_shrinks_only_at_the_bound_and_comes_back() {
         assert_eq!(pressures([(3600, 1251), (30, 1326), (420, 1251)]), [0.0, 1.0, 0.0]);
+    }
+
+    #[test]
+    fn the_margin_holds_the_copies_of_a_huge_value_and_ordinary_ones_cost_nothing() {
+        let level = |batch_mib: u64, resident_mib: u64| {
+            let mut controller = Controller::new(1 << 30);
+            controller.allow_for(batch_mib << 20);
+            controller.poll(resident_mib << 20, 0, POLL)
+        };
+        assert_eq!(level(16, 1251), Level::Below);
+        assert_eq!(level(60, 1326 - 3 * 60), Level::Full);
     }
 
     /// As when values grow: new ones need fresh pages, while those of the old size empty slowly. Writers

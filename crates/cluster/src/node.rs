@@ -168,6 +168,12 @@ impl Node {
         driver.store.note_full_memory(is_full);
     }
 
+    /// The size of the largest batch that this process has handled, or of the largest block in its store.
+    pub fn largest_piece_bytes(&self) -> u64 {
+        let block_bytes = self.service().map_or(0, |service| service.store.largest_block_bytes());
+        block_bytes.max(self.shared.tail.largest_bytes() as u64)
+    }
+
     /// Fires when [`Self::service`] changes.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.shared.outlets.services.changes.subscribe()

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use abreast_log::{Batch, DiskError, Log, Position};
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ pub(crate) struct Tail {
     max_bytes: usize,
     state: Mutex<State>,
     changes: watch::Sender<()>,
+    /// The size of the largest batch that has passed through.
+    largest_bytes: AtomicUsize,
 }
 
 #[derive(Debug, Default)]
@@ -38,10 +41,20 @@ impl Tail {
     /// Takes a small share of the node's `memory`.
     pub(crate) fn new(log: Arc<Log>, memory: u64) -> Self {
         let max_bytes = (memory / 32).min(64 << 20) as usize;
-        Self { log, max_bytes, state: Default::default(), changes: Default::default() }
+        let (state, changes, largest_bytes) = Default::default();
+        Self { log, max_bytes, state, changes, largest_bytes }
+    }
+
+    pub(crate) fn largest_bytes(&self) -> usize {
+        self.largest_bytes.load(Relaxed)
+    }
+
+    fn note_size(&self, batch: &Batch) {
+        self.largest_bytes.fetch_max(batch.header().batch_size(), Relaxed);
     }
 
     pub(crate) fn push(&self, batch: Batch) {
+        self.note_size(&batch);
         let mut state = self.state.lock();
         state.bytes += weight(&batch);
         state.batches.push_back(batch);
@@ -84,7 +97,8 @@ impl Tail {
 
     /// Some of the batches after `after`, or none if that is the end. It may wait for the disk.
     pub(crate) fn read(&self, after: Position) -> Result<Vec<Batch>, DiskError> {
-        self.read_memory(after).map_or_else(|| self.log.read(after), Ok)
+        let note_sizes = |batches: &Vec<_>| batches.iter().for_each(|batch| self.note_size(batch));
+        self.read_memory(after).map_or_else(|| self.log.read(after).inspect(note_sizes), Ok)
     }
 
     /// The same, unless memory does not reach back that far.

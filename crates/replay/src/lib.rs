@@ -145,6 +145,13 @@ impl Replay {
         if !self.store.has_room_to_replay(bytes) {
             return Err(NoRoom { bytes });
         }
+        if let Some(position) = self.store.keep_up_with_larger_nodes(bytes) {
+            tracing::warn!(
+                %position,
+                "the log was written for nodes with more memory: this one took an extra checkpoint, \
+                 and only the scrub or `abreast verify` will compare the writes around it"
+            );
+        }
         if is_huge {
             self.store.wait_for_eviction();
         }

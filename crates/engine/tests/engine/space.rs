@@ -221,3 +221,24 @@ fn the_debt_does_not_wrap_when_a_transfer_begins_between_two_plannings() {
         }
     });
 }
+
+/// A node keeps memory free for the copies that a merge will make of it.
+#[test]
+fn a_start_knows_the_size_of_the_largest_value() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Lsm::new(abreast_vfs::real()).open(dir.path(), hasher()).unwrap();
+    let (engine, mut value) = (open(), vec![0; 3 << 20]);
+    StdRng::seed_from_u64(0).fill(&mut value[..]);
+    let ingest = engine.begin(Vec::new()).unwrap();
+    for partition in 0..engine.partitions() {
+        let mut writer = ingest.writer(partition, false).unwrap();
+        if partition + 1 == engine.partitions() {
+            writer.put(borrowed(&key_numbered(0)), b"field", Some(&value)).unwrap();
+        }
+        writer.finish().unwrap();
+    }
+    ingest.commit().unwrap();
+    drop(ingest);
+    drop(engine);
+    assert_eq!(open().stats().largest_block_bytes >> 20, 3);
+}

@@ -102,3 +102,62 @@ fn a_huge_record_waits_for_the_checkpoint_of_the_last_and_a_small_one_does_not()
     // With no checkpoint due, it would wait for ever.
     (0..3).for_each(|_| submit(40 << 20, Point::Plain).unwrap());
 }
+
+/// One large node marks the checkpoints. A small one follows it, and is restarted in between two.
+#[test]
+fn a_small_node_divides_a_large_checkpoint_and_gives_no_digest_that_differs() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_small = || Backup::open(dirs[1].path(), 16 << 20, || {});
+    let (large, small) = (Backup::open(dirs[0].path(), 4 << 30, || {}), open_small());
+    let feed = |backup: &Backup, through: u64| {
+        let replay = backup.replay(Strategy::Sharded, 2, None);
+        for at in backup.store.readable().position.0..through {
+            let (key, value) = (at.to_be_bytes(), vec![at as u8; 1 << 20]);
+            let records = [record([put(&key, HEADER, &value), put(KEY, HEADER, &key)])];
+            let point = if at < 120 { Point::Plain } else { Point::Verify };
+            let submit = || replay.submit_if_room(batch(Position(at), &records, point));
+            while let Err(refusal) = submit() {
+                backup.store.make_room_to_replay(refusal.bytes);
+            }
+        }
+        replay.finish();
+    };
+    feed(&small, 120);
+    assert!(small.store.stats().memory_bytes < 90 << 20);
+    assert!(small.store.checkpointed().position > Position::ZERO);
+    assert!(small.rolling.try_recv().is_err());
+    drop(small);
+
+    let small = open_small();
+    assert_eq!(small.store.earlier_checkpoints(), []);
+    for end in [121, 122] {
+        [&large, &small].into_iter().for_each(|backup| feed(backup, end));
+        assert_eq!(small.full_digest(), large.full_digest());
+    }
+    let [large, small] = [large, small].map(|backup| Vec::from_iter(backup.rolling.try_iter()));
+    assert_eq!((large.len(), &large[1..]), (2, &small[..]));
+}
+
+#[test]
+fn a_huge_record_waits_while_the_last_takes_far_more_memory_than_log() {
+    let (dir, (release, held)) = (tempfile::tempdir().unwrap(), channel::<()>());
+    let held = std::sync::Mutex::new(held);
+    let on_event = move |event| {
+        if let Event::Checkpointed { .. } = event {
+            _ = held.lock().unwrap().recv();
+        }
+    };
+    let options = abreast_store::Options::with_public_secret(16 << 20);
+    let store = Store::open(dir.path(), options, on_event).unwrap();
+    let (replay, _release) = (Replay::start(store.clone(), Options::default()), release);
+    let keys = Vec::from_iter((0..2_000_000_u32).map(u32::to_be_bytes));
+    let submit = |keys: &[[u8; 4]]| {
+        replay.finish();
+        let records = [record(keys.iter().map(|key| put(key, HEADER, b"v")))];
+        replay.submit_if_room(batch(store.readable().position, &records, Point::Checkpoint))
+    };
+    submit(&keys[..1]).unwrap();
+    submit(&keys).unwrap();
+    submit(&keys[..1]).unwrap();
+    submit(&keys).unwrap_err();
+}

@@ -1,7 +1,7 @@
 //! What the store saves with each checkpoint, in the same atomic step as the objects.
 
 use abreast_engine::Engine;
-use abreast_log::Mark;
+use abreast_log::{Mark, Point};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 
@@ -19,20 +19,38 @@ pub(crate) struct Metadata {
     /// The last checkpoints, oldest first. Their digests may have yet to be compared.
     #[serde(default)]
     pub(crate) recent: Vec<Checkpoint>,
+    /// The log marks no checkpoint at `mark`, so other nodes have none there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unmarked: bool,
 }
 
 impl Metadata {
     pub(crate) fn new(mark: Mark, secret: &HashSecret) -> Self {
-        Self { mark, hash_fingerprint: secret.fingerprint(), recent: Vec::new() }
+        Self {
+            mark,
+            hash_fingerprint: secret.fingerprint(),
+            recent: Vec::new(),
+            is_unmarked: false,
+        }
     }
 
-    /// Moves on to the next checkpoint, which ends at `mark`.
-    pub(crate) fn advance(&mut self, mark: Mark, digest: Digest) -> Checkpoint {
+    /// Moves on to the next checkpoint, which ends at `mark`, where the log has `point`. Its digest can
+    /// be compared with other nodes' only if the log marks both of its ends, and is otherwise dropped.
+    pub(crate) fn advance(
+        &mut self,
+        mark: Mark,
+        point: Point,
+        digest: Digest,
+    ) -> Option<Checkpoint> {
         let after = std::mem::replace(&mut self.mark, mark).position;
+        let was_unmarked = std::mem::replace(&mut self.is_unmarked, point == Point::Plain);
+        if was_unmarked || self.is_unmarked {
+            return None;
+        }
         let checkpoint = Checkpoint { after, epoch: mark.epoch, end: mark.position, digest };
         self.recent.drain(..self.recent.len().saturating_sub(RECENT - 1));
         self.recent.push(checkpoint);
-        checkpoint
+        Some(checkpoint)
     }
 
     /// That of the engine's last checkpoint, or of an empty prefix if there has been none.

@@ -89,6 +89,11 @@ impl Queue {
         self.saved.load(Relaxed)
     }
 
+    /// The log that no checkpoint covers, not even one that is due.
+    pub(crate) fn unrequested_bytes(&self) -> u64 {
+        self.published().saturating_sub(self.requested.load(Relaxed))
+    }
+
     pub(crate) fn uncopied_bytes(&self) -> u64 {
         self.published().saturating_sub(self.copied.load(Relaxed))
     }
