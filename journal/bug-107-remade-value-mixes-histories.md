@@ -27,7 +27,7 @@ At first only what a node knew to be committed was guarded. That note is written
 `they_stop_it_though_no_disk_has_noted_what_was_committed` showed it.
 
 ## What remains
-A history is still cut without a word if it had no election of its own, lasted under about a second, and only one of its disks is left. That looks just like a tail that never committed.
+A history was still cut without a word if it had no election of its own, lasted under about a second, and only one of its disks was left. That is [B139](bug-139-short-history-cut.md).
 
 ## Cost
 `seen.json` grows by up to about 5 KB. Older ones are still read. The peer protocol changes (version 8).
@@ -36,3 +36,14 @@ and for one that is behind the trimmed logs by more floors than are on record. F
 
 To see how often one history is taken for two, 20,000 random runs of the simulator were ended with a power cut in the midst of their faults, and the recipe. None lost a write, and 66 stopped as `Forked`.
 In those that were looked at, logs had been trimmed into an epoch whose floor no disk had noted, or a node had stopped on the one record of an epoch in which nobody took office.
+
+## Attack
+The remainder showed on real processes, and is mended as B139. With that fix, under load and with real etcd, nothing else lost a write or stopped as a fork:
+
+- 173 kills, pauses, switchovers and power cuts with no recipe, and 77 recipes after such faults. In 34 of those the nodes were killed again as they started, and mostly the value was made once more.
+- Folders of `a240445` and `37dc8b3`, left by such faults: 62 upgrades, 43 of them with the recipe.
+- A node 40 changes of primary behind the trimmed logs. At 70 the cluster stopped, as documented.
+- 15 recipes over logs with holes, which were [restored](bug-87-records-behind-damage.md) where needed (with the folder as coordinator).
+
+All 35 true forks stopped, 13 of them over a value that was made twice, and none was mixed.
+Two runs had to be repeated, because the nodes halted: the harness had apparently held more elections than seconds had passed, so the time of day was no higher than the last epoch.

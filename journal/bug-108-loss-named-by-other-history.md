@@ -22,3 +22,8 @@ Until a witness has started on a restored value, nothing shows that there is ano
 
 ## Cost
 In those two states the loss is overstated.
+
+## Attack
+The position was still wrong if the first history's nodes answered with empty or damaged disks: [B140](bug-140-loss-of-history-on-lost-disks.md).
+With that mended, 35 forks were made under load with real etcd, with up to three elections on each side. The loss was accepted at a random node, for either history.
+No write through the printed position was lost, and all nodes ended with the same writes.

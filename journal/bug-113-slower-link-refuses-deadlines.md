@@ -12,7 +12,7 @@ The peers seemed to have counted 0.35 s less than the primary. That time was unp
 
 ## Fix
 
-A jump lengthens one round trip, and a slower link all of them. So when the least round trip of half a second is longer than that of the half before, and nothing was refuted in it, that much counts as proven.
+A jump lengthens one round trip, and a slower link all of them. So when the least round trip of half a second is longer than that of the half before, and nothing was refuted in it, that much may go into the log.
 
 A first version failed the test of B83's jumps: very frequent ones lengthen every round trip too. So a round trip that no lease could stand does not count, nor a half second in which time was taken back.
 
@@ -25,3 +25,8 @@ To let the node's own wall clock prove it was dropped, since a real jump moves b
 ## Cost
 
 A command with a deadline still waits for up to about a second after the link slows. A jump in the very second in which the way out slows too is believed, up to that delay.
+
+## Attack
+
+Yes, that jump ended keys over 250 ms early, for seconds afterwards: [B141](bug-141-slow-way-out-hides-jump.md), which is narrowed and still open.
+A jump of 0.3 s on a fast link ended no lock early, and four of 0.12 s on a link that had long been slow none by over 0.1 s, as a client saw it.

@@ -15,3 +15,9 @@ Waiting for every member would tell the two apart, but would keep a cluster down
 
 ## Cost
 None, since it is open.
+
+## Attack
+A node knows better only by what it has noted, which lags by up to a second. If a backup joined the sync set after the snapshot and the power failed within that second, it comes back, follows the others,
+and cuts acknowledged writes without a word (`tests/bugs/remade_value_cuts_short_history.py restored`, expected to fail).
+It looks just like a backup that comes back from an ordinary failover with a tail that never committed. To stop for it would stop those too, and to tell them apart takes a third durable record before each acknowledgement, as in B84.
+The recipe for a lost value does keep those writes ([B139](bug-139-short-history-cut.md)).

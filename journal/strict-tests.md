@@ -271,3 +271,12 @@ The reader wrote none of them, and compared each with its parent.
 | `small_backup_outgrows_memory.py` has the mode `shrunk` | the default is unchanged |
 | `primary_with_failing_store_stays.py` has the mode `one` | `reads` sends the same requests, and has the same limit |
 | its mode `slow` delays by 0.3 s for 0.8, pipelines, and judges the pace | another scene, with one more way to fail. It was no case before, and is now B118's. No case has a store that takes 0.8 s |
+
+## The edits that came with B107, B108 and B113
+
+Read by a tester who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `0c0455b`: records in the simulator, in its checker's tests and in `history.rs`'s have epoch ids | as strict. No limit, seed or expected value changed, no random number is drawn for them, and `common_end` has two more cases |
+| `0c0455b`'s stories in `losses.rs`, and `9efa409`'s test in `jumps.rs` | only added |

@@ -77,8 +77,9 @@ def main():
     return 1 if lasted < 0.75 else 0
 
 
-try:
-    sys.exit(main())
-except Exception as error:
-    print("could not set the scene:", repr(error))
-    sys.exit(2)
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except Exception as error:
+        print("could not set the scene:", repr(error))
+        sys.exit(2)

@@ -70,4 +70,5 @@ def main():
     return int(bool(refusals))
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

@@ -134,6 +134,12 @@ impl History {
         firsts.zip(&self.ends).filter(is_followed).last().map_or(Position::ZERO, |(first, _)| first)
     }
 
+    /// The position of the last record that is not of `epoch`, as far as the log tells.
+    pub(crate) fn end_without(&self, epoch: Option<Epoch>) -> Position {
+        let last = self.points().rfind(|point| Some(point.id.epoch) != epoch);
+        last.map_or(Position::ZERO, |last| last.id.position)
+    }
+
     /// The log as it would be if nothing had been trimmed, for [`Self::common_end`] alone. `floors`
     /// tell of the epochs before its start, if it has one of theirs. Any others are left out.
     pub(crate) fn untrimmed(&self, floors: &[Stamp]) -> Self {

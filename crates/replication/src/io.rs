@@ -28,6 +28,9 @@ pub struct Seen {
     /// forgotten them. A file from before they were kept must encode as it did, for its checksum.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub floors: Vec<Stamp>,
+    /// The latest epoch that was given to the node. An older file encodes without this too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub led: Option<Epoch>,
 }
 
 impl Seen {

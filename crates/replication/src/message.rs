@@ -28,7 +28,7 @@ pub(crate) type Holdings = BTreeMap<Name, LogId>;
 pub(crate) struct Descent {
     /// See [`History::untrimmed`].
     pub(crate) history: History,
-    /// It is known to be committed this far.
+    /// It is known to be committed this far, or came from another node and so may be.
     pub(crate) committed: Position,
 }
 

@@ -93,12 +93,14 @@ pub enum Weakening {
     KeepSlowBackup,
     /// Time an election as if every link were quick.
     IgnoreDelays,
+    /// On a value that was made anew, cut a backup's tail if no other disk has it.
+    CutReceived,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 43] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -141,5 +143,6 @@ impl Weakening {
         Self::MatchByNumbers,
         Self::KeepSlowBackup,
         Self::IgnoreDelays,
+        Self::CutReceived,
     ];
 }

@@ -648,3 +648,44 @@ fn a_loss_is_not_forced_once_a_member_has_shown_that_it_is_greater() {
         require(world.config().accepted_loss.is_none(), "more was given up than was accepted")
     });
 }
+
+#[test]
+fn they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history() {
+    let tell = |world: &mut World| {
+        let shared = fork(world, &[], 1)?;
+        each(world, 2..4, |machine| LoseDisk(machine, Loss::Seen));
+        world.inject(LoseDisk(3, Loss::Empty));
+        remake_value_over_fork(world, shared)
+    };
+    for seed in 0..10 {
+        run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        let broken = run_untrimmed(seed, Some(Weakening::CutReceived), tell);
+        assert_eq!(broken.map_err(|it| it.promise), Err(Promise::Saved), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_tail_of_a_primary_that_was_cut_off_does_not_stop_a_value_that_was_made_anew() {
+    story(4, None, |world| {
+        switch_over(world, 1)?;
+        world.inject(Isolate(0b10));
+        world.run_for(ms(200))?;
+        world.inject(PowerCut(1));
+        world.run_for(ms(4000))?;
+        world.inject(Heal);
+        remake_value_and_recover(world)
+    });
+}
+
+#[test]
+fn the_loss_that_is_named_covers_a_history_whose_disks_are_lost() {
+    story(4, Some(Weakening::NameVisibleLoss), |world| {
+        let shared = fork(world, &[], 1)?;
+        each(world, 0..2, PowerCut);
+        each(world, 2..4, |machine| LoseDisk(machine, Loss::Empty));
+        world.inject(RemakeValue);
+        each(world, 0..4, Start);
+        world.run_for(ms(3000))?;
+        require(shown(world, 0) <= shared, "the loss begins earlier than is said")
+    });
+}

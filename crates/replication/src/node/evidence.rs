@@ -66,7 +66,9 @@ impl Node {
             true => self.evidence.seen.floors.clone(),
             false => self.config.stamped_floors(),
         };
-        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts, floors })
+        let leads = self.config.leader == Some(self.name);
+        let led = leads.then_some(self.config.epoch).or(self.evidence.seen.led);
+        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts, floors, led })
     }
 
     /// Takes up what an earlier process knew of the members' disks, if that was in this history.
@@ -133,6 +135,11 @@ impl Node {
             true => &[],
         };
         let committed = self.held().position.max(history.surely_committed());
+        // What another node wrote has been on two disks, though the other may be lost. In a new
+        // cluster, whose sync set has only one, nothing has been acknowledged.
+        let received = history.end_without(self.evidence.seen.led);
+        let counts = self.config.sync_set.len() > 1 && !self.is_weakened(Weakening::CutReceived);
+        let committed = if counts { committed.max(received) } else { committed };
         Some(Descent { history: history.untrimmed(floors), committed })
     }
 

@@ -55,12 +55,12 @@ impl Node {
         dissent.chain(parted).fold(best, Position::min)
     }
 
-    /// Whether a member that does not answer may hold a history of which the value has no record.
-    /// That could part from the logs of `voices` anywhere.
+    /// Whether a member that does not answer, or has lost data, may have had a history of which the
+    /// value has no record. That could part from the logs of `voices` anywhere.
     fn may_miss_a_history(&self, voices: &[Voice]) -> bool {
-        let is_away = |name: &Name| voices.iter().all(|(present, _)| present != name);
+        let is_hidden = |name: &Name| voices.iter().all(|(it, report)| it != name || report.lost);
         (!self.config.outdated_by.is_empty()
-            || (self.config.is_blank() && self.config.sync_set.iter().any(is_away)))
+            || (self.config.is_blank() && self.config.sync_set.iter().any(is_hidden)))
             && !self.is_weakened(Weakening::NameVisibleLoss)
     }
 

@@ -241,3 +241,23 @@ fn a_link_that_slows_holds_deadlines_only_briefly_and_hides_no_later_jump() {
         nodes.run(2 * SECOND);
     }
 }
+
+#[test]
+fn a_jump_that_a_slow_way_out_hid_is_taken_back_when_that_clears() {
+    for size in 2..=4 {
+        let mut nodes = Stamped::new(size);
+        nodes.delays[1..].fill(400 * MILLISECOND);
+        nodes.run(SECOND / 2);
+        nodes.jump(0, 390 * MILLISECOND, false);
+        // Meanwhile the end of a key takes as long to commit as it is early.
+        for _ in 0..3 * SECOND / 2 / TICK {
+            nodes.leads.clear();
+            nodes.run(TICK);
+        }
+        nodes.leads.clear();
+        nodes.delays.fill(0);
+        nodes.run(SECOND / 2);
+        let error = nodes.world.log.time - nodes.world.now;
+        assert!(error.abs() <= MAX_UNPROVEN / 2, "{size} nodes are off by {error}");
+    }
+}

@@ -1,0 +1,28 @@
+# B139: the recipe cut a short history that one backup still had
+
+Found by an attack on the fix for [B107](bug-107-remade-value-mixes-histories.md), whose journal had foreseen it.
+
+## How it showed
+A backup joined the sync set after etcd's snapshot, and saved a write just before a power cut. The primary's disk was lost, and two nodes served on the snapshot (B85).
+After "etcd has lost its data" the write was cut from the backup's sound disk, with no trouble in `status`. It showed in every run, and not if the power cut came 2 s later.
+
+## Cause
+A record counted as saved only if its node had noted it as committed, which takes up to a second, or if a second disk had it.
+
+## Fix
+A record also counts if its node had it from another, since it has then been on two disks. `seen.json` notes the last epoch that the node led, to tell.
+That leaves out only a primary's own tail, which is the usual one that never committed. A primary cannot be all that is left of such a history: with no election of its own
+it is in the snapshot's sync set, so nobody is elected without it.
+
+## Test
+`tests/bugs/remade_value_cuts_short_history.py`, and `they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history` in `crates/sim/tests/losses.rs`, which fails on every seed with `Weakening::CutReceived`.
+`the_tail_of_a_primary_that_was_cut_off_…` holds the other side.
+
+## What remains
+- If the value is not made anew, the backup still gives the write up: see [B85](bug-85-unaware-nodes.md#attack).
+- If that backup's log is also damaged before the histories part, nothing is said. Both copies are then gone, and etcd's value, as in [B86](bug-86-old-disks-after-remade-value.md).
+
+## Cost
+After the recipe an operator must also step in for a backup that went down with a tail that never committed, or for such a primary if an earlier build last ran its folder.
+Of 3,000 random runs of the simulator that ended in a power cut amid their faults, and the recipe, 9 stopped as `Forked`, and 2 without this rule.
+With or without it, three others ended in a panic. That was not traced: the simulator lets a late swap land on the new value, which etcd would not.
