@@ -22,11 +22,24 @@ pub struct Failure {
     pub violation: Violation,
 }
 
-/// Runs one seed, printing what happens if `tracing`.
+/// Runs one seed, printing what happens if `tracing`. If it damages a log, it runs a second time with
+/// holes in that place, so that neither fault makes the other rarer. The counts are the first run's.
 pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Result<Counts, Failure> {
     let settings = Settings { weakening, ..Settings::draw(&mut SmallRng::seed_from_u64(!seed)) };
-    let mut world = World::new(seed, settings);
-    world.tracing = tracing;
+    let new_world = |has_holes| {
+        let mut world = World::new(seed, settings.clone());
+        (world.tracing, world.has_holes) = (tracing, has_holes);
+        world
+    };
+    let (mut world, failure) = (new_world(false), |violation| Failure { seed, violation });
+    run(&mut world).map_err(failure)?;
+    if world.has_damaged_a_log {
+        run(&mut new_world(true)).map_err(failure)?;
+    }
+    Ok(world.counts)
+}
+
+fn run(world: &mut World) -> Result<(), Violation> {
     trace!(world, "{:?}", world.settings);
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         let calm = world.up_to(ms(1500));
@@ -50,7 +63,7 @@ pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Resul
             world.status(machine).map(|status| (status.members, status.troubles))
         );
     }
-    outcome.map(|_| world.counts).map_err(|violation| Failure { seed, violation })
+    outcome
 }
 
 /// Runs the seeds on so many threads, and gives the lowest that fails, or else the totals.

@@ -294,12 +294,13 @@ impl World {
                 // Drawn from the span, so that a seed's other faults stay as they were.
                 let loss = match (loss, span.as_micros() % 3) {
                     (Loss::Empty | Loss::Damaged, 0) => Loss::Store,
-                    (Loss::Damaged, 1) => {
+                    (Loss::Damaged, _) if self.has_holes => {
                         Loss::Holes { parity: span.as_micros() as u64 % 2, spared: 1 }
                     }
                     (Loss::Old, 0) if span.as_micros().is_multiple_of(2) => Loss::Forgotten,
                     _ => loss,
                 };
+                self.has_damaged_a_log |= matches!(loss, Loss::Damaged);
                 self.for_a_while(Fault::LoseDisk(machine, loss), span, Fault::Start(machine));
             }
         }

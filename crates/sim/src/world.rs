@@ -130,6 +130,10 @@ pub struct World {
     pub(crate) checker: Checker,
     /// Present while faults are drawn at random.
     pub(crate) schedule: Option<Schedule>,
+    /// Damage that is drawn leaves holes in a log, and does not take all the rest of it.
+    pub(crate) has_holes: bool,
+    /// Damage of the other kind has been drawn.
+    pub(crate) has_damaged_a_log: bool,
     /// When, in which order among equals, and where in `events`.
     queue: BinaryHeap<Reverse<(Duration, u64, usize)>>,
     events: Vec<Option<Event>>,
@@ -153,6 +157,8 @@ impl World {
             coordinator: Coordinator::new(Config::new(seed, members.collect())),
             checker: Checker::default(),
             schedule: None,
+            has_holes: false,
+            has_damaged_a_log: false,
             queue: BinaryHeap::new(),
             events: Vec::new(),
             free_slots: Vec::new(),
