@@ -20,7 +20,7 @@ use crate::link::{Link, Purpose};
 use crate::peers::{self, Contact, Note};
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{intake, transfer};
+use crate::{intake, restoring, transfer};
 
 /// How long a call back is waited for, before the stream is given up or it is asked for again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
@@ -37,6 +37,7 @@ pub(crate) enum Flow {
     Control,
     Log,
     Checkpoint,
+    Search,
 }
 
 impl Flow {
@@ -46,6 +47,7 @@ impl Flow {
             Self::Control => Purpose::Control,
             Self::Log => Purpose::Log,
             Self::Checkpoint => Purpose::Checkpoint,
+            Self::Search => Purpose::Search,
         }
     }
 }
@@ -84,7 +86,7 @@ pub(crate) fn is_expected(shared: &Shared, peer: Name, flow: Flow) -> bool {
     with_callbacks(shared, peer, is_open) == Some(true)
 }
 
-/// A connection on which to send the log or a checkpoint, whichever end makes it.
+/// A connection on which to send the log or a checkpoint, or to search, whichever end makes it.
 pub(crate) async fn connect(shared: &Shared, to: &Contact, flow: Flow) -> io::Result<Outgoing> {
     let error = match to.call(shared, flow.purpose()).await {
         Ok(link) => return Ok((link, None)),
@@ -104,6 +106,7 @@ pub(crate) fn call(shared: &Arc<Shared>, peer: Name, flow: Flow) {
             Flow::Control => peers::receive_notes(shared, peer, link).await,
             Flow::Log => intake::receive(shared, peer, link).await,
             Flow::Checkpoint => transfer::receive::take(shared, link).await,
+            Flow::Search => restoring::answer(shared, link).await,
         }
     };
     with_callbacks(shared, peer, |callbacks| {

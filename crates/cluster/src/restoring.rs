@@ -16,8 +16,9 @@ use abreast_replication::{Config, Footing, Input, LogId, Name, StoreHealth};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::callback::{self, Flow};
 use crate::folder::Folder;
-use crate::link::{Link, Purpose};
+use crate::link::Link;
 use crate::shared::Shared;
 use crate::writing::GROUP_BYTES;
 use crate::{Error, clock};
@@ -200,10 +201,10 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
     for name in peers {
         let contact = shared.driver.lock().peers.contact(*name);
         let ask = async {
-            let mut link = contact.call(shared, Purpose::Search).await?;
+            let (mut link, loan) = callback::connect(shared, &contact, Flow::Search).await?;
             link.sender.send(&end.position).await?;
             let offer: Offer = timeout(PATIENCE, link.receiver.receive()).await??;
-            io::Result::Ok((link, offer))
+            io::Result::Ok(((link, loan), offer))
         };
         match ask.await {
             Ok((link, offer)) => {
@@ -229,7 +230,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
         false => Ok(Finds::default()),
     };
     let mut finds = look()?;
-    for link in links {
+    for (link, _loan) in links {
         let gaps = finds.gaps(end.position, last);
         if gaps.is_empty() {
             break;

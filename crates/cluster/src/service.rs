@@ -258,6 +258,10 @@ impl Services {
         }
     }
 
+    pub(crate) fn is_outvoted(&self) -> bool {
+        self.is_outvoted.load(SeqCst)
+    }
+
     /// Says whether that is news.
     pub(crate) fn set_outvoted(&self, is_outvoted: bool) -> bool {
         // Every request reads it, so it is seldom written.

@@ -52,11 +52,17 @@ pub(crate) fn start(
     store: &Arc<Store>,
 ) -> Worker {
     let store = Arc::clone(store);
+    let is_outvoted = shared.outlets.services.is_outvoted();
     let origin = {
         let digests = shared.outlets.digests.lock();
         (digests.own.lineage.clone(), digests.case_of_copy())
     };
     shared.spawn("transfer", async move |shared| {
+        // Its copy would take the place of a store that may be right. The receiver asks again.
+        if is_outvoted {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            return shared.handle(Input::StreamFailed(stream));
+        }
         tracing::info!(peer = %to.name, "sending a checkpoint");
         if let Err(error) = send(shared, &to, stream, &store, origin).await {
             tracing::warn!(peer = %to.name, "the checkpoint was not delivered: {error}");

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""What B87 left. Both logs with the newest writes are damaged, each record has a sound copy, and the operator accepts the loss.
+batch: two writes share a batch, and each log has one flipped bit, in a different one. The batch has one checksum.
+last: each log has a flipped bit in the header of its last group, which then passes for a torn write.
+mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
+Should: the last write is there. With `control` n1's log is spared, or n0 can call. `mute` needs cc.
+usage: sound_records_are_not_found.py ABREAST batch|last|mute [control]   (exit 1: the bug shows)"""
+
+import glob
+
+from rewind import *
+
+SHIM = "#include <errno.h>\nint connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
+cl, marks, is_control = Cluster(sys.argv[1], 27240, n=2), [os.urandom(1000), os.urandom(1000)], "control" in sys.argv
+
+
+def flip(i, mark, place=lambda at: at):
+    (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+    with open(path, "r+b") as log:
+        at = place(log.read().index(mark[:64]))
+        os.pwrite(log.fileno(), bytes([os.pread(log.fileno(), 1, at)[0] ^ 1]), at)
+
+
+def batch():
+    assert cl.conn(cl.primary()).pipe([("SET", "balance", mark) for mark in marks]) == ["OK", "OK"]
+    save(cl, "newer"), save(cl, "new")
+    stop(cl, 0, 1)
+    for i in range(2 - is_control):
+        flip(i, marks[i])
+    start(cl, 0, 1)
+
+
+def last():
+    assert cl.conn(cl.primary())("MSET", "picture", marks[0], "balance", "new") == "OK"
+    time.sleep(2.5)  # for the watermark
+    stop(cl, 0, 1)
+    for i in range(2 - is_control):
+        flip(i, marks[0], lambda at: at // 4096 * 4096)
+    start(cl, 0, 1)
+
+
+def mute():
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=SHIM.encode(), check=True)
+    save(cl, marks[0]), save(cl, "old")
+    cl.p[1].send_signal(signal.SIGSTOP)
+    copy(cl, "n1", "old-disk")
+    cl.p[1].send_signal(signal.SIGCONT)
+    save(cl, "newer"), save(cl, "new")
+    stop(cl, 0, 1)
+    copy(cl, "old-disk", "n1"), flip(0, marks[0])
+    cl.start(1)
+    os.environ["LD_PRELOAD"] = "" if is_control else f"{cl.dir}/shim.so"
+    cl.start(0)
+    del os.environ["LD_PRELOAD"]
+
+
+def shows():
+    cl.ready()
+    {"batch": batch, "last": last, "mute": mute}[sys.argv[2]]()
+    if served(cl, 6) is None:
+        print(cl.cli("accept-loss", 1, "--yes")[1])
+    value = served(cl)
+    assert value is not None
+    print("served:", value[:20])
+    return value != b"new"
+
+
+judge(shows)
