@@ -26,6 +26,11 @@ To step there at once was dropped. With a wall clock that is ahead and a slow li
 
 A node that takes over behind such a link refuses deadlines until it has slewed: 5 s for a delay of 0.35 s.
 
+## Attack
+
+A tester moved the role at random while links to the nodes went between no delay and 0.42 s, in five runs of 150 s: four on two nodes, one on four.
+The shortest of 291 locks of 1.5 s lasted 1.41 s, which is within the promise.
+
 ## What remains
 
 If a wall clock is behind as well, the lag goes unseen as before.

@@ -21,3 +21,7 @@ It adds the round trip of the primary's last message, which is the most that the
 ## Cost
 
 A backup refuses such a key up to a round trip sooner.
+
+## Attack
+
+In [the runs of B109](bug-109-slow-link-ends-lock-early.md#attack), every node was read throughout. None showed a key more than 1.65 s past its deadline. No disk was stalled there.

@@ -27,9 +27,15 @@ A `trust` that finds any node on the other side has the trusted side forget its 
 
 A right primary whose accusers are all replaced now waits for its audit, or for `trust`.
 
+## Attack
+
+A tester emptied, rebuilt and restarted nodes during the audit, and ran `trust`. No wrong value was served unless it was trusted.
+
+But `rebuild` copied the outvoted primary's store. With three nodes, no node then served until the audit had ended, and the copy stayed out for good, while `status` said to wait.
+An outvoted node now sends no copy (`transfer/send.rs`), and the script's mode `rebuilt` fails without that. So a rebuild waits for the audit, or for `trust`.
+
+Copies that began before a trusted primary was told used to be stopped by their own audits, in one run of five. They now begin afterwards, and none was in six runs.
+
 ## What remains
 
-These cost availability, and each takes an operator's command during the audit.
-
-- `rebuild` copies the outvoted primary's store. The copy never serves, but needs another `rebuild` afterwards. With three nodes, the backup that is left is then outvoted too until the audit ends.
-- After `trust` of a primary that is in fact wrong, a copy that began before the primary was told can still be stopped by its own audit. Both were, in one run of five.
+By reading: a copy that is already on its way when the primary is outvoted still arrives, serves nothing, and needs another `rebuild`.

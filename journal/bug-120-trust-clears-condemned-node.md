@@ -23,3 +23,7 @@ A condemned store is cleared only if it is the one that is named. The others are
 ## Cost
 
 To undo a mistaken `trust` now copies every store but the named one.
+
+## Attack
+
+A tester ran `trust` in 63 random scenes on four nodes, with wrong copies, restarts, pauses and switchovers. In 60 no wrong value was served after it. In three the harness's `verify` had not run, so nothing was known to differ.

@@ -21,3 +21,8 @@ The half of a copy lay under a hidden name, and only the end of the process's ow
 ## Cost
 
 None.
+
+## Attack
+
+A tester killed `restore` at 100 random moments and ran it again. 97 then succeeded, and two had already made the cluster. All of those served the data.
+One was killed between the end of the copy and the making of the cluster. That folder is still refused, with the name of an entry, and has to be emptied by hand.

@@ -23,6 +23,10 @@ It is not condemned while a member that a comparison has stopped has the same di
 
 None unless two members differ from the primary.
 
+## Attack
+
+Nothing was found by reading, or in [the random scenes of B120](bug-120-trust-clears-condemned-node.md#attack), which have faults during `trust`. The case below was not staged.
+
 ## What remains
 
 By reading: if the named member is down as well, the absentee is still compared with the primary alone. Its old store is kept.

@@ -24,3 +24,7 @@ To let the sweeper pass the gate would not do: keys that go on expiring keep the
 ## Cost
 
 None.
+
+## Attack
+
+With two of four nodes 1.3 s away, a tester had 100 keys a second expire, and wrote more with deadlines. All 176 writes in 40 s were taken, the slowest in 1 s.

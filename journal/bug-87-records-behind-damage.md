@@ -1,5 +1,7 @@
 # B87: damage costs the sound records behind it
 
+Found by a review of the fix for [B6](bug-06-damage-behind-checkpoint.md).
+
 ## How it showed
 A review of the fix for B6 gave both holders of the newest writes one flipped bit after the checkpoint, in different records. The cluster stopped and said so.
 `accept-loss` went on without the writes from the later damage on, though each had a sound copy.
@@ -35,12 +37,19 @@ A second engineer read the first version, and found four faults, each of which n
 - A fork's tail was restored, and the next check then set aside the whole log, with the cluster's own records before it.
 - A segment without its header was read only up to its first hole.
 
+A tester then ran 380 rounds on two to four real nodes: load, failovers that cut tails, a power cut, damage to every log, kills during the restoration, and a hasty operator.
+Thirty had logs of hundreds of MiB, and eight began on a240445's folders. No write was lost unless a batch had been struck on every node, none that was given up returned, nothing looped, and `verify` agreed each time.
+A truncated segment and lasting bad sectors were restored too: in 52 s, with one bad block in each log. Two kinds of search failed. Both are mended, and `sound_records_are_not_found.py` fails without either change.
+
+- `mute`: a node that could not open connections could not search, and the cluster went on from the other's older disk. It now asks to be called back.
+- `slow`: with 1 MiB of bad sectors in each log, each node took longer to read its own than the two minutes that it was given. There was no primary after seven minutes. It now has an hour.
+
 ## What remains
-- A record with no sound copy still costs all that follow it, since they may depend on it. Checksums are by the batch, so one that is damaged in both logs has no sound copy, even if different records of it were struck.
-- Damage to a log's very last group looks like a torn write. If both logs have that, its batches are not looked for, even sound ones.
-- A node that cannot open connections cannot search, though others can search it.
-- If a segment's header and the end of the one before are both lost, a reused file's old groups can pass for the log's. Only the floors keep those out then, as with a node that comes back with an old tail.
+- A record with no sound copy still costs all that follow it, since they may depend on it.
+- Sound records are not found if both logs are damaged in one batch, or in their last group: [B131](bug-131-sound-records-not-found.md).
+- A node whose free space and reserve cannot hold the second copy waits for room as it starts, and so does `accept-loss`. With room it went on, and lost nothing.
+- If a segment's header and the end of the one before are both lost, a reused file's old groups can pass for the log's. Only the floors keep those out then, as with a node that comes back with an old tail. This has not been staged.
 
 ## Cost
 Peer protocol 8, and two new kinds of file. A start that finds damage reads the log after the checkpoint once more. A restoration takes a restart, and room for a second copy of those records.
-While the cluster is stopped, a node with a loss reads its set-aside files again, for up to half of the time, and has the others read theirs. `accept-loss` waits for a search, which a bad sector holds up by 8 s for each reading.
+While the cluster is stopped, a node with a loss reads its set-aside files again, for up to half of the time, and has the others read theirs. `accept-loss` waits for a search, which a bad sector holds up by 8 s for each reading, and each further block by 0.5 s. A node whose disk hangs as it answers holds it up for an hour, unless it is stopped.

@@ -247,7 +247,8 @@ A reader who wrote none of them compared each with its parent. Only B72's scene 
 | new modes in the scripts of B83 and B89 | the old modes are unchanged |
 | the forged handshakes name version 8 | as strict: over 100 must still get as far as the proof |
 | `cda693a`: two workloads in `contract/memory.rs` that now fit | as strict about refusal, with workloads that still do not fit. The old block must now succeed. The old list, of one-byte elements, is no longer run there |
-| `d87dc64`: the simulator's damaged logs | **changed:** half of the runs' plainly damaged logs now have holes instead, so that fault comes half as often. The seeds and assertions are the same |
+| `d87dc64`: the simulator's damaged logs | **changed:** half of the runs' plainly damaged logs now have holes instead, so that fault comes half as often. The seeds and assertions are the same. **Since restored:** every seed draws plain damage as it did before, and one that does runs a second time with holes in its place. Seeds 0 to 24,999 pass |
+| `a65ce81`, `13aabac`: B111's modes `emptied` and `trusted`, and a test helper that takes `&mut self` (another reader) | as strict: the old modes take the same steps, and no assertion changed |
 | `f47c9e0`: the scene of B72 and B92 goes on when `FLUSHALL` waits | the limits are the same, and B92's `lost` still fails on 37dc8b3. B72's showed on a240445 in two runs of three, and the old scene in two of two, on a busy machine |
 
 Since B92 no slow write holds a lock while it runs, so B72's script no longer reaches a wait for one. `a_patient_transaction_keeps_no_shard_while_it_waits_for_a_slow_one` still does.

@@ -3,15 +3,29 @@
 batch: two writes share a batch, and each log has one flipped bit, in a different one. The batch has one checksum.
 last: each log has a flipped bit in the header of its last group, which then passes for a torn write.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
-Should: the last write is there. With `control` n1's log is spared, or n0 can call. `mute` needs cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|mute [control]   (exit 1: the bug shows)"""
+slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
+Should: the last write is there. With `control` n1's log is spared, or the fault is left out. `mute` and `slow` need cc.
+usage: sound_records_are_not_found.py ABREAST batch|last|mute|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
 from rewind import *
 
-SHIM = "#include <errno.h>\nint connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
-cl, marks, is_control = Cluster(sys.argv[1], 27240, n=2), [os.urandom(1000), os.urandom(1000)], "control" in sys.argv
+MUTE = "#include <errno.h>\nint connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
+SLOW = r"""
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t size, off_t at) {
+    static __thread int has_slept;
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strstr(thread, "peer-in") && at == 0 && size > 4096 && !has_slept++) sleep(125);
+    return syscall(SYS_pread64, fd, to, size, at);
+}
+"""
+cl, marks, is_control = Cluster(sys.argv[1], 27240, n=2), [os.urandom(1000) for _ in range(3)], "control" in sys.argv
 
 
 def flip(i, mark, place=lambda at: at):
@@ -22,7 +36,7 @@ def flip(i, mark, place=lambda at: at):
 
 
 def batch():
-    assert cl.conn(cl.primary()).pipe([("SET", "balance", mark) for mark in marks]) == ["OK", "OK"]
+    assert cl.conn(cl.primary()).pipe([("SET", "balance", mark) for mark in marks[:2]]) == ["OK", "OK"]
     save(cl, "newer"), save(cl, "new")
     stop(cl, 0, 1)
     for i in range(2 - is_control):
@@ -39,8 +53,14 @@ def last():
     start(cl, 0, 1)
 
 
+def start_with(shim, *nodes):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=shim.encode(), check=True)
+    os.environ["LD_PRELOAD"] = "" if is_control else f"{cl.dir}/shim.so"
+    start(cl, *nodes)
+    del os.environ["LD_PRELOAD"]
+
+
 def mute():
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=SHIM.encode(), check=True)
     save(cl, marks[0]), save(cl, "old")
     cl.p[1].send_signal(signal.SIGSTOP)
     copy(cl, "n1", "old-disk")
@@ -49,19 +69,24 @@ def mute():
     stop(cl, 0, 1)
     copy(cl, "old-disk", "n1"), flip(0, marks[0])
     cl.start(1)
-    os.environ["LD_PRELOAD"] = "" if is_control else f"{cl.dir}/shim.so"
-    cl.start(0)
-    del os.environ["LD_PRELOAD"]
+    start_with(MUTE, 0)
+
+
+def slow():
+    for value in *marks, "newer", "new":
+        save(cl, value)
+    stop(cl, 0, 1)
+    flip(0, marks[0]), flip(1, marks[1]), flip(0, marks[2])
+    start_with(SLOW, 0, 1)
 
 
 def shows():
     cl.ready()
-    {"batch": batch, "last": last, "mute": mute}[sys.argv[2]]()
-    if served(cl, 6) is None:
+    {"batch": batch, "last": last, "mute": mute, "slow": slow}[sys.argv[2]]()
+    if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])
     value = served(cl)
-    assert value is not None
-    print("served:", value[:20])
+    print("served:", value and value[:20])
     return value != b"new"
 
 

@@ -26,8 +26,11 @@ use crate::{Error, clock};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least pause before the same nodes are asked again, in case a sector can be read by then.
 const PAUSE: Duration = Duration::from_secs(3);
-/// A node may have to read all of its log, with bad sectors in it, before it answers.
+/// For a node's offer, which takes few reads.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Before it sends a batch it reads all of its log, and each MiB of bad sectors there takes two
+/// minutes. To give up may cost writes, and the link breaks anyway if the node is gone.
+const READING_PATIENCE: Duration = Duration::from_secs(3600);
 /// So many fit into a message. With more, the last takes in the rest.
 const MAX_GAPS: usize = 4096;
 
@@ -275,7 +278,7 @@ async fn fetch(
     link.sender.send(&(wanted, gaps)).await?;
     let (mut batches, mut size, mut has_any) = (Vec::new(), 0, false);
     loop {
-        let frame = timeout(PATIENCE, link.receiver.receive_frame()).await??;
+        let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
         let is_last = frame.message::<()>()?.is_some();
         if !is_last {
             let batch = Batch::decode(frame.data()?).map_err(io::Error::other)?;
