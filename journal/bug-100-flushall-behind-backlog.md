@@ -19,6 +19,7 @@ It gets its checkpoint even if the store is congested.
 ## Test
 
 That script, which failed without the fix, and `only_a_wipe_passes_a_closed_gate_and_not_where_the_last_room_is_for_elections` in `service.rs`.
+Since [B103](bug-103-lost-reserve.md) small checkpoints fit, so the script begins with one that does not. It still fails without this fix.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # B103: once the reserve is lost, deleting part of the data may give no room back
 
-Open.
+Mended for small checkpoints. Open for larger ones, and for merges.
 
 ## How it showed
 
@@ -18,12 +18,22 @@ Room comes back when a merge has written what is left of its partition, and a me
 
 ## Fix
 
-None was tried. A merge would have to free its inputs piece by piece, each step in the manifest, which is another format and another crash argument.
+A checkpoint that has found the disk full may have 8 of the 16 MiB that were kept for the log. Until it is saved, further deletions free nothing, so that room was of no use to them.
+On such a disk deletions are held to about 4 MB for each checkpoint, so theirs then fit, and the merges that follow give the room back.
+
+The first try lent 15 MiB, as a wipe gets, to checkpoints and merges alike. It passed `checkpoint` too, and not `merge`. It was not kept: if the other program took that, under 2 MiB would be left,
+where even `FLUSHALL` is refused. At 8 MiB the node is only where small deletions could have brought it before.
 
 ## Test
 
-`tests/bugs/full_disk_with_reserve_lost.py checkpoint` and `merge`, which are expected to fail.
+`tests/bugs/full_disk_with_reserve_lost.py checkpoint`, which failed without the fix, and `a_checkpoint_that_is_held_up_gets_only_the_room_that_deletions_could_have_used_up` in `room.rs`.
+In `stolen` the other program takes what is lent, and `FLUSHALL` still works.
 
 ## Cost
 
-None, since nothing was changed.
+If the other program does take it, deletions other than `FLUSHALL` are refused 8 MiB of log sooner. No format has changed.
+
+## What remains
+
+`large`, where 12 MB of deletions were unsaved when the reserve was lost, and `merge`. Both are expected to fail. No lending mends those, since the room is not there: that merge needs 100 MB, and 56 MiB are left in all.
+A merge would have to free its inputs piece by piece, each step in the manifest, which is another format and another crash argument. That was not written.

@@ -2,9 +2,11 @@
 """Another program has filled both disks, and has won all of the reserve but the log's share. Deletions go on.
 `flush`: their checkpoint does not fit, and they pile up behind it until the store admits no write. Should: FLUSHALL gets in, and frees the room.
 `checkpoint`: a hash of 200 MB is deleted behind such a checkpoint. Should: its room comes back.
+`large`: the same, but that checkpoint is larger than what the reserve can give it.
+`stolen`: the other program also takes what the reserve releases for such a checkpoint. Should: FLUSHALL still frees the room.
 `merge`: half of the hash is deleted, and what is left of it does not fit in the free room. Should: the room of that half comes back.
 Needs root, for unshare -m.
-usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|merge   (exit 1: the bug shows; 2: the scene could not be set)"""
+usage: full_disk_with_reserve_lost.py ABREAST flush|checkpoint|large|stolen|merge   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from cluster import *
 
@@ -24,11 +26,11 @@ class OwnDisks(Cluster):
             subprocess.run(["umount", f"{s.dir}/n{i}"], capture_output=True)
         super().close()
 
-    def leave(s, mib):
+    def leave(s, mib, check=True):
         """Stands in for the other program, without taking the memory."""
         for i in s.p:
             size = (shutil.disk_usage(f"{s.dir}/n{i}").used >> 20) + mib
-            subprocess.run(["mount", "-o", f"remount,size={size}m", f"{s.dir}/n{i}"], check=True)
+            subprocess.run(["mount", "-o", f"remount,size={size}m", f"{s.dir}/n{i}"], check=check)
 
     def pool_mib(s):
         return max(os.stat(f"{s.dir}/n{i}/store/pool").st_blocks >> 11 for i in s.p)
@@ -61,22 +63,31 @@ def main():
         cl.leave(200)
         cl.must(("HDEL", "hash", FIELDS - 1 - step))
         time.sleep(4)
+    # These pack well in the log, and not at all in the store.
+    removals = [[("SREM", f"s{i}", MEMBER) for i in range(at, at + 25)] for at in range(0, SETS, 25)]
+    if MODE in ("flush", "large", "stolen"):  # their checkpoint will outgrow what the reserve can give it
+        cl.must(*sum(removals[:120], []))
+        del removals[:120]
     for i in cl.p:
         cl.p[i].send_signal(signal.SIGSTOP)
+    for i in cl.p:
         os.truncate(f"{cl.dir}/n{i}/reserve", 16 << 20)
     cl.leave(40 if MODE == "merge" else 1)
     for i in cl.p:
         cl.p[i].send_signal(signal.SIGCONT)
     before = cl.pool_mib()
 
-    # These pack well in the log, and not at all in the store.
-    removals = [[("SREM", f"s{i}", MEMBER) for i in range(at, at + 25)] for at in range(0, SETS, 25)]
     if MODE == "flush":
         refusal = next(filter(None, (cl.send(commands, 8) for commands in removals)), None)
         print("deletions ended with:", refusal)
         assert refusal
         print("FLUSHALL:", [cl.conn(i)("FLUSHALL") for i in cl.p])
-    elif MODE == "checkpoint":
+    elif MODE == "stolen":
+        for _ in range(40):
+            cl.leave(1, False)
+            time.sleep(0.2)
+        print("FLUSHALL:", cl.send([("FLUSHALL",)]) or "OK")
+    elif MODE in ("checkpoint", "large"):
         for commands in removals[:100]:
             cl.must(*commands)
         cl.must(("DEL", "hash"))

@@ -76,7 +76,8 @@ impl Room {
                 (room.compacting(written.min(compaction)), is_at_work || written > 0);
         }
         if pretended.is_none() {
-            shared.reserve.follow(room.plan(is_at_work, store.is_wipe_held_up()))?;
+            let plan = room.plan(is_at_work, store.is_wipe_held_up());
+            shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
@@ -120,6 +121,13 @@ impl Room {
             wanted_free: if is_at_work { self.margin().min(self.owed + SLICE) } else { 0 },
             floor: self.for_deletions() / if is_wiping { 32 } else { 2 },
         }
+    }
+
+    /// While a checkpoint `is_held_up` for room, further deletions can free nothing. So it may have
+    /// their share, down to where the [allowance](Self::allowance) stops them anyway.
+    fn lend(self, plan: Plan, is_held_up: bool) -> Plan {
+        let floor = if is_held_up { self.for_deletions() / 4 } else { u64::MAX };
+        Plan { floor: plan.floor.min(floor), ..plan }
     }
 
     /// For a disk that is short, where `bytes` of the compaction that is owed have been written. If
@@ -299,6 +307,14 @@ mod tests {
             reserve.available().unwrap()
         });
         assert_eq!(held, [2 << 20, 128 << 10]);
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_held_up_gets_only_the_room_that_deletions_could_have_used_up() {
+        let floor =
+            |is_wiping, is_held_up| room(0).lend(room(0).plan(true, is_wiping), is_held_up).floor;
+        assert_eq!([floor(false, false), floor(false, true), floor(true, true)], [256, 128, 16]);
+        assert_eq!([128, 127].map(|left| room(left).allowance()), [2, 1]);
     }
 
     #[test]
