@@ -1,6 +1,6 @@
-# B113: a link that slowed had deadlines refused for seconds
+# B113: a link that slows has deadlines refused for seconds
 
-Found by a tester of the core. The mend of [B83](bug-83-monotonic-jump-ends-keys-early.md) caused it.
+Found by a tester of the core. The mend of [B83](bug-83-monotonic-jump-ends-keys-early.md) caused it, and stays, since keys that end early are worse. **Open.**
 
 ## How it showed
 
@@ -8,25 +8,20 @@ What was sent to the primary began to take 0.35 s. `SET … EX` waited for 3 s, 
 
 ## Cause
 
-The peers seemed to have counted 0.35 s less than the primary. That time was unproven, and wore off only at 5%.
+The peers seem to have counted 0.35 s less than the primary. That time is unproven, and wears off only at 5%.
 
-## Fix
+## What was tried
 
-A jump lengthens one round trip, and a slower link all of them. So when the least round trip of half a second is longer than that of the half before, and nothing was refuted in it, that much may go into the log.
+A jump lengthens one round trip, and a slower link all of them. So 9efa409 counted time as proven as far as the least round trip of half a second had grown. That passed the script, and B83's tests at the second try.
 
-A first version failed the test of B83's jumps: very frequent ones lengthen every round trip too. So a round trip that no lease could stand does not count, nor a half second in which time was taken back.
+But a jump while the way *out* slows gives the very same stamps and echoes, and so ended keys early: [B141](bug-141-slow-way-out-hides-jump.md). 252774e narrowed that, and could not close it. A wrong answer is worse than a refusal, so both were undone.
 
-To let the node's own wall clock prove it was dropped, since a real jump moves both clocks.
+The node's own wall clock cannot tell the two apart either, since a real jump moves both clocks.
 
 ## Test
 
-`a_link_that_slows_holds_deadlines_only_briefly_and_hides_no_later_jump` and `tests/bugs/slower_link_refuses_deadlines.py`. Both fail without the fix.
+`tests/bugs/slower_link_refuses_deadlines.py`, which is expected to fail.
 
 ## Cost
 
-A command with a deadline still waits for up to about a second after the link slows. A jump in the very second in which the way out slows too is believed, up to that delay.
-
-## Attack
-
-Yes, that jump ended keys over 250 ms early, for seconds afterwards: [B141](bug-141-slow-way-out-hides-jump.md), which is narrowed and still open.
-A jump of 0.3 s on a fast link ended no lock early, and four of 0.12 s on a link that had long been slow none by over 0.1 s, as a client saw it.
+None, since it is open.

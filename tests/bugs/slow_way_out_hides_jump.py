@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """What the primary sends begins to take 0.45 s, and then its CLOCK_BOOTTIME jumps ahead by as much. That looks just like a slower way in, which
-the mend of B113 believes. The link clears a second later.
+a mend of B113, since undone, believed. The link clears a second later.
   later     Locks that are due a second after that end early.
   clearing  Locks that are due in the half second after it end early.
   control   The same, with no jump.

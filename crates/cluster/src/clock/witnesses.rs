@@ -7,11 +7,6 @@
 //! After a jump, messages prove too little, but so would late ones. So each also echoes the
 //! receiver's clock, which shows how late it can be. What that does not explain is *refuted*, and is
 //! taken back once two peers say so, or the only one that is left.
-//!
-//! A jump lengthens one round trip, and a slower link all of them. So time is *excused* as far as the
-//! round trip has grown, if it stays so for a [`WINDOW`] in which nothing is refuted. The log is given
-//! that time, and the end of a key takes as long to commit. But it is not proven: a slower way out
-//! hides a jump, which is refuted when the link clears.
 
 use std::collections::HashMap;
 
@@ -24,8 +19,6 @@ use super::agreement::{DRIFT_DIVISOR, JITTER, LocalClocks, MAX_SILENCE, MILLISEC
 pub(super) const MAX_UNPROVEN: Micros = 150 * MILLISECOND;
 /// A silence is measured by the clock in question, so it must also outlast this many other messages.
 const MAX_MISSED: u32 = 20;
-/// By the peer's clock. It is as long as any round trip that a lease can stand.
-const WINDOW: Micros = 500 * MILLISECOND;
 
 /// What a node says of its clocks to one peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,38 +36,12 @@ struct Witness {
     heard_at: Micros,
     /// What has been counted here and not there.
     unproven: Micros,
-    /// How much of that a slower link can explain.
-    excused: Micros,
-    /// How much of it was surely not the last message's delay. None if it had no echo.
+    /// How much of that was surely not the last message's delay. None if it had no echo.
     refuted: Option<Micros>,
     /// The longest that the last message can have been on its way, or 0 if it had no echo.
     round_trip: Micros,
-    link: Link,
     /// How many messages have come from others since.
     missed: u32,
-}
-
-/// The least round trips to a peer.
-#[derive(Clone, Copy, Debug, Default)]
-struct Link {
-    /// In the last whole window.
-    before: Option<Micros>,
-    /// In this one, and when that began by the peer's clock.
-    now: Option<(Micros, Micros)>,
-}
-
-impl Link {
-    /// Returns how much slower the link has become, when a window ends.
-    fn note(&mut self, sent: Micros, round_trip: Micros) -> Micros {
-        let (least, began) =
-            self.now.filter(|(_, began)| *began <= sent).unwrap_or((round_trip, sent));
-        let least = least.min(round_trip);
-        self.now = (sent - began < WINDOW).then_some((least, began));
-        if self.now.is_some() {
-            return 0;
-        }
-        self.before.replace(least).map_or(0, |before| (least - before).max(0))
-    }
 }
 
 #[derive(Debug, Default)]
@@ -83,7 +50,7 @@ pub(super) struct Witnesses(HashMap<Name, Witness>);
 impl Witnesses {
     /// None until a peer has been heard.
     pub(super) fn unproven(&self) -> Option<Micros> {
-        self.0.values().map(|witness| witness.unproven - witness.excused).min()
+        self.0.values().map(|witness| witness.unproven).min()
     }
 
     pub(super) fn round_trip(&self, to: Name) -> Micros {
@@ -104,7 +71,7 @@ impl Witnesses {
 
     /// Returns how much of the time that was counted has to be taken back.
     pub(super) fn hear(&mut self, now: Micros, from: Name, stamp: Stamp) -> Micros {
-        let least = self.0.values().map(|witness| witness.unproven).min().unwrap_or(0);
+        let least = self.unproven().unwrap_or(0);
         let unproven = self.0.get(&from).map_or(0, |Witness { last, unproven, .. }| {
             // Either of its clocks may miss a pause. If both have gone back, it begins anew.
             let passed = (stamp.monotonic - last.monotonic).max(stamp.wall - last.wall);
@@ -117,23 +84,8 @@ impl Witnesses {
         let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
         self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
         let round_trip = stamp.echo.map_or(0, |echo| (now - echo).max(0));
-        let (mut link, mut excused) =
-            self.0.get(&from).map(|witness| (witness.link, witness.excused)).unwrap_or_default();
-        if refuted.is_some_and(|refuted| refuted <= JITTER) && round_trip <= WINDOW {
-            excused += link.note(stamp.monotonic, round_trip);
-        } else {
-            link.now = None;
-        }
-        let witness = Witness {
-            last: stamp,
-            heard_at: now,
-            unproven,
-            excused: excused.min(unproven),
-            refuted,
-            round_trip,
-            link,
-            missed: 0,
-        };
+        let witness =
+            Witness { last: stamp, heard_at: now, unproven, refuted, round_trip, missed: 0 };
         self.0.insert(from, witness);
 
         let is_present = |it: &&Witness| now - it.heard_at < MAX_SILENCE || it.missed < MAX_MISSED;
@@ -150,8 +102,6 @@ impl Witnesses {
         };
         for witness in self.0.values_mut() {
             witness.unproven = (witness.unproven - refuted).max(0);
-            witness.excused = witness.excused.min(witness.unproven);
-            witness.link.now = None;
             witness.refuted = witness.refuted.map(|it| (it - refuted).max(0));
         }
         taken_back

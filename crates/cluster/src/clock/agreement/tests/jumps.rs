@@ -226,38 +226,3 @@ fn a_backup_knows_how_far_its_copy_of_the_clock_may_lag() {
         assert!((0..=2 * TICK).contains(&margin), "{margin} with a delay of {delay}");
     }
 }
-
-#[test]
-fn a_link_that_slows_holds_deadlines_only_briefly_and_hides_no_later_jump() {
-    for (size, delay) in (2..=4).flat_map(|size| [200, 350, 450].map(|delay| (size, delay))) {
-        let mut nodes = Stamped::new(size);
-        nodes.delays[0] = delay * MILLISECOND;
-        nodes.run(3 * SECOND / 2);
-        assert!(nodes.sets_deadlines(), "{size} nodes, a delay of {delay}");
-        for _ in 0..4 {
-            nodes.run(2 * SECOND);
-            nodes.jump(0, 300 * MILLISECOND, false);
-        }
-        nodes.run(2 * SECOND);
-    }
-}
-
-#[test]
-fn a_jump_that_a_slow_way_out_hid_is_taken_back_when_that_clears() {
-    for size in 2..=4 {
-        let mut nodes = Stamped::new(size);
-        nodes.delays[1..].fill(400 * MILLISECOND);
-        nodes.run(SECOND / 2);
-        nodes.jump(0, 390 * MILLISECOND, false);
-        // Meanwhile the end of a key takes as long to commit as it is early.
-        for _ in 0..3 * SECOND / 2 / TICK {
-            nodes.leads.clear();
-            nodes.run(TICK);
-        }
-        nodes.leads.clear();
-        nodes.delays.fill(0);
-        nodes.run(SECOND / 2);
-        let error = nodes.world.log.time - nodes.world.now;
-        assert!(error.abs() <= MAX_UNPROVEN / 2, "{size} nodes are off by {error}");
-    }
-}
