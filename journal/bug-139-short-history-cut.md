@@ -25,4 +25,4 @@ it is in the snapshot's sync set, so nobody is elected without it.
 ## Cost
 After the recipe an operator must also step in for a backup that went down with a tail that never committed, or for such a primary if an earlier build last ran its folder.
 Of 3,000 random runs of the simulator that ended in a power cut amid their faults, and the recipe, 9 stopped as `Forked`, and 2 without this rule.
-With or without it, three others ended in a panic. That was not traced: the simulator lets a late swap land on the new value, which etcd would not.
+With or without it, three others ended in a panic. That is the simulator's doing: it lets a late swap land on the new value, where etcd compares a revision that never returns. With a fresh version for the new value, none of the 3,000 panics.
