@@ -3,8 +3,9 @@
 Then the primary is killed. The election needs that backup's promise, and every candidate gives up after 0.9 s, just before it comes.
 So elections fail for as long as the delay lasts, though all three backups run and hear each other.
 Should: a backup takes over within seconds, as it does if that link had been cut altogether.
-usage: slow_backup_blocks_election.py ABREAST [control|wins]   (exit 1: the bug shows)
-With `control` the delay is 0.2 s. With `wins` it is 0.55 s: that backup then sees a quorum first and is elected, but never gets a lease."""
+usage: slow_backup_blocks_election.py ABREAST [control|wins|sudden]   (exit 1: the bug shows)
+With `control` the delay is 0.2 s. With `wins` it is 0.55 s: that backup then sees a quorum first and is elected, but never gets a lease.
+With `sudden` it is 1.4 s at once. The backup is dropped for its silence, and must not rejoin the sync set when its first late message comes (B144)."""
 
 from cluster import *
 import queue
@@ -61,12 +62,25 @@ class Proxied(Cluster):
         s.p[i] = subprocess.Popen([s.bin, "node", *options], stderr=open(f"{s.dir}/n{i}.log", "ab"))
 
 
+def rejoins(cl):
+    states, end = [], time.time() + 6
+    while time.time() < end:
+        is_in = json.loads(cl.cli("status", 0, "--json")[1])["members"][SLOW]["in_sync_set"]
+        states += [is_in] * (states[-1:] != [is_in])
+        time.sleep(0.05)
+    print("in the sync set:", states)
+    return 2 if False not in states else int(True in states[states.index(False) :])
+
+
 def main():
     global delay
     cl = Proxied(sys.argv[1], BASE, n=4)
     if cl.ready() != 0:
         return 2
     time.sleep(1)
+    if sys.argv[-1] == "sudden":
+        delay = 1.4
+        return rejoins(cl)
     for delay in {"control": [0.2], "wins": [0.55]}.get(sys.argv[-1], [0.55, 1.1]):  # in one step it would look like silence
         time.sleep(2)
     print(cl.cli("status", 1)[1])

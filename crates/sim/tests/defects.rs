@@ -395,6 +395,23 @@ fn a_backup_behind_a_slow_link_is_out_of_the_sync_set_until_that_is_mended() {
     }
 }
 
+/// The delay comes at once, so it passes for silence, and the link has yet to count as slow after it.
+#[test]
+fn a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set() {
+    for (to, from) in [(0, 1100), (0, 1400), (800, 1100)] {
+        needs((Weakening::KeepSlowBackup, Promise::Recovers), 4, |world| {
+            world.inject(SlowLink(3, ms(to), ms(from)));
+            world.run_for(ms(1000))?;
+            for _ in 0..100 {
+                expect(world.config().sync_set.len() == 3, "an election would need it")?;
+                world.run_for(ms(50))?;
+            }
+            world.inject(SlowLink(3, ms(0), ms(0)));
+            expect(world.run_until_whole()? < ms(8000), "it was long in coming back")
+        });
+    }
+}
+
 /// The primary could not drop it, for want of the coordinator.
 #[test]
 fn an_election_waits_for_a_backup_behind_a_slow_link_and_is_not_won_by_it() {

@@ -68,6 +68,10 @@ impl Link {
         (self.returned_at + allowed).saturating_sub(self.round_trip)
     }
 
+    pub(super) fn is_in_time(&self, now: Time, timing: &Timing) -> bool {
+        now < self.in_time_until(timing)
+    }
+
     fn delay(&self, timing: &Timing) -> Duration {
         self.round_trip.saturating_sub(timing.heartbeat * 2).min(timing.patience / 2)
     }
@@ -88,7 +92,7 @@ impl Node {
             |peer: &&Peer| self.live_report(peer).is_some_and(|it| !it.stalled && !it.rebuilding);
         let links = || self.peers.iter().filter(could_back).map(|peer| &peer.link);
         let quick = || links().filter(|link| link.is_quick(&self.timing));
-        if quick().any(|link| self.now < link.in_time_until(&self.timing)) {
+        if quick().any(|link| link.is_in_time(self.now, &self.timing)) {
             Reach::Near
         } else if quick().next().is_none() && links().any(Link::is_slow) {
             Reach::Far

@@ -16,11 +16,22 @@ impl Node {
     /// Whether the peer belongs in the sync set. One behind a slow link backs no lease and would
     /// hold up an election. But if no other's is quick, the fault may be this node's own.
     pub(super) fn is_healthy(&self, peer: &Peer) -> bool {
-        let does_better = |other: &Peer| other.link.is_quick(&self.timing) && self.is_sound(other);
-        let is_outrun = peer.link.is_slow()
-            && self.peers.iter().any(does_better)
-            && !self.is_weakened(Weakening::KeepSlowBackup);
-        self.is_sound(peer) && !is_outrun
+        self.is_sound(peer) && !(peer.link.is_slow() && self.is_outrun(peer))
+    }
+
+    /// Whether a peer that is outside the sync set belongs in it. A link that has only just slowed
+    /// does not count as slow yet, so one late echo is enough to keep it out.
+    fn is_welcome(&self, peer: &Peer) -> bool {
+        self.is_healthy(peer)
+            && (peer.link.is_in_time(self.now, &self.timing) || !self.is_outrun(peer))
+    }
+
+    /// Whether another sound backup has a quick link.
+    fn is_outrun(&self, peer: &Peer) -> bool {
+        let does_better = |other: &Peer| {
+            other.name != peer.name && other.link.is_quick(&self.timing) && self.is_sound(other)
+        };
+        self.peers.iter().any(does_better) && !self.is_weakened(Weakening::KeepSlowBackup)
     }
 
     /// Whether the peer could be relied on in an election, and is following.
@@ -68,7 +79,7 @@ impl Node {
             if is_in(peer) {
                 self.is_healthy(peer) || !may_drop
             } else {
-                self.is_healthy(peer)
+                self.is_welcome(peer)
                     && peer.has_caught_up()
                     && peer.confirmed() >= leader.first.position
             }
