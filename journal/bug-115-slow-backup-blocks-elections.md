@@ -25,3 +25,13 @@
 One that needs the slow node takes longer: on real nodes 2.8 s at 1.1 s of delay and 4.6 s at 1.9 s, and 10 s at 1.2 s after all nodes were killed.
 
 **Limit.** A node whose round trips take 2 s or more cannot make its first connection, or be sure of any. It then counts as cut off.
+
+## Attack
+
+The tester who [attacked B112](bug-112-primary-behind-slow-link.md#attack) found no bug here, in one run of each case on four real nodes. Except in the last, the link had been bad for about 6 s.
+
+- The primary was killed while one backup had a round trip of 0.42 s, jitter of 0.5 s, 20% loss, or 100 kB a second. That backup never won, and writes stopped for 1.3 s at most.
+- With TLS, a backup with a round trip of 0.8 or 1.4 s was restarted. It came back and served reads, at 1.4 s only some. Writes did not stop.
+- With TLS and the same round trips, all nodes were killed and started. Writes resumed within a second, since the slow node had left the sync set.
+- With TLS, the link was slowed only while all nodes were down, so that the election needed the slow node. Writes resumed after 6 s at a round trip of 0.5 s, 13 s at 1 s,
+  and 13 and 22 s at 1.6 s, where it took up to five elections. With 25% loss it took 4 s.

@@ -281,3 +281,12 @@ Read by a tester who wrote none of them.
 | --- | --- |
 | `0c0455b`: records in the simulator, in its checker's tests and in `history.rs`'s have epoch ids | as strict. No limit, seed or expected value changed, no random number is drawn for them, and `common_end` has two more cases |
 | `0c0455b`'s stories in `losses.rs`, and `9efa409`'s test in `jumps.rs` | only added |
+
+## Two edits that came with B112
+
+The reader wrote neither.
+
+| the edit | verdict |
+| --- | --- |
+| `7e036dc`: five searches for a weakening's seed begin elsewhere | as strict. Each must still break the same promise, with a seed that passes without the weakening, and each did at its new seed. The 5,000 seeds that must pass are the same |
+| `16298ec`: a test of `trust` waits until node 0 hears the restarted node | as strict. The wait is bounded, follows the check that no copy was taken, and changes no assertion. `trust` does refuse, on purpose, while a node of the sync set is unheard. That this caused the one failure is inferred: nobody has repeated it |

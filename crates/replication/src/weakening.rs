@@ -95,12 +95,16 @@ pub enum Weakening {
     IgnoreDelays,
     /// On a value that was made anew, cut a backup's tail if no other disk has it.
     CutReceived,
+    /// Never count the promise of a node whose disk is stuck.
+    IgnoreStuckPromise,
+    /// Count it, though its log is better than the one that is elected.
+    CountAnyStuckLog,
 }
 
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 43] = [
+    pub const ALL: [Self; 45] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -144,5 +148,7 @@ impl Weakening {
         Self::KeepSlowBackup,
         Self::IgnoreDelays,
         Self::CutReceived,
+        Self::IgnoreStuckPromise,
+        Self::CountAnyStuckLog,
     ];
 }

@@ -49,7 +49,8 @@ fn run(world: &mut World) -> Result<(), Violation> {
         world.end_faults();
         world.run_until_whole()?;
         world.outlast_a_defect()?;
-        world.outlast_a_slow_link()
+        world.outlast_a_slow_link()?;
+        world.outlast_a_hung_backup()
     }));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());

@@ -144,11 +144,7 @@ impl World {
         }
         self.run_for(ms(10_000))?;
         self.run_until_whole()?;
-        let is_member = |&machine: &usize| {
-            let Machine { name, retired, .. } = self.machines[machine];
-            !retired && self.config().member(name).is_some()
-        };
-        let members: Vec<usize> = (0..self.machines.len()).filter(is_member).collect();
+        let members = self.members();
         let Some(primary) = self.primary().filter(|_| members.len() >= 3) else { return Ok(()) };
         let anyone = self.pick(&members);
         let slow = self.pick(&[primary, anyone, anyone]);
@@ -174,6 +170,49 @@ impl World {
         self.inject(Fault::SlowLink(slow, Duration::ZERO, Duration::ZERO));
         self.end_faults();
         self.run_until_whole().map(drop)
+    }
+
+    /// A backup's disk hangs, and the primary is lost before it can drop that node, which may or may
+    /// not have the best log. Other faults join in while the elections go on.
+    pub(crate) fn outlast_a_hung_backup(&mut self) -> Result<(), Violation> {
+        use Fault::*;
+        if self.config().members.len() < 4 || !self.rng.random_bool(0.1) {
+            return Ok(());
+        }
+        self.run_for(ms(10_000))?;
+        self.run_until_whole()?;
+        let Some(primary) = self.primary() else { return Ok(()) };
+        let mut backups = self.members();
+        backups.retain(|machine| *machine != primary);
+        self.inject(CoordinatorDown(true));
+        for &backup in &backups {
+            let (delay, span) = (self.up_to(ms(600)), self.up_to(ms(3000)));
+            self.after(delay, Event::Fault(HoldStreams(backup, span)));
+            self.after(ms(700), Event::Fault(BreakConnections(backup)));
+        }
+        let (hung, delay, span) = (self.pick(&backups), self.up_to(ms(600)), self.up_to(ms(9000)));
+        self.after(delay, Event::Fault(StickDisk(hung, ms(3000) + span)));
+        self.run_for(ms(600))?;
+        let loss = if self.rng.random() { PowerCut(primary) } else { Isolate(1 << primary) };
+        self.inject(loss);
+        let (outage, calm) = (self.up_to(ms(4000)), self.up_to(ms(2000)));
+        self.run_for(outage)?;
+        self.inject(CoordinatorDown(false));
+        self.run_for(calm)?;
+
+        self.begin_faults();
+        self.run_for(ms(5000))?;
+        self.end_faults();
+        self.run_until_whole().map(drop)
+    }
+
+    /// The machines of the members.
+    fn members(&self) -> Vec<usize> {
+        let is_member = |&machine: &usize| {
+            let Machine { name, retired, .. } = self.machines[machine];
+            !retired && self.config().member(name).is_some()
+        };
+        (0..self.machines.len()).filter(is_member).collect()
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {

@@ -96,6 +96,37 @@ fn a_new_leader_that_cannot_call_gives_way() {
     });
 }
 
+/// It steps down before it has taken office, so the sync set still has the primary that died.
+#[test]
+fn a_new_leader_whose_disk_hangs_still_counts_in_the_next_election() {
+    needs((Weakening::IgnoreStuckPromise, Promise::Recovers), 4, |world| {
+        world.idle = true;
+        world.run_for(ms(500))?;
+        inject(world, [StickDisk(1, ms(600_000)), Kill(0)]);
+        world.run_until(|world| world.config().leader == Some(name_of(1)))?;
+        world.idle = false;
+        recovers_within(world, 4500)?;
+        expect(world.config().epoch == Epoch(3), "one more election is enough")
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_waited_for_if_it_has_the_only_copy() {
+    needs((Weakening::CountAnyStuckLog, Promise::Saved), 4, |world| {
+        inject(world, [HoldStreams(2, ms(1000)), HoldStreams(3, ms(1000))]);
+        world.inject(HideCoordinator(0b1111));
+        world.run_for(ms(500))?;
+        world.inject(StickDisk(1, ms(10_000)));
+        world.run_for(ms(200))?;
+        inject(world, [PowerCut(0), BreakConnections(2), BreakConnections(3)]);
+        world.run_for(ms(3000))?;
+        world.inject(Heal);
+        world.run_for(ms(5000))?;
+        expect(world.primary().is_none(), "somebody leads without that log")?;
+        world.run_until_steady().map(drop)
+    });
+}
+
 #[test]
 fn a_node_that_cannot_call_is_waited_for_if_it_has_the_only_copy() {
     needs((Weakening::PassOverAnyLog, Promise::Saved), 4, |world| {

@@ -86,6 +86,11 @@ fn leading_without_the_best_log_loses_a_write() {
 }
 
 #[test]
+fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
+    breaks(Weakening::CountAnyStuckLog, Promise::Saved, 58);
+}
+
+#[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
     breaks(Weakening::IgnoreLease, Promise::OneWriter, 1086);
 }

@@ -134,9 +134,10 @@ impl Node {
             return;
         }
         let mut voices = self.live_reports();
-        voices.retain(|(_, report)| report.leaderless && !report.stalled);
+        voices.retain(|(_, report)| report.leaderless);
+        let able = voices.iter().filter(|(_, report)| !report.stalled).count();
         // A leader needs a backup, and so does not stand alone even if it is a quorum alone.
-        if voices.len() < 2 || self.quorum(&voices).is_err() {
+        if able < 2 || self.quorum(&voices).is_err() {
             return;
         }
         let agreed = *self.watch.agreed.insert(agreed.unwrap_or(self.now));
@@ -206,7 +207,7 @@ impl Node {
     }
 
     fn count_promises(&self) -> Option<(Name, LogId)> {
-        let mut voices = self.usable_reports();
+        let mut voices = self.live_reports();
         let answering = voices.len();
         voices.retain(|(_, report)| report.epoch == self.config.epoch && !report.bound);
         if let Ok((holder, _)) = self.quorum(&voices)
@@ -227,7 +228,8 @@ impl Node {
         self.quorum(&voices).ok().or_else(|| {
             // If an operator has accepted a loss, whoever answers is a quorum.
             let loss = self.config.accepted_loss.filter(|loss| loss.epoch == self.config.epoch)?;
-            let best = self.best(voices.iter());
+            voices.retain(|(_, report)| !report.stalled);
+            let (best, answering) = (self.best(voices.iter()), self.usable_reports().len());
             (voices.len() == answering && self.has_heard_all_there_are() && best.1 >= loss.kept)
                 .then_some(best)
         })
@@ -257,6 +259,8 @@ impl Node {
 
     /// The best log among `voices` and who has it, if it is sure to hold every committed record.
     pub(super) fn quorum(&self, voices: &[Voice]) -> Result<(Name, LogId), Trouble> {
+        let (stuck, voices): (Vec<_>, Vec<_>) = voices.iter().partition(|(_, it)| it.stalled);
+        let voices = voices.as_slice();
         let holders = self.holders(voices);
         if !holders.is_empty() {
             return Err(Trouble::Forked { holders, after: self.loss_after(voices) });
@@ -266,10 +270,13 @@ impl Node {
         let trust_all = self.is_weakened(Weakening::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
         let may_miss = if self.is_weakened(Weakening::ElectWithTwoMissing) { 2 } else { 1 };
-        if trusted().count() >= sync_set.len().saturating_sub(may_miss).max(1)
+        let best = self.best(trusted());
+        let matched = stuck.iter().filter(|voice| self.adds_promise(voice, best.1));
+        if trusted().next().is_some()
+            && trusted().count() + matched.count() + may_miss >= sync_set.len()
             && !self.is_outdated()
         {
-            return Ok(self.best(trusted()));
+            return Ok(best);
         }
         let after = self.loss_after(voices);
         if let Some(trouble) = self.coordinator_is_old(Some(after)) {
@@ -297,6 +304,17 @@ impl Node {
             return Err(Trouble::DisksOld { restarted, saved: saved.position, after });
         }
         Ok(best)
+    }
+
+    /// Whether a node whose disk is stuck counts in a quorum whose other logs reach `best`. Its promise
+    /// is as binding as any, since it has confirmed nothing that is not durable. But it could not
+    /// hand over its log, so that must be no better.
+    fn adds_promise(&self, (name, report): &Voice, best: LogId) -> bool {
+        self.config.sync_set.contains(name)
+            && report.trusted
+            && report.dissent.is_none()
+            && (report.durable <= best || self.is_weakened(Weakening::CountAnyStuckLog))
+            && !self.is_weakened(Weakening::IgnoreStuckPromise)
     }
 
     pub(super) fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {

@@ -252,7 +252,7 @@ impl Node {
         if !self.live_reports().iter().all(|(_, report)| report.leaderless) {
             return None;
         }
-        self.quorum(&self.usable_reports()).err()
+        self.quorum(&self.live_reports()).err()
     }
 
     /// The cluster as it looked at the last input.

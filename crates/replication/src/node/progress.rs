@@ -238,7 +238,7 @@ impl Node {
         if self.is_within(wait, self.progress.far?) || self.has_lease() {
             return None;
         }
-        let mut voices = self.usable_reports();
+        let mut voices = self.live_reports();
         self.quorum(&voices).ok()?;
         voices.retain(|(name, it)| {
             let is_beyond = self.peer(*name).is_some_and(|peer| peer.link.is_slow());
@@ -259,7 +259,7 @@ impl Node {
         {
             return None;
         }
-        let mut voices = self.usable_reports();
+        let mut voices = self.live_reports();
         self.quorum(&voices).ok()?;
         voices.retain(|(_, it)| is_fit(it) && it.coordinated && it.ailment.is_none());
         voices.retain(|(_, it)| it.reach != Reach::Far);

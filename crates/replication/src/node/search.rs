@@ -11,7 +11,7 @@ use crate::{Incarnation, Search};
 impl Node {
     /// Where to look for the records that damage has cost the log, if no election can do without.
     pub fn search(&self) -> Option<Search> {
-        let is_stuck = || self.is_leaderless() && self.quorum(&self.usable_reports()).is_err();
+        let is_stuck = || self.is_leaderless() && self.quorum(&self.live_reports()).is_err();
         (self.had.is_some() && self.lost && is_stuck()).then(|| {
             let live = || self.peers.iter().filter(|peer| self.live_report(peer).is_some());
             Search {
