@@ -22,3 +22,8 @@ Nodes of 256 and 512 MiB have the least to spare, since the copies are then most
 ## Cost
 
 A node that has met a record or a value of over 16 MiB keeps up to 192 MiB less cache, until it restarts. Writes and replay may wait up to 0.75 s while it first gives that up.
+
+## Attack
+
+A tester read the change and ran the script again, which peaked at 1,159 MiB. Values of 40 MB on nodes of 512 MiB, among other writes and through 14 switchovers, gave no wrong answer, and no request took over 1.5 s.
+Their memory was not judged, and a merge after a restart was not tried.

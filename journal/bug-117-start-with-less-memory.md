@@ -25,3 +25,11 @@ By hand, a node of 64 MiB replayed two million keys, sets, deletions and a `FLUS
 ## Cost
 
 On that node, only the scrub and `verify` compare that one stretch, as with all that a rebuilt node was sent. It logs a warning. Replay waits for each such checkpoint.
+
+## Attack
+
+A tester found no wrong answer and no false alarm. One node or all three went from 8 GiB to 64 MiB over 300 MB of log, and peaked at 210 MiB at most. They were killed during and after the replay,
+elected, backed up and restored. One emptied node was sent an unmarked checkpoint, and divided the rest itself. Three equal nodes of 64 MiB took no extra checkpoint over huge or dense records.
+
+A value in that stretch was also made wrong in the primary's memory. With one backup shrunk, the audit found it and the primary was rebuilt. **With both shrunk, nobody has a digest to compare with the primary's either,**
+so the cost is not only the small node's. `verify` found the value, the primary stopped serving, and it took `trust` to rebuild it. A full disk during the replay was not tried.

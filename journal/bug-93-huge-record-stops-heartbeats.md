@@ -42,3 +42,9 @@ Each step now has its own limit (`Drain` in `replication/src/node/lead.rs`): 5 s
 The script is unchanged. In the simulator, `a_switchover_answers_the_last_writes_though_each_step_is_slow` holds up all three, and catches the weakening `DrainInOneLimit`.
 
 It costs time only where a write would have gone unanswered: a switchover can stop writes for 9 s if every step is that slow, and not 2. A stuck disk is still given up on after 2 s. So is a handover on SIGTERM.
+
+## Attack on the handover
+
+Another tester made 24 switchovers beside a write of 60 MB, and paused one backup or both for up to 3 s just after each began. No acknowledged write was lost, none that was refused took effect,
+and writes went on within 0.6 s of the pause. Only six of the writes had run by then: three got `OK`, and three `UNCERTAIN`, each with both backups paused for 3 s.
+Three switchovers, each with one backup paused, said that they had not finished. No seal was held up on purpose.

@@ -22,3 +22,7 @@ The fix for B75 was kept, since the excess is bounded and brief, needs a node of
 
 ## Test
 `tests/bugs/dense_record_outgrows_small_backup.py`, which is expected to fail. `a_huge_record_waits_while_the_last_takes_far_more_memory_than_log` (`replay/tests/replay/large.rs`) has the part that is mended.
+
+## Attack
+
+Three nodes of 64 MiB took five records of 0.4 to 1.5 million keys, and then values of up to 60 MiB. Replay did not hang, the backups peaked at 238 MiB, and `verify` agreed.

@@ -290,3 +290,13 @@ The reader wrote neither.
 | --- | --- |
 | `7e036dc`: five searches for a weakening's seed begin elsewhere | as strict. Each must still break the same promise, with a seed that passes without the weakening, and each did at its new seed. The 5,000 seeds that must pass are the same |
 | `16298ec`: a test of `trust` waits until node 0 hears the restarted node | as strict. The wait is bounded, follows the check that no copy was taken, and changes no assertion. `trust` does refuse, on purpose, while a node of the sync set is unheard. That this caused the one failure is inferred: nobody has repeated it |
+
+## The edits that came with B116, B117, B119 and B93's handover
+
+Read by a tester who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `8886f63`: `large_record_holds_its_locks.py` has the mode `wide`, which `639c656` made the open case | as strict: the default has the same workload and limit. It failed on 37dc8b3 and passes now, and `wide` fails, in one run each. The default is no longer a case, so only unit tests guard what was mended |
+| `639c656`: two cases are now `mended` | their scripts are unchanged, and both passed |
+| the tests in those and in `6a1c02e` | only added. No random run draws the new `HoldSeals` |
