@@ -29,4 +29,4 @@ Nothing was found by reading, or in [the random scenes of B120](bug-120-trust-cl
 
 ## What remains
 
-By reading: if the named member is down as well, the absentee is still compared with the primary alone. Its old store is kept.
+If the named member was down as well, the absentee was still compared with the primary alone. That was mended with [B145](bug-145-trust-clears-node-with-another-fault.md#attack).

@@ -30,4 +30,8 @@ If another cluster's node has taken the address of a member that is gone, and ha
 
 ## What remains
 
-The earlier builds cannot be changed, so a node that has not been upgraded may still give that advice. A member with which TLS fails says nothing, and counts as gone, like one that is cut off.
+The earlier builds cannot be changed, so a node that has not been upgraded may still give that advice.
+
+## Attack
+
+A change of TLS that was made one node at a time still lost writes: [B146](bug-146-tls-change-advises-loss.md).

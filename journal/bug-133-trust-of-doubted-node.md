@@ -23,6 +23,6 @@ A node that is in doubt vouches for no other.
 
 A suspect node that happens to be right is then rebuilt as well.
 
-## What remains
+## Attack
 
-By reading: two nodes that are suspect for different faults, neither in doubt, still count as one side if they have no digest in common.
+Two nodes that were suspect for different faults, neither in doubt, still counted as one side. That is [B145](bug-145-trust-clears-node-with-another-fault.md), whose fix ends the guess.

@@ -22,3 +22,8 @@ It goes by the position at which the store was opened, too.
 ## Cost
 
 None.
+
+## Attack
+
+Nothing was found by reading: a copy brings its source's ruling, and a store at position 0 holds nothing wrong. The scene with the old build was not run again.
+In 29 random rounds of `trust` among restarts, pauses and switchovers, all on the new build, a wrong value was served once. There `verify` had never run, so nothing had shown the fault.

@@ -110,8 +110,8 @@ fn record(
 }
 
 /// None unless the sound members that gave a digest are all with `me`, or all against. Nor is it
-/// condemned while a member that a comparison has stopped is with it: `trust` may have named that
-/// one, and failed before it told the others.
+/// condemned while a member that a comparison has stopped is with it, or one that is down may be:
+/// `trust` may have named that one, and failed before it told the others.
 fn judge(verification: &Verification, status: &Status, me: Name) -> Option<StoreHealth> {
     let digest_of = |name: Name| {
         let member = verification.members.iter().find(|it| it.name == name.as_str())?;
@@ -122,9 +122,10 @@ fn judge(verification: &Verification, status: &Status, me: Name) -> Option<Store
     let mut agreements = sound.filter_map(|(name, _)| Some(digest_of(name)? == own));
     let first = agreements.next()?;
     let is_doubted = |name| status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some();
-    let has_ally = requests::healths(&status.members).any(|(name, health)| {
-        health == StoreHealth::Suspect && !is_doubted(name) && digest_of(name) == Some(own)
-    });
+    let stopped = requests::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Suspect);
+    let down = status.members.iter().filter(|it| !it.reachable).map(|it| it.name);
+    let has_ally = (stopped.map(|(name, _)| name).chain(down))
+        .any(|name| !is_doubted(name) && digest_of(name).is_none_or(|it| it == own));
     let health = if first { StoreHealth::Sound } else { StoreHealth::Wrong };
     (agreements.all(|it| it == first) && (first || !has_ally)).then_some(health)
 }

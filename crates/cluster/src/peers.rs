@@ -159,7 +159,7 @@ impl Peers {
         self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
     }
 
-    /// The members at whose addresses a node runs with another protocol or secret.
+    /// The members at whose addresses a node runs with another protocol, secret or TLS setup.
     pub(crate) fn incompatible(&self) -> Vec<Name> {
         let peers = self.0.iter().filter(|(_, peer)| peer.is_incompatible);
         let mut names = Vec::from_iter(peers.map(|(name, _)| *name));

@@ -256,9 +256,9 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
     }
 }
 
-/// Settles a disagreement in favour of the store of `trusted`. The members on its side are cleared,
-/// and the others that can be reached are marked as wrong. Returns the names of those. Any that
-/// cannot are put in doubt, and have their stores compared when they are back.
+/// Settles a disagreement in favour of the store of `trusted`, and marks the members on another side
+/// as wrong. Returns the names of those. **No stopped store but that one is cleared.** Any that may be
+/// on its side, or cannot be reached, is put in doubt, and compared before it serves.
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
     let status = shared.driver.lock().machine.status();
@@ -289,22 +289,23 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some()
             || shared.outlets.digests.lock().is_passed_over(name)
     };
+    let differs = |name| {
+        let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
+        matches!(check, DigestCheck::Differs(_))
+    };
+    // Two stores that were both stopped may have been for different faults, and the digests that
+    // showed those may be forgotten by now.
+    let has_lost = standing == StoreHealth::Suspect && !is_doubted(trusted);
+    let is_open = |name| is_doubted(name) || has_lost && !differs(name);
     let mut judged: Vec<_> = healths(&status.members).collect();
     judged.retain(|&(name, health)| {
-        name == trusted || health != StoreHealth::Suspect || !is_doubted(name)
+        name == trusted || health != StoreHealth::Suspect || !is_open(name)
     });
     let (present, names): (Vec<_>, Vec<_>) = (status.members.iter().map(|member| member.name))
         .partition(|name| judged.iter().any(|(other, _)| other == name));
     let has_absentees = !names.is_empty();
-    // The digests that differed may be forgotten by now, but not which side served and which did not.
-    // Two condemned stores have only that in common, so one is no voucher for the other. Nor is one
-    // that may be suspect only for its doubt.
-    let may_vouch =
-        standing == StoreHealth::Sound || standing == StoreHealth::Suspect && !is_doubted(trusted);
     let is_on_its_side = |&(name, health): &(Name, StoreHealth)| {
-        let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
-        let is_alike = health == standing && may_vouch;
-        name == trusted || is_alike && !matches!(check, DigestCheck::Differs(_))
+        name == trusted || [health, standing] == [StoreHealth::Sound; 2] && !differs(name)
     };
     let (right, mut wrong): (Vec<_>, Vec<_>) = judged.into_iter().partition(is_on_its_side);
     let verdict = {

@@ -187,8 +187,8 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) 
     let incompatible = driver.peers.incompatible();
     if !incompatible.is_empty() {
         troubles.push(format!(
-            "{incompatible:?} run with another peer protocol or peer secret than this node, and may be \
-             serving: restart them, so that all members have the same"
+            "{incompatible:?} run with another peer protocol, peer secret or TLS setup than this node, and \
+             may be serving: restart them, so that all members have the same"
         ));
     }
     let remarks_of =

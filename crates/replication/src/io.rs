@@ -112,7 +112,7 @@ pub enum Input {
     /// Any message takes it back, so give it again with each attempt that is refused.
     Unreachable(Name),
     /// The same, but a process there has said that it is still opening its data, or that it has another
-    /// protocol or secret. So the member is not gone.
+    /// protocol, secret or TLS setup. So the member is not gone.
     Opening(Name),
     /// A stream broke or could not be opened, at either end; or the log to be shipped is gone. The
     /// sender of a checkpoint gives it unless the receiver has said that its node accepted that.

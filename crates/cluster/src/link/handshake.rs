@@ -35,6 +35,10 @@ const OPENING: &str = "it is still opening its data";
 /// Every build words these alike, since the others [go by that](is_incompatible).
 const OTHER_VERSION: &str = "only peer protocol ";
 const OTHER_SECRET: &str = "the peer secrets differ";
+const OTHER_TRANSPORT: &str = "only one of the two uses TLS";
+/// How TLS begins a handshake, and how it objects to something else. No frame of ours begins so.
+const TLS_GREETING: [u8; 2] = [22, 3];
+const TLS_ALERT: [u8; 2] = [21, 3];
 
 /// What the nodes of a cluster know, and strangers do not.
 #[derive(Clone)]
@@ -150,7 +154,11 @@ impl Identity {
         link.sender.put(&VERSION);
         let greet = async {
             link.sender.send(&hello).await?;
-            link.receiver.receive::<Answer<u128>>().await?.map_err(refused)
+            let answer = link.receiver.receive::<Answer<u128>>().await;
+            if answer.is_err() && link.receiver.buffer.starts_with(&TLS_ALERT) {
+                return Err(refused(OTHER_TRANSPORT.into()));
+            }
+            answer?.map_err(refused)
         };
         let challenge = timeout(limit, greet).await??;
         let prove = async {
@@ -165,7 +173,7 @@ impl Identity {
     pub(crate) async fn examine(&self, guest: Guest) -> io::Result<Call> {
         let secret = self.secret.bound_to(&guest.tls().map_or(Ok([0; 32]), |tls| binding(tls))?);
         let mut caller = Caller { guest, heard: BytesMut::new() };
-        if caller.hear::<u32>().await? != VERSION {
+        if caller.hear_version().await? != VERSION {
             return caller.refuse(format!("{OTHER_VERSION}{VERSION} is spoken here")).await;
         }
         let hello: Hello = caller.hear().await?;
@@ -233,7 +241,7 @@ pub(crate) fn lobby(tls: Option<&PeerTls>, badge: Option<[u8; 16]>) -> io::Resul
 /// Takes a call for a node that has not started yet, and tells the caller only that.
 pub(crate) async fn put_off(guest: Guest) -> io::Result<()> {
     let mut caller = Caller { guest, heard: BytesMut::new() };
-    caller.hear::<u32>().await?;
+    caller.hear_version().await?;
     caller.hear::<Hello>().await?;
     caller.refuse(OPENING.into()).await
 }
@@ -243,11 +251,14 @@ pub(crate) fn was_put_off(error: &io::Error) -> bool {
     error.to_string() == OPENING
 }
 
-/// Whether a call has been refused by a node with another protocol or secret. That is what a member
-/// says which has yet to be restarted with this node's, and it may be serving.
+/// Whether a call was answered by a node with another protocol or secret, or one with which TLS fails.
+/// So answers a member that has yet to be restarted with this node's settings, and it may be serving.
+/// To hang up is no answer, since a proxy does that for a node that is gone.
 pub(crate) fn is_incompatible(error: &io::Error) -> bool {
     let reason = error.to_string();
-    reason.starts_with(OTHER_VERSION) || reason == OTHER_SECRET
+    reason.starts_with(OTHER_VERSION)
+        || [OTHER_SECRET, OTHER_TRANSPORT].contains(&reason.as_str())
+        || error.get_ref().is_some_and(|cause| cause.is::<tokio_rustls::rustls::Error>())
 }
 
 /// Frames to and from one who has proved nothing, and so gets none of a link's buffers.
@@ -257,6 +268,15 @@ struct Caller {
 }
 
 impl Caller {
+    /// One who expects TLS cannot read the refusal, but learns from it that a node runs here.
+    async fn hear_version(&mut self) -> io::Result<u32> {
+        let version = self.hear().await;
+        if version.is_err() && self.heard.starts_with(&TLS_GREETING) {
+            self.say(Answer::<()>::Err(OTHER_TRANSPORT.into())).await?;
+        }
+        version
+    }
+
     async fn hear<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             if let Some(frame) = take_frame(&mut self.heard, MAX_GREETING_SIZE)? {

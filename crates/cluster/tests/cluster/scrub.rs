@@ -38,6 +38,10 @@ fn start_without_scrubbing() -> Cluster {
 
 /// Restarts a backup on a store that has its mark, and its data but for one bit.
 fn plant(cluster: &mut Cluster, index: usize) {
+    plant_bits(cluster, index, 1);
+}
+
+fn plant_bits(cluster: &mut Cluster, index: usize, bits: u8) {
     let dir = cluster.dir(index).join("store");
     let hash_secret = serde_json::from_value(cluster.stored()["hash_secret"].take()).unwrap();
     let open = || Store::open(&dir, Options { memory: 32 << 20, hash_secret }, |_| {}).unwrap();
@@ -49,7 +53,7 @@ fn plant(cluster: &mut Cluster, index: usize) {
     let records = vec![Record::default(); mark.position.0 as usize];
     let batch = Batch::new(records, mark, Point::Checkpoint);
     for (key, mut value) in (0..KEYS).map(|key| (key.to_be_bytes(), value(key))) {
-        value[0] ^= u8::from(key == WRONG_KEY);
+        value[0] ^= bits * u8::from(key == WRONG_KEY);
         let write = Write::Object { key: &key, field: HEADER, value: Some(&value) };
         store.install(batch.header(), &[store.change(mark.position, write)]);
     }
@@ -188,6 +192,30 @@ fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
 }
 
 #[test]
+fn trust_of_a_stopped_node_clears_no_other_without_comparing_it() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 1);
+    plant_bits(&mut cluster, 2, 2);
+    switch_to(&cluster, 1);
+    copy_primary_to(&cluster, 3);
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0, 2]);
+    // As if the scrub had since pushed out the digest that showed it.
+    let end = cluster.primary().1.store.readable().position.0;
+    cluster.kill(2);
+    fs::write(cluster.dir(2).join("store/digests.json"), format!(r#"{{"overruled":{end}}}"#))
+        .unwrap();
+    cluster.launch(2);
+    await_suspects(&cluster, &[0, 2]);
+
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    let first_answer = eventually(|| get(&*cluster.node(2).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+    cluster.check();
+}
+
+#[test]
 fn members_that_trust_passed_over_serve_nothing_until_they_have_been_compared() {
     let mut cluster = start_without_scrubbing();
     switch_to(&cluster, 0);
@@ -275,6 +303,28 @@ fn a_wrong_primary_that_has_not_heard_the_verdict_rebuilds_nobody() {
 
     assert_eq!(trust(&cluster, 0), [1, 2, 3].map(name));
     cluster.check();
+}
+
+#[test]
+fn half_a_trust_condemns_no_right_store_while_the_trusted_one_is_down() {
+    let mut cluster = start(NEVER, 0, Some(32 << 20));
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 1);
+    (2..4).for_each(|index| copy_primary_to(&cluster, index));
+    switch_to(&cluster, 1);
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0, 2, 3]);
+    trust_without_telling_the_primary(&cluster);
+    cluster.kill(0);
+    // Each waits as long for node 0 as do the comparisons that the other two begin.
+    (0..2).for_each(|_| drop(cluster.runtime.block_on(cluster.node(2).verify())));
+    assert_eq!([2, 3].map(|index| own_status(&cluster, index).store), [StoreHealth::Suspect; 2]);
+    assert_eq!(was_replaced(&cluster), [false; 4]);
+
+    cluster.launch(0);
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,29 @@
+# B146: halfway through a change of TLS, `status` advised a loss, and that lost writes
+
+Found by an attack on the mend of [B132](bug-132-upgrade-advises-loss.md).
+
+## How it showed
+
+Four nodes were restarted one at a time with certificates of a new authority. After the second, the old primary still served with one backup. The restarted nodes offered `accept-loss`, which gave up the writes since.
+Turning TLS between peers on or off in that way did the same. The documents allowed a restart of each node in turn for new certificates, and did not mention the authority.
+
+## Cause
+
+Only a refusal in the peer protocol showed that a member runs, and these calls failed before that.
+
+## Fix
+
+An error of TLS itself counts as such a refusal, and so does TLS's alert in answer to a plain call. A node without TLS now answers a TLS greeting with a refusal, which is an error of TLS to the caller.
+A connection that is only closed still counts for nothing, since a proxy does that for a node that is gone. `docs/security.md` says how to change the authority.
+
+## Test
+
+`tests/bugs/rolling_tls_change_advises_loss.py`. Each of its three cases fails without the fix.
+
+## Cost
+
+No loss can be accepted while a member runs whose certificate is not accepted, or while something else answers TLS at a dead member's address. Stop that first.
+
+## What remains
+
+A node of an earlier build without TLS hangs up on a TLS greeting in silence, and so counts as gone. Do not turn TLS on in the middle of an upgrade.

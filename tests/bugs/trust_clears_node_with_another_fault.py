@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""n0 and the primary n1 each have another wrong value at rest, and n3 is a copy of n1. `verify` stops n0, and also n2, which alone is right.
+The scrub goes on, and 64 slices later the digest that showed the difference is no longer compared. That takes an hour, so here switchovers bring the slices.
+The operator trusts n2. Both it and n0 are suspect, so `trust` takes them for one side, and clears n0, which serves its wrong value.
+Should: "`trust b`: b's data is right: rebuild every node that differs from it".
+With `control` the operator does not wait. Needs the right to write /proc/PID/mem.
+usage: trust_clears_node_with_another_fault.py ABREAST [control]   (exit 1: the bug shows)"""
+
+import contextlib
+
+from rewind import *
+
+RIGHT, WRONG = b"1000000007654321", [b"9000000007654321", b"8000000007654321"]
+
+
+def flip(pid, wrong):
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for line in open(f"/proc/{pid}/maps").readlines():
+            span, mode = line.split()[:2]
+            start, end = (int(it, 16) for it in span.split("-"))
+            if mode.startswith("rw") and "/" not in line:
+                memory.seek(start)
+                data, at = memory.read(min(end - start, 256 << 20)), -1
+                while (at := data.find(RIGHT, at + 1)) >= 0:
+                    memory.seek(start + at)
+                    memory.write(wrong)
+
+
+def plant(cl):
+    """Leaves n0 and n1 with wrong values at rest that no digest has shown. The values are changed in their memory, and what
+    the nodes conclude from the next checkpoint is deleted. A node that has a kept store does not rebuild itself meanwhile."""
+    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
+    assert cl.cli("switchover", 0, "--to", "n2")[0] == 0
+    assert cl.conn(cl.ready())("SET", "balance", RIGHT) == "OK"
+    time.sleep(0.5)
+    for i in (0, 1):
+        os.makedirs(f"{cl.dir}/n{i}/kept/store-earlier")
+        flip(cl.p[i].pid, WRONG[i])
+    assert cl.cli("verify", 2)[0] != 0
+    position = int(cl.conn(2)("INFO", "replication").split(b"readable_position:")[1].split()[0])
+    time.sleep(1)
+    stop(cl, *range(4))
+    for i in range(4):
+        shutil.rmtree(f"{cl.dir}/n{i}/kept", ignore_errors=True)
+        if os.path.exists(health := f"{cl.dir}/n{i}/store/health.json"):
+            os.remove(health)
+        with open(f"{cl.dir}/n{i}/store/digests.json", "w") as digests:
+            digests.write(f'{{"overruled": {position}}}')
+        cl.start(i)
+    cl.ready()
+
+
+def switch(cl, i):
+    end = time.time() + 30
+    while cl.cli("switchover", i, "--to", f"n{i}")[0] != 0:
+        assert time.time() < end
+        time.sleep(0.05)
+
+
+def shows():
+    cl = Cluster(sys.argv[1], 27480, n=4, extra=["--scrub-slice", "1KiB"])
+    assert cl.ready() == 0
+    for n in range(80):
+        assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"
+    assert cl.cli("verify", 0)[0] == 0
+    plant(cl)
+    switch(cl, 1)
+    assert cl.cli("rebuild", 1, "n3")[0] == 0
+    end = time.time() + 30
+    while cl.conn(3)("GET", "balance") != WRONG[1]:
+        assert time.time() < end
+        time.sleep(0.05)
+    shutil.rmtree(f"{cl.dir}/n3/kept")
+    assert [cl.conn(i)("GET", "balance") for i in range(3)] == [*WRONG, RIGHT]
+    print(cl.cli("verify", 1)[1])
+    for n in range(0 if "control" in sys.argv else 70):
+        switch(cl, (3, 1)[n % 2])
+    time.sleep(1)
+    assert all(isinstance(cl.conn(i)("GET", "balance"), Err) for i in (0, 2))
+    print("trust:", cl.cli("trust", 2, "n2"))
+    seen, end = set(), time.time() + 40
+    while time.time() < end and not seen >= {(0, RIGHT), (2, RIGHT)} and (0, WRONG[0]) not in seen:
+        for i in (0, 2):
+            with contextlib.suppress(OSError):
+                seen |= {(i, value) for value in {cl.conn(i)("GET", "balance")} & {RIGHT, *WRONG}}
+        time.sleep(0.01)
+    print(cl.cli("status", 2)[1])
+    print("served:", seen)
+    assert seen
+    return any(value != RIGHT for _, value in seen)
+
+
+judge(shows)
