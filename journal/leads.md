@@ -16,4 +16,4 @@ The review that found B1 to B79 also listed what it had seen once, or had not at
 | Commands on a full disk | The operator's were tried by a tester, who found nothing. Deletions gave B100 and B103. |
 | Catching up after a rebuild | Part of every promise check. Nothing was found. |
 | The Sentinel port's security | It is among the ports of `tests/bugs/strangers_on_every_port.py`, and of the spot check `users`. |
-| ext4 and XFS when full | Not tried. The full disks of the tests are tmpfs and the simulated disk. |
+| ext4 and XFS when full | Tried by hand on loop files of 950 MiB, with three nodes that did not run as root: five runs on ext4 and four on XFS. The nodes filled their disks, or another program took every byte. Writes were refused, reads and deletions went on, and `FLUSHALL` gave a full disk its room back in 3 to 12 s. Nothing was lost by a kill, or by shutting the file systems down without a flush. On larger disks XFS showed [B147](bug-147-xfs-reserve-stops-growing.md). The tests still use only tmpfs and the simulated disk. |
