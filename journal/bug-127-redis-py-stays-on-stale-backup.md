@@ -23,3 +23,8 @@ For the node to close it was dropped: a backup is often stale for a moment, and 
 ## Cost
 
 A new connection after each such refusal.
+
+## Attack
+
+The client left the stale backup after one refusal with a plain read, `AT`, `SCAN`, a pipeline, a block and a watched block, in both protocols.
+It stays if it only ever calls `execute(raise_on_error=False)`, since redis-py then hands the refusals to the application and does nothing. docs/clients.md now says so.

@@ -22,3 +22,8 @@ It is noted when the call is accepted, and takes in a node that is the working p
 ## Cost
 
 Between stepping down and being superseded, a node gathers its status for each call, a stranger's too, on the thread that accepts. Not measured.
+
+## Attack
+
+That cost was measured, on three nodes with a password. Strangers made 26,000 to 69,000 calls a second, and the next write was timed, five times each with and without them.
+A switchover took 0.02 to 0.09 s, a kill 0.55 to 0.61 s, and a freeze of 1.5 s, with the flood going on as the node thawed, 0.88 to 0.93 s. The flood made no difference. It was not tried with TLS.

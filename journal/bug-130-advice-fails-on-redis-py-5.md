@@ -17,3 +17,7 @@ It looks for "while watching".
 ## Test
 
 `tests/bugs/redis_py_transaction_applies_twice.py wording` gives the function that version's error, and fails without the fix. The whole script was run by hand with 5.2.1.
+
+## Attack
+
+The whole script passed with redis-py 4.6.0 and 6.4.0. In those and in 5.0.8, every `WatchError` of the synchronous client but a true conflict's has the words "while watching". Nothing was found.

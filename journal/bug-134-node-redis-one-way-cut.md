@@ -21,3 +21,8 @@ A node also gives the error once, for 0.9 s, it has known of no primary while a 
 ## Cost
 
 None was seen.
+
+## Attack
+
+redis-py and ioredis 5 and 6 also got past the one-way cut, in 1.8 to 4 s.
+Four nodes were asked `SENTINEL master` 18,000 times through twelve kills, freezes and switchovers. Only a node that had just started or thawed ever gave the error. Nothing was found.

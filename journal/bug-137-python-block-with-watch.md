@@ -17,3 +17,8 @@ A block takes no command that a node would run at once. `execute_command` raises
 ## Test
 
 `tests/bugs/python_package_small_promises.py nested`, which fails without the fix.
+
+## Attack
+
+Every command's name was tried in a block, and some other spellings. Two kinds got past the check: `"WATCH k"` as one argument, which redis-py splits, and `AT 0 0 EXEC`.
+With `"DISCARD "`, half of the block ran. The check now finds the name as a node would, and the script has both kinds. None of the 177 cases is wrong since.

@@ -21,3 +21,8 @@ That test, unchanged. With looks slowed to 250 ms by hand, it failed four times 
 ## Cost
 
 A node that starts during an election announces its result too.
+
+## Attack
+
+In twelve rounds a backup was restarted, and in eight of them the primary was killed within 30 ms of that backup's first naming a master.
+Each of the 36 subscribers got exactly the one right `+switch-master`, or none where nothing was killed. Nothing was found.
