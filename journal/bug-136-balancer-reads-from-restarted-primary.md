@@ -26,3 +26,7 @@ Where `/primary` is asked, a primary takes up to 1.5 s longer to exit. It has ha
 
 A primary that is killed, and started again within a second by something other than that unit, can still get the write port's readers for the rest of that second. Two reads missed a write in nine such kills.
 The documents say to wait.
+
+## Attack
+
+With HAProxy and the shipped file, no read missed a write in 49 restarts by SIGTERM. Some did when the role was handed over and straight back: [B149](bug-149-promoted-node-serves-write-port.md).

@@ -305,7 +305,9 @@ impl Session {
             || self.client.may_seek_primary
                 && service.may_read().is_ok()
                 && !sentinel::names_itself(&self.client.server.node.status());
+        // But not the clients of a balancer, which knows it as the primary from an earlier epoch.
         self.met_primary
+            || self.client.may_seek_primary && self.client.server.node.is_balancers_primary()
     }
 
     /// Whether the client took this node for the primary, and has found that it no longer is, or

@@ -1,0 +1,28 @@
+# B149: HAProxy's write port read from a node that was about to get its role back
+
+Found by an attack on the mend of [B136](bug-136-balancer-reads-from-restarted-primary.md).
+
+## How it showed
+
+The role was handed over and straight back, before HAProxy had dropped the first node. For about 20 ms, reads through the write port missed up to 11 acknowledged writes.
+With clients that connected all the time, 46 reads did so in 31 such round trips.
+
+## Cause
+
+A node turns away those who came for the primary, but not once it is named to lead: then it serves as a backup until it is promoted. That let in the clients of a balancer which knew it from its earlier epoch.
+
+## Fix
+
+While a balancer may still take it for the primary, it answers those clients with `TRYAGAIN` until it is promoted. Their connections stay open.
+
+## Test
+
+`tests/bugs/promoted_node_serves_write_ports_readers.py`. It is timed, and failed in two of three runs without the fix. With HAProxy itself, by hand, no read missed a write in 25 round trips.
+
+## Cost
+
+A few refused reads, if the role comes back within 1.5 s.
+
+## What remains
+
+By reading: a client that connects to a node between its being named to lead and its promotion, with no balancer involved, still gets a backup's reads until then.
