@@ -36,3 +36,11 @@ It takes two failures among three nodes, or one among two, and loses no write.
 
 No code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
 An empty one could, but it would then report a position without holding one record before it, and elections and the evidence against old disks would have to be argued again for that.
+
+## Attack
+
+In 20 runs on three or four nodes, the node with no store was the only backup for 2,800 to 45,000 writes. Then the primary was killed or paused, or lost its disk or its store, or all were killed, or the
+coordinator's value was made anew, or that node was restarted. Six of the faults came within 0.1 s of the install. No write was lost, and `verify` agreed each time. The kills kept unsynced pages.
+A node that left the log to others for 50 s piled up neither memory nor connections, and confirmed a deletion 0.1 s after the other backup was killed.
+
+One bug was found: a copy that is interrupted on a tight disk may not fit again ([B148](bug-148-log-crowds-out-copy.md)).

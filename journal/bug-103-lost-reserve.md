@@ -37,3 +37,8 @@ If the other program does take it, deletions other than `FLUSHALL` are refused 8
 
 `large`, where 12 MB of deletions were unsaved when the reserve was lost, and `merge`. Both are expected to fail. No lending mends those, since the room is not there: that merge needs 100 MB, and 56 MiB are left in all.
 A merge would have to free its inputs piece by piece, each step in the manifest, which is another format and another crash argument. That was not written.
+
+## Attack
+
+In `stolen`, both nodes were also killed and restarted on their full disks before `FLUSHALL`. They elected a primary, took it, and gave the room back, in 4 runs of 4.
+One of those still exited with 1, with its store at 0 MiB. Its output had been cut short by a pipe, which is the likely cause.

@@ -32,3 +32,8 @@ Two readings of the clock and a lock for each write of the store; not measured. 
 ## What is not judged
 
 Reads that are slow and do end: a primary's are not those of its backups, so their times do not show that moving would help. Nor is a store most of whose calls are quick, unless it [stands still](bug-33-hung-store.md).
+
+## Attack
+
+No needless handover was seen in four runs of up to 40 s, on three or four nodes of 64 MiB that shared one real disk, with a load average over 120 on 32 cores.
+They were 40 KB values as fast as they were taken, the photo workload at its ceiling, and a primary that was stopped for 80 ms of every 120. Disks of different kinds were not tried.

@@ -26,3 +26,8 @@ it is in the snapshot's sync set, so nobody is elected without it.
 After the recipe an operator must also step in for a backup that went down with a tail that never committed, or for such a primary if an earlier build last ran its folder.
 Of 3,000 random runs of the simulator that ended in a power cut amid their faults, and the recipe, 9 stopped as `Forked`, and 2 without this rule.
 With or without it, three others ended in a panic. That is the simulator's doing: it lets a late swap land on the new value, where etcd compares a revision that never returns. With a fresh version for the new value, none of the 3,000 panics.
+
+## Attack
+The one node that was left had taken over just before the power cut, so the write was in its own tail. The cluster stopped and named a position before it, in 6 runs of 6.
+The recipe was also followed 18 times on etcd, under load and after kills, pauses and switchovers. It lost nothing, and never stopped without need.
+With that backup's log damaged, nothing is said, as described above.

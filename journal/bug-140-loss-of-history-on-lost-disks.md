@@ -17,3 +17,6 @@ On such a value, one that has lost data may too, and the position is 0.
 
 ## Cost
 The loss is overstated when disks are lost together with etcd's value.
+
+## Attack
+Nothing new was found. With the first history's folders empty or its logs damaged, in the same record or in two, no write through the position that was named was lost. Each was run once.

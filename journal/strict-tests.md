@@ -300,3 +300,13 @@ Read by a tester who wrote none of them.
 | `8886f63`: `large_record_holds_its_locks.py` has the mode `wide`, which `639c656` made the open case | as strict: the default has the same workload and limit. It failed on 37dc8b3 and passes now, and `wide` fails, in one run each. The default is no longer a case, so only unit tests guard what was mended |
 | `639c656`: two cases are now `mended` | their scripts are unchanged, and both passed |
 | the tests in those and in `6a1c02e` | only added. No random run draws the new `HoldSeals` |
+
+## The edits that came with B103, B118 and B141
+
+Read by a tester who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `full_disk_with_reserve_lost.py flush` sends its first 3,000 removals as one block, before the reserve is lost | as strict. The old script can no longer set its scene (exit 2). The new one has the same assertions, passes, and on 37dc8b3 fails for B100's own reason: `FLUSHALL` is refused as overload |
+| the shim in `primary_with_failing_store_stays.py` matches any `/store/` | the same in the old modes, where only n0 loads it. Their requests and limits are unchanged |
+| `monotonic_jump_ends_keys_early.py` and `slower_link_refuses_deadlines.py` run only as `__main__` | the same when run as scripts, exit codes included |
