@@ -1,4 +1,4 @@
-# B131: two damaged logs can still lose records that have a sound copy (open)
+# B131: two damaged logs can still lose records that have a sound copy (mended in part)
 
 Admitted by the fix for [B87](bug-87-records-behind-damage.md), and shown by a tester of that fix.
 
@@ -16,12 +16,31 @@ With either log spared, nothing is lost.
 A batch has one checksum for all its records, so neither copy can be told to be sound in part.
 A last group that fails its checksum looks like a torn write, so no loss is noted, and no search is made.
 
-## Why it is open
+## Fix
 
-No fix has been tried, for lack of time. It takes two disks that fail at the same place in the log.
-For the first, peers could send damaged batches too, and the searcher join two copies where they differ until the checksum holds.
-For the second, a start could note as a loss any sound batch that follows the log's end in a group that it takes for torn.
+- **One batch.** A node that answers a search also sends its damaged copies of the missing batches. The searcher joins each with its own (`log/src/disk/joining.rs`).
+  It divides the bytes that differ into at most eight parts, and tries every choice, first for the header's checksum and then for the records'. The last try takes zeros for bad sectors.
+  A copy whose header is damaged is found by where the batch before it ends. The result must be in the outline, as any other batch, so nothing cut or torn returns.
+- A damaged batch that was the last of its epoch was in no outline. Now it is, if its group's salted header vouches for the batches' headers, and a whole group follows.
+- **The last group's header.** A start computes it again from the batches. If five of the eight bytes of the salted checksum agree, and the batches are sound and follow the log, the group counts as whole.
+  It is copied to a new segment as every last group is, so no loss is noted and no operator is needed.
+
+The first idea for that was to note as a loss any sound batch that follows the log's end. It was dropped: a reused file can have a tail that was cut in just that place, and only the salt tells the two apart.
+
+## What remains
+
+- Both last groups are damaged in their batches, or in more than three bytes of the checksum. That still passes for a torn write.
+- A byte is wrong in both copies, or they have garbage in turns at more than eight places, or garbage in one ends just where it begins in the other.
+- One stretch of damage takes the headers of several batches, and the other copy of a later one of those is damaged too. Nothing says where the first copy begins.
+- Only two copies are joined at a time.
 
 ## Test
 
-`tests/bugs/sound_records_are_not_found.py batch` and `last`, which are expected to fail.
+- `tests/bugs/sound_records_are_not_found.py batch`, `last` and `headers` fail without the fix. `torn` is expected to fail.
+- `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
+- `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`.
+- `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
+
+## Cost
+
+A new message in a search (protocol 8). No file changes its format. A join hashes a batch up to 258 times, and holds four copies of it.

@@ -46,7 +46,7 @@ A truncated segment and lasting bad sectors were restored too: in 52 s, with one
 
 ## What remains
 - A record with no sound copy still costs all that follow it, since they may depend on it.
-- Sound records are not found if both logs are damaged in one batch, or in their last group: [B131](bug-131-sound-records-not-found.md).
+- Sound records were not found if both logs were damaged in one batch, or in their last group: [B131](bug-131-sound-records-not-found.md).
 - A node whose free space and reserve cannot hold the second copy waits for room as it starts, and so does `accept-loss`. With room it went on, and lost nothing.
 - If a segment's header and the end of the one before are both lost, a reused file's old groups can pass for the log's. Only the floors keep those out then, as with a node that comes back with an old tail. This has not been staged.
 

@@ -2,10 +2,12 @@
 """What B87 left. Both logs with the newest writes are damaged, each record has a sound copy, and the operator accepts the loss.
 batch: two writes share a batch, and each log has one flipped bit, in a different one. The batch has one checksum.
 last: each log has a flipped bit in the header of its last group, which then passes for a torn write.
+headers: as `batch`, but n0's bit is in the batch's header.
+torn: each log has a flipped bit in the records of its last group, in different places. Both pass for torn writes.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
 Should: the last write is there. With `control` n1's log is spared, or the fault is left out. `mute` and `slow` need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|mute|slow [control]   (exit 1: the bug shows)"""
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|mute|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -53,6 +55,24 @@ def last():
     start(cl, 0, 1)
 
 
+def headers():
+    save(cl, marks[0]), save(cl, "newer"), save(cl, "new")
+    stop(cl, 0, 1)
+    flip(0, marks[0], lambda at: at // 4096 * 4096 + 40)
+    if not is_control:
+        flip(1, marks[0])
+    start(cl, 0, 1)
+
+
+def torn():
+    assert cl.conn(cl.primary())("MSET", "picture", marks[0], "balance", "new") == "OK"
+    time.sleep(2.5)  # for the watermark
+    stop(cl, 0, 1)
+    for i in range(2 - is_control):
+        flip(i, marks[0], lambda at: at + 100 + i)
+    start(cl, 0, 1)
+
+
 def start_with(shim, *nodes):
     subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=shim.encode(), check=True)
     os.environ["LD_PRELOAD"] = "" if is_control else f"{cl.dir}/shim.so"
@@ -82,7 +102,7 @@ def slow():
 
 def shows():
     cl.ready()
-    {"batch": batch, "last": last, "mute": mute, "slow": slow}[sys.argv[2]]()
+    {"batch": batch, "last": last, "headers": headers, "torn": torn, "mute": mute, "slow": slow}[sys.argv[2]]()
     if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])
     value = served(cl)

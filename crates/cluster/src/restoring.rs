@@ -173,6 +173,14 @@ struct Offer {
     end: Option<Mark>,
 }
 
+/// What a node sends besides sound batches, once it has been told the gaps.
+#[derive(Debug, Serialize, Deserialize)]
+enum Note {
+    /// The next frame may be a damaged copy of the batch after this position.
+    Damaged(Position),
+    End,
+}
+
 /// Ends the node, which then starts again, once it has found more of its log.
 pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
     let mut rest_until = None;
@@ -238,7 +246,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
         if gaps.is_empty() {
             break;
         }
-        match fetch(shared, link, &wanted, gaps).await {
+        match fetch(shared, link, (&wanted, &finds), gaps).await {
             Ok(false) => continue,
             Ok(true) => {}
             Err(error) => tracing::warn!("not all of the missing log has come: {error}"),
@@ -265,11 +273,11 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
     Ok(is_needed)
 }
 
-/// Sets aside what the peer has of the `gaps`, and says whether it had any.
+/// Sets aside what the peer has of the `gaps`, or can mend of our `own`, and says whether there was any.
 async fn fetch(
     shared: &Shared,
     mut link: Link,
-    wanted: &Outline,
+    (wanted, own): (&Outline, &Finds),
     mut gaps: Vec<(Position, Position)>,
 ) -> io::Result<bool> {
     let last = gaps[gaps.len() - 1].1;
@@ -279,9 +287,17 @@ async fn fetch(
     let (mut batches, mut size, mut has_any) = (Vec::new(), 0, false);
     loop {
         let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
-        let is_last = frame.message::<()>()?.is_some();
-        if !is_last {
-            let batch = Batch::decode(frame.data()?).map_err(io::Error::other)?;
+        let note = frame.message()?;
+        let is_last = matches!(note, Some(Note::End));
+        let batch = match note {
+            None => Some(Batch::decode(frame.data()?).map_err(io::Error::other)?),
+            Some(Note::Damaged(before)) => {
+                let copy = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
+                own.join(wanted, before, &copy.data()?)?
+            }
+            Some(Note::End) => None,
+        };
+        if let Some(batch) = batch {
             (size, has_any) = (size + batch.bytes().len(), true);
             batches.push(batch);
         }
@@ -316,5 +332,10 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
         link.sender.put_batches(&[batch?]);
         link.sender.flush().await?;
     }
-    link.sender.send(&()).await
+    for copy in gaps.iter().flat_map(|gap| finds.read_damaged(*gap)) {
+        let (before, bytes) = copy?;
+        link.sender.send(&Note::Damaged(before)).await?;
+        link.sender.send_data(&bytes).await?;
+    }
+    link.sender.send(&Note::End).await
 }

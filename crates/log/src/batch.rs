@@ -148,6 +148,11 @@ impl BatchHeader {
         self.body_len < self.unpacked_len
     }
 
+    /// Whether `body` passes the checksum of the records.
+    pub(crate) fn is_of(&self, body: &[u8]) -> bool {
+        xxh3_64(body) == self.body_checksum
+    }
+
     pub(crate) fn encoded_size(&self) -> usize {
         Self::SIZE + self.body_len as usize
     }
@@ -185,7 +190,7 @@ impl Batch {
         if bytes.len() != header.encoded_size() {
             return Err(BatchError::Length);
         }
-        if xxh3_64(&bytes[BatchHeader::SIZE..]) != header.body_checksum {
+        if !header.is_of(&bytes[BatchHeader::SIZE..]) {
             return Err(BatchError::Body);
         }
         Ok(Self { header, bytes, unpacked: OnceLock::new() })

@@ -228,3 +228,24 @@ fn a_log_that_starts_past_damage_loses_nothing_after_the_checkpoint_in_any_crash
         })
     });
 }
+
+#[test]
+fn last_groups_with_damaged_headers_are_kept_through_any_crash() {
+    // In the checksum and in each field, of the only group, the last, or the last two.
+    for (seed, within) in [0, 5, 7, 16, 29].into_iter().enumerate() {
+        for (sound, damaged) in [(0, 1), (1, 1), (0, 2)] {
+            let (disk, mut model) = (SimDisk::new(seed as u64), Model::empty());
+            let mut writer = model.open(&disk.vfs()).unwrap();
+            let path = Path::new(DIR).join(format!("{:020}.log", 1));
+            let file = disk.vfs().open(&path, Open::Write).unwrap();
+            for group in 0..sound + damaged {
+                model.append(&mut writer, &[100, 5000], Epoch(1)).unwrap();
+                if group >= sound {
+                    file.write_all_at(b"rot", 4096 + group * 8192 + within).unwrap();
+                    file.sync().unwrap();
+                }
+            }
+            crash_during_recovery(&disk, &model, recover);
+        }
+    }
+}

@@ -55,10 +55,19 @@ fn flip(path: &Path, offset: usize) {
 
 #[test]
 fn a_torn_last_group_is_dropped_whichever_block_was_lost() {
-    for block in [5, 6] {
+    // One bit of a batch's header or records, a sector or a block.
+    let losses = [(5, 41..42), (6, 9..10), (5, 0..512), (5, 0..BLOCK), (6, 0..BLOCK)];
+    for (block, lost) in losses {
         let dir = tempfile::tempdir().unwrap();
         fill(dir.path(), 1 << 20, 3);
-        flip(&files(dir.path())[0], block * BLOCK + 9);
+        let (path, from) = (&files(dir.path())[0], block * BLOCK + lost.start);
+        if lost.len() == 1 {
+            flip(path, from);
+        } else {
+            let mut bytes = fs::read(path).unwrap();
+            bytes[from..from + lost.len()].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
         assert_eq!(Writer::open(dir.path(), 1 << 20).unwrap().end().position, Position(4));
         fill(dir.path(), 1 << 20, 2);
         assert_eq!(read_all(Writer::open(dir.path(), 1 << 20).unwrap().log()).len(), 4);

@@ -139,6 +139,94 @@ fn a_cut_holds_though_the_segment_that_made_it_has_lost_its_header() {
     assert_eq!(found(&vfs, &outline(&vfs).0), [(1, 1), (1, 2), (1, 3)]);
 }
 
+#[test]
+fn a_last_group_with_a_damaged_header_is_in_the_outline() {
+    let vfs = SimDisk::new(0).vfs();
+    append(&mut open(&vfs), 1, 1..=3);
+    [BLOCK + 150, 3 * BLOCK].iter().for_each(|offset| overwrite(&vfs, 1, *offset, b"rot"));
+    assert_eq!(outline(&vfs), (Outline::of([Mark::default(), batch(1, 3).end()]), true));
+}
+
+/// It lies in the right place, and follows the log. Only the salt tells it from a damaged one.
+#[test]
+fn a_group_from_an_earlier_use_of_the_file_is_not_mended() {
+    for damage in [0..0, 0..1, 0..8, 8..9, 0..32] {
+        let (old, new) = (SimDisk::new(0).vfs(), SimDisk::new(1).vfs());
+        append(&mut open(&old), 1, 1..=2);
+        append(&mut open(&new), 1, 1..=1);
+        let mut group = old.read(&segment(1)).unwrap().split_off(2 * BLOCK as usize);
+        group[damage].fill(0xff);
+        overwrite(&new, 1, 2 * BLOCK, &group);
+        assert_eq!([outline(&new).0.end().1, open(&new).end().position], [Position(1); 2]);
+    }
+}
+
+/// What the first log finds, once it has joined its damaged batches with the second's.
+fn joined(logs: &[Arc<dyn Vfs>; 2]) -> Vec<Batch> {
+    let ((outline, _), all) = (outline(&logs[0]), (Position::ZERO, Position::MAX));
+    let search = |vfs: &Arc<dyn Vfs>| Finds::search(&**vfs, &[DIR.into()], &outline, all.0);
+    let [ours, theirs] = logs.each_ref().map(|vfs| search(vfs).unwrap());
+    let copies = theirs.read_damaged(all).map(Result::unwrap);
+    copies.filter_map(|(before, copy)| ours.join(&outline, before, &copy).unwrap()).collect()
+}
+
+/// The batches lie differently in the two.
+#[test]
+fn two_copies_of_a_batch_that_are_damaged_in_different_bytes_are_joined() {
+    let size = batch(1, 1).bytes().len() as u64;
+    let bytes = || (0..size).step_by(13);
+    for (position, ours, theirs) in (1..=3).flat_map(|position| {
+        bytes().flat_map(move |ours| bytes().map(move |theirs| (position, ours, theirs)))
+    }) {
+        let logs = [0, 1].map(|seed| SimDisk::new(seed).vfs());
+        let mut writers = logs.each_ref().map(open);
+        writers[0].append(&[1, 2, 3].map(|position| batch(1, position))).unwrap();
+        append(&mut writers[0], 1, 4..=4);
+        append(&mut writers[1], 1, 1..=4);
+        let offsets = [BLOCK + (position - 1) * size + ours, position * BLOCK + theirs];
+        for (vfs, offset) in logs.iter().zip(offsets.map(|it| it + 32)) {
+            overwrite(vfs, 1, offset, &[!vfs.read(&segment(1)).unwrap()[offset as usize]]);
+        }
+        let expected = Vec::from_iter((ours != theirs).then(|| batch(1, position)));
+        assert!(joined(&logs) == expected, "{position} {ours} {theirs}");
+    }
+}
+
+#[test]
+fn a_large_batch_is_joined_in_spite_of_much_damage_unless_it_was_cut_or_torn() {
+    let (mut record, mut value) = (RecordBuilder::default(), vec![0; 20 * BLOCK as usize]);
+    StdRng::seed_from_u64(0).fill(&mut value[..]);
+    record.push(Write::Object { key: b"k", field: b"", value: Some(&value) });
+    let large = Batch::new([record.record()], batch(1, 2).end(), Point::Plain);
+    // Garbage in turns, and blocks of zeros in turns, from the one with the header on.
+    for (count, damage) in [(4, vec![0x55; 1000]), (10, vec![0; BLOCK as usize])] {
+        for fate in ["saved", "last of its epoch", "cut", "torn"] {
+            let logs = [0, 1].map(|turn| {
+                let vfs = SimDisk::new(turn).vfs();
+                let mut writer = open(&vfs);
+                append(&mut writer, 1, 1..=1);
+                writer.append(std::slice::from_ref(&large)).unwrap();
+                match fate {
+                    "saved" => append(&mut writer, 1, 3..=3),
+                    "last of its epoch" => append(&mut writer, 2, 3..=3),
+                    "cut" => {
+                        writer.cut(Position(1)).unwrap();
+                        append(&mut writer, 2, 2..=4);
+                    }
+                    _ => {}
+                }
+                for block in (0..count).map(|it| 2 + 2 * it + (1 - turn)) {
+                    overwrite(&vfs, 1, block * BLOCK, &damage);
+                }
+                vfs
+            });
+            let expected =
+                Vec::from_iter((!["cut", "torn"].contains(&fate)).then(|| large.clone()));
+            assert!(joined(&logs) == expected, "{count} {fate}");
+        }
+    }
+}
+
 /// A log of small segments, with cuts, restarts and reused files, and its records.
 fn random_log(rng: &mut StdRng) -> (Arc<dyn Vfs>, Vec<(u64, u64)>) {
     let vfs = SimDisk::new(rng.random()).vfs();

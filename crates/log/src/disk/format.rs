@@ -8,7 +8,9 @@ use crate::{Batch, BatchHeader, Mark};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
 pub(super) const VERSION: u32 = 3;
-const GROUP_HEADER_SIZE: usize = 32;
+pub(super) const GROUP_HEADER_SIZE: usize = 32;
+/// So many bytes of a group's checksum still vouch for it, by odds of more than 2^34 to one.
+const TELLING_BYTES: usize = 5;
 
 /// The first block of a segment.
 pub(super) struct SegmentHeader {
@@ -59,6 +61,17 @@ fn fingerprint(batches: &[Batch]) -> u64 {
     batches.iter().fold(0, |sum, b| xxh3_64_with_seed(&b.bytes()[..BatchHeader::SIZE], sum))
 }
 
+fn group_header((salt, offset): (u64, u64), body: (usize, u64)) -> [u8; GROUP_HEADER_SIZE] {
+    let (mut header, (body_size, fingerprint)) = ([0; GROUP_HEADER_SIZE], body);
+    let (checksum, fields) = header.split_at_mut(8);
+    let mut rest = &mut *fields;
+    rest.put_u64_le(offset);
+    rest.put_u64_le(body_size as u64);
+    rest.put_u64_le(fingerprint);
+    checksum.copy_from_slice(&xxh3_64_with_seed(fields, salt).to_le_bytes());
+    header
+}
+
 /// Fills `out` with the group's bytes from `start` on, and then with zeros.
 pub(super) fn encode_group(
     batches: &[Batch],
@@ -66,13 +79,7 @@ pub(super) fn encode_group(
     mut start: usize,
     mut out: &mut [u8],
 ) {
-    let mut header = [0; GROUP_HEADER_SIZE];
-    let (checksum, fields) = header.split_at_mut(8);
-    let mut rest = &mut *fields;
-    rest.put_u64_le(offset);
-    rest.put_u64_le(body_size(batches) as u64);
-    rest.put_u64_le(fingerprint(batches));
-    checksum.copy_from_slice(&xxh3_64_with_seed(fields, salt).to_le_bytes());
+    let header = group_header((salt, offset), (body_size(batches), fingerprint(batches)));
     for part in std::iter::once(&header[..]).chain(batches.iter().map(|batch| &batch.bytes()[..])) {
         let wanted = part.get(start..).unwrap_or_default();
         out.put_slice(&wanted[..wanted.len().min(out.len())]);
@@ -98,6 +105,39 @@ pub(super) fn decode_unsalted_group(bytes: &Bytes, offset: usize) -> Option<(Vec
     let mut rest = bytes.get(8..GROUP_HEADER_SIZE)?;
     let is_in_place = rest.get_u64_le() == offset as u64;
     decode_group_body(bytes, is_in_place.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))?)
+}
+
+/// The same, of this use of the file, though its header is damaged. The batches say what the header
+/// was, and what is left of its checksum must bear that out.
+pub(super) fn decode_mended_group(
+    bytes: &Bytes,
+    salt: u64,
+    offset: u64,
+) -> Option<(Vec<Batch>, usize)> {
+    let is_borne_out = |body: &(usize, u64)| {
+        let checksum = &group_header((salt, offset), *body)[..8];
+        checksum.iter().zip(bytes).filter(|(ours, found)| ours == found).count() >= TELLING_BYTES
+    };
+    decode_group_body(bytes, batch_headers(bytes).map(|(_, body)| body).find(is_borne_out)?)
+}
+
+/// The ends of the batches of the group at the front of `bytes`, though their records are damaged.
+pub(super) fn decode_group_marks(bytes: &[u8], salt: u64, offset: u64) -> Option<Vec<Mark>> {
+    let expected = decode_group_header(bytes, salt, offset)?;
+    let count = batch_headers(bytes).position(|(_, body)| body == expected)? + 1;
+    Some(batch_headers(bytes).take(count).map(|(header, _)| header.end).collect())
+}
+
+/// Those behind a group's header, each with the size and fingerprint of a body that ends with its batch.
+fn batch_headers(bytes: &[u8]) -> impl Iterator<Item = (BatchHeader, (usize, u64))> {
+    let (mut size, mut sum) = (0, 0);
+    std::iter::from_fn(move || {
+        let rest = bytes.get(GROUP_HEADER_SIZE + size..)?;
+        let header = BatchHeader::decode(rest).ok()?;
+        size += header.encoded_size();
+        sum = xxh3_64_with_seed(&rest[..BatchHeader::SIZE], sum);
+        Some((header, (size, sum)))
+    })
 }
 
 fn decode_group_body(bytes: &Bytes, header: (usize, u64)) -> Option<(Vec<Batch>, usize)> {

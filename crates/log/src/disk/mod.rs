@@ -24,6 +24,7 @@
 
 mod file;
 mod format;
+mod joining;
 mod recover;
 mod remains;
 mod spares;

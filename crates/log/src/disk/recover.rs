@@ -8,7 +8,9 @@ use abreast_vfs::{Open, Vfs};
 use bytes::Bytes;
 
 use super::file::{BLOCK, BlockFile};
-use super::format::{SegmentHeader, VERSION, decode_group, decode_group_header};
+use super::format::{
+    SegmentHeader, VERSION, decode_group, decode_group_header, decode_mended_group,
+};
 use super::{DiskError, Segment, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
 
@@ -226,7 +228,35 @@ fn scan_last_segment(
     if is_unreadable || (offset as usize + BLOCK..bytes.len()).step_by(BLOCK).any(begun) {
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
-    Ok((last.map(|(batches, _)| batches), gap))
+    let end = last.as_ref().and_then(|(batches, _)| batches.last()).map_or(segment.end, Batch::end);
+    let (mended, _) = mended_groups(&bytes, segment.salt, offset as usize, end);
+    if mended.is_empty() {
+        return Ok((last.map(|(batches, _)| batches), gap));
+    }
+    // As the last group they are copied, and so never read from here again.
+    if let Some((batches, size)) = last {
+        segment.push_group(&batches, size);
+    }
+    Ok((Some(mended), gap))
+}
+
+/// The batches that follow `end` from `offset` on, in groups that are whole but for their headers,
+/// and the offset after those. They would pass for a torn write, and may have been confirmed.
+pub(super) fn mended_groups(
+    bytes: &Bytes,
+    salt: u64,
+    mut offset: usize,
+    end: Mark,
+) -> (Vec<Batch>, usize) {
+    let mut mended = Vec::new();
+    while let Some((batches, size)) =
+        decode_mended_group(&bytes.slice(offset..), salt, offset as u64)
+        && batches[0].follows(mended.last().map_or(end, Batch::end))
+    {
+        mended.extend(batches);
+        offset += size;
+    }
+    (mended, offset)
 }
 
 /// Has the segment's next group lie at `offset` and begin with `first`. What is skipped for that

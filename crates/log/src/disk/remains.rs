@@ -4,6 +4,8 @@
 //! wherever it is found, and two logs that share a record are the same up to it. An [`Outline`] says
 //! which records a log had. [`Finds`] then takes them from any bytes at all, of any node, by their own
 //! checksums. A tail that was cut is in no later outline, so it is never taken.
+//!
+//! If no copy of a batch is sound, two damaged ones may be [joined](Finds::join) into one that is.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,8 +16,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::file::{BLOCK, BlockFile};
-use super::format::{SegmentHeader, decode_group_header, decode_unsalted_group};
-use super::recover::{first_of, list, whole_groups};
+use super::format::{
+    GROUP_HEADER_SIZE, SegmentHeader, decode_group_header, decode_group_marks,
+    decode_unsalted_group,
+};
+use super::joining::join;
+use super::recover::{first_of, list, mended_groups, whole_groups};
 use super::{Log, segment_path};
 use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
 
@@ -111,12 +117,17 @@ fn marks_of(
     };
     let mut end = BLOCK;
     for (offset, batches, size) in salt.iter().flat_map(|salt| whole_groups(&bytes, *salt)) {
+        // What lies before a whole group was synced, and may be the last that there is of an epoch.
+        let damaged = |at: usize| decode_group_marks(&bytes[at..], salt?, at as u64);
+        marks.extend((end..offset as usize).step_by(BLOCK).filter_map(damaged).flatten());
         marks.extend(batches.iter().map(Batch::end));
         end = offset as usize + size;
     }
     let Some(salt) = salt.filter(|_| !marks.is_empty()) else {
         return Ok((unsalted_marks(&bytes, first_of(path), held), false));
     };
+    let (mended, end) = mended_groups(&bytes, salt, end, marks[marks.len() - 1]);
+    marks.extend(mended.iter().map(Batch::end));
     let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
     let may_go_on = lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun);
     Ok((marks, !may_go_on))
@@ -163,11 +174,18 @@ pub struct Finds {
     files: Vec<BlockFile>,
     /// By the position before each.
     places: BTreeMap<Position, Place>,
+    /// Bytes that may be a damaged batch, by the position before it.
+    damaged: BTreeMap<Position, Vec<Stretch>>,
 }
 
 #[derive(Debug)]
 struct Place {
     through: Position,
+    stretch: Stretch,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Stretch {
     file: usize,
     offset: usize,
     size: usize,
@@ -188,7 +206,7 @@ impl Finds {
             paths.extend(unless_gone(list(vfs, dir, FOUND))?.unwrap_or_default());
             for path in paths {
                 if let Some(file) = unless_gone(BlockFile::open_to_read(vfs, &path))? {
-                    finds.search_file(file, outline, after)?;
+                    finds.search_file(file, first_of(&path), outline, after)?;
                 }
             }
         }
@@ -198,31 +216,49 @@ impl Finds {
     fn search_file(
         &mut self,
         file: BlockFile,
+        first: Option<Position>,
         outline: &Outline,
         after: Position,
     ) -> io::Result<()> {
         let (bytes, count) = (file.read(0, file.size()? as usize)?, self.places.len());
-        let mut offset = 0;
+        let stretch = |offset, end: usize| {
+            let size = end.min(bytes.len()).saturating_sub(offset).min(Batch::MAX_SIZE);
+            Stretch { file: self.files.len(), offset, size }
+        };
+        let (mut offset, mut damaged) = (0, Vec::new());
+        // The position before the next batch, and its offset. If it has no header, that is all we know.
+        let mut next =
+            first.map(|it| (Position(it.0.saturating_sub(1)), BLOCK + GROUP_HEADER_SIZE));
         // Damage may have struck whatever says where the next batch begins. Bytes that only look like
         // one, in a client's value, would need the epoch's id, which clients are never told.
         while offset < bytes.len() {
             // Most of what is not a batch is padding.
             let rest = Some(&bytes[offset..]).filter(|rest| !rest.starts_with(&[0; 8]));
-            let header = rest.and_then(|rest| BatchHeader::decode(rest).ok());
-            let end = header.map(|it| offset + it.encoded_size()).filter(|end| *end <= bytes.len());
-            let Some(batch) = end.and_then(|end| Batch::decode(bytes.slice(offset..end)).ok())
-            else {
+            let Some(header) = rest.and_then(|rest| BatchHeader::decode(rest).ok()) else {
                 offset += 1;
                 continue;
             };
-            let (before, size) = (Position(batch.header().first().0 - 1), batch.bytes().len());
-            if before >= after && outline.holds(batch.end()) {
-                let (through, file) = (batch.end().position, self.files.len());
-                self.places.entry(before).or_insert(Place { through, file, offset, size });
+            let (before, end) = (Position(header.first().0 - 1), offset + header.encoded_size());
+            let skipped = next.filter(|(_, from)| *from < offset);
+            damaged.extend(skipped.map(|(before, from)| (before, stretch(from, offset))));
+            next = Some((header.end.position, next_batch(&bytes, end)));
+            let is_sound = end <= bytes.len() && Batch::decode(bytes.slice(offset..end)).is_ok();
+            if before >= after && outline.holds(header.end) {
+                let (through, stretch) = (header.end.position, stretch(offset, end));
+                match is_sound {
+                    true => _ = self.places.entry(before).or_insert(Place { through, stretch }),
+                    false => damaged.push((before, stretch)),
+                }
             }
-            offset += size;
+            offset = if is_sound { end } else { offset + 1 };
         }
-        self.files.extend((self.places.len() > count).then_some(file));
+        damaged.extend(next.map(|(before, from)| (before, stretch(from, bytes.len()))));
+        let wanted = after..outline.end().1;
+        damaged.retain(|(before, it)| wanted.contains(before) && it.size > BatchHeader::SIZE);
+        self.files.extend((self.places.len() > count || !damaged.is_empty()).then_some(file));
+        damaged
+            .into_iter()
+            .for_each(|(before, it)| self.damaged.entry(before).or_default().push(it));
         Ok(())
     }
 
@@ -253,15 +289,54 @@ impl Finds {
         (after, through): (Position, Position),
     ) -> impl Iterator<Item = io::Result<Batch>> {
         let places = self.places.range(after..).take_while(move |(_, it)| it.through <= through);
-        places.filter_map(|(_, &Place { through, file, offset, size })| {
-            let (from, skip) = (offset / BLOCK * BLOCK, offset % BLOCK);
-            let blocks = self.files[file].read(from as u64, (skip + size).next_multiple_of(BLOCK));
+        places.filter_map(move |(_, &Place { through, stretch })| {
             let is_it =
                 |batch: &Batch| batch.end().position == through && outline.holds(batch.end());
-            let decode = |it: Bytes| Batch::decode(it.slice(skip..skip + size)).ok().filter(is_it);
-            blocks.map(decode).transpose()
+            self.bytes_of(stretch).map(|it| Batch::decode(it).ok().filter(is_it)).transpose()
         })
     }
+
+    /// What may be damaged copies of the batches that [`read`](Self::read) lacks, each with the
+    /// position before it. Nothing vouches for them.
+    pub fn read_damaged(
+        &self,
+        (after, through): (Position, Position),
+    ) -> impl Iterator<Item = io::Result<(Position, Bytes)>> {
+        let all = self.damaged.range(after..).take_while(move |(before, _)| **before < through);
+        let lacking = all.filter(|(before, _)| !self.places.contains_key(before));
+        lacking.flat_map(move |(before, copies)| {
+            copies.iter().map(move |copy| Ok((*before, self.bytes_of(*copy)?)))
+        })
+    }
+
+    /// The outline's batch after `before`, if `other` is sound wherever a damaged copy of it here is not.
+    pub fn join(
+        &self,
+        outline: &Outline,
+        before: Position,
+        other: &[u8],
+    ) -> io::Result<Option<Batch>> {
+        for copy in self.damaged.get(&before).into_iter().flatten() {
+            let batch = join(&self.bytes_of(*copy)?, other);
+            if let Some(batch) = batch.filter(|batch| outline.holds(batch.end())) {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    fn bytes_of(&self, Stretch { file, offset, size }: Stretch) -> io::Result<Bytes> {
+        let (from, skip) = (offset / BLOCK * BLOCK, offset % BLOCK);
+        let blocks = self.files[file].read(from as u64, (skip + size).next_multiple_of(BLOCK))?;
+        Ok(blocks.slice(skip..skip + size))
+    }
+}
+
+/// Where a segment has its next batch, after one that ends at `end`. Padding ends a group.
+fn next_batch(bytes: &[u8], end: usize) -> usize {
+    let block = end.next_multiple_of(BLOCK);
+    let is_padded = bytes.get(end..block).is_some_and(|rest| rest.iter().all(|byte| *byte == 0));
+    if is_padded { block + GROUP_HEADER_SIZE } else { end }
 }
 
 /// Puts `batches` in a new file in `dir`, where [`Finds`] will find them.
