@@ -24,21 +24,26 @@ A last group that fails its checksum looks like a torn write, so no loss is note
 - A damaged batch that was the last of its epoch was in no outline. Now it is, if its group's salted header vouches for the batches' headers, and a whole group follows.
 - **The last group's header.** A start computes it again from the batches. If five of the eight bytes of the salted checksum agree, and the batches are sound and follow the log, the group counts as whole.
   It is copied to a new segment as every last group is, so no loss is noted and no operator is needed.
+- **Other damage to the last group.** `seen.json` names a record that the node had synced and knew to be committed. If the log ends before it, in the same epoch, the bad group there is no torn write.
+  The start notes a loss, with an outline through that record, and the search does the rest. It does not if a loss has been accepted since, or a later floor has replaced the record.
+  The node cannot tell that the log ended there, so `accept-loss` is still needed. The crash test found that a torn restoration was taken for new damage, so the rule rests while one is due.
 
-The first idea for that was to note as a loss any sound batch that follows the log's end. It was dropped: a reused file can have a tail that was cut in just that place, and only the salt tells the two apart.
+The first idea for the last group was to note as a loss any sound batch that follows the log's end. It was dropped: a reused file can have a tail that was cut in just that place, and only the salt tells the two apart.
 
 ## What remains
 
-- Both last groups are damaged in their batches, or in more than three bytes of the checksum. That still passes for a torn write.
+- Both last groups are damaged in their batches, or in more than three bytes of the checksum, and neither disk has noted them as committed, which takes up to a second.
+  Two torn writes look the same. The watermark or a third node may know better, but a search by that needs a change to replication, which was not tried.
+  So it is if the group begins an epoch, or if its first sector is gone in both logs.
 - A byte is wrong in both copies, or they have garbage in turns at more than eight places, or garbage in one ends just where it begins in the other.
 - One stretch of damage takes the headers of several batches, and the other copy of a later one of those is damaged too. Nothing says where the first copy begins.
 - Only two copies are joined at a time.
 
 ## Test
 
-- `tests/bugs/sound_records_are_not_found.py batch`, `last` and `headers` fail without the fix. `torn` is expected to fail.
+- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers` and `torn` fail without the fix. `unnoted` is expected to fail.
 - `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
-- `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`.
+- `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
 ## Cost

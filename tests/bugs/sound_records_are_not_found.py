@@ -3,11 +3,12 @@
 batch: two writes share a batch, and each log has one flipped bit, in a different one. The batch has one checksum.
 last: each log has a flipped bit in the header of its last group, which then passes for a torn write.
 headers: as `batch`, but n0's bit is in the batch's header.
-torn: each log has a flipped bit in the records of its last group, in different places. Both pass for torn writes.
+torn: each log has a flipped bit in the records of its last group, in different places. Both look like torn writes.
+unnoted: the same, and neither disk has noted yet that the group was committed.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
 Should: the last write is there. With `control` n1's log is spared, or the fault is left out. `mute` and `slow` need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|mute|slow [control]   (exit 1: the bug shows)"""
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|mute|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -64,12 +65,19 @@ def headers():
     start(cl, 0, 1)
 
 
-def torn():
+def torn(is_noted=True):
+    if not is_noted:
+        save(cl, "old")
+        time.sleep(2.5)
+        notes = [open(f"{cl.dir}/n{i}/seen.json", "rb").read() for i in range(2)]
     assert cl.conn(cl.primary())("MSET", "picture", marks[0], "balance", "new") == "OK"
     time.sleep(2.5)  # for the watermark
     stop(cl, 0, 1)
     for i in range(2 - is_control):
         flip(i, marks[0], lambda at: at + 100 + i)
+        if not is_noted:
+            with open(f"{cl.dir}/n{i}/seen.json", "wb") as seen:
+                seen.write(notes[i])
     start(cl, 0, 1)
 
 
@@ -102,7 +110,8 @@ def slow():
 
 def shows():
     cl.ready()
-    {"batch": batch, "last": last, "headers": headers, "torn": torn, "mute": mute, "slow": slow}[sys.argv[2]]()
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, mute, slow)}
+    {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
     if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])
     value = served(cl)

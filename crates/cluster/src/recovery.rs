@@ -167,22 +167,35 @@ impl Recovery<'_> {
 
     /// Damage after the checkpoint ends the log, which has a loss on record from then on.
     fn open_up_to_damage(&self, checkpoint: Mark) -> Result<Writer, DiskError> {
+        let (vfs, log) = (self.folder.vfs(), self.folder.log());
+        // A restoration appends such records again, and a crash can tear that.
+        let is_restoring = self.folder.loss()?.is_some_and(|loss| loss.is_due());
+        let synced = self.synced().filter(|_| !is_restoring);
         let mut aside = None;
         loop {
-            let opened = self.open_writer(checkpoint);
+            let opened = Writer::salvage_knowing(vfs, &log, self.segment_bytes, checkpoint, synced);
             let Err(error @ DiskError::Damaged { path, offset }) = &opened else { return opened };
             tracing::error!("{error}");
             let aside = match &aside {
                 Some(aside) => aside,
                 None => {
-                    let loss = Loss::survey(self.folder, checkpoint.position)?;
+                    let loss = Loss::survey(self.folder, checkpoint.position, synced)?;
                     &*aside.insert(self.folder.note_loss(&loss)?)
                 }
             };
-            if !abreast_log::end_at_damage(&**self.folder.vfs(), path, *offset, aside)? {
+            if !abreast_log::end_at_damage(&**vfs, path, *offset, aside)? {
                 return opened;
             }
         }
+    }
+
+    /// The last record that this disk has noted as synced and committed, unless it may have been
+    /// given up since.
+    fn synced(&self) -> Option<Mark> {
+        let LogId { epoch, position } = self.folder.seen(self.config.cluster).committed;
+        let epoch_id = *self.config.epoch_ids.get(&epoch)?;
+        (self.config.loss_since(epoch).is_none() && position <= self.config.limit_of(epoch))
+            .then_some(Mark { position, epoch, epoch_id, ..Mark::default() })
     }
 
     fn open_writer(&self, checkpoint: Mark) -> Result<Writer, DiskError> {

@@ -62,9 +62,15 @@ enum Restoration {
 }
 
 impl Loss {
-    /// Reads the log, which is about to be ended at its damage.
-    pub(crate) fn survey(folder: &Folder, checkpoint: Position) -> io::Result<Self> {
-        let (outline, is_complete) = Outline::read(&**folder.vfs(), &folder.log(), checkpoint)?;
+    /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
+    pub(crate) fn survey(
+        folder: &Folder,
+        checkpoint: Position,
+        synced: Option<Mark>,
+    ) -> io::Result<Self> {
+        let (mut outline, mut is_complete) =
+            Outline::read(&**folder.vfs(), &folder.log(), checkpoint)?;
+        is_complete &= !synced.is_some_and(|synced| outline.extend_to(synced));
         let extent = if is_complete { Extent::All } else { Extent::Unread };
         let mut loss = Self { outline, extent, due: None };
         if folder.has_loss()? {

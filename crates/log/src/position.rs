@@ -107,6 +107,12 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// Whether `other` is a later record of the same epoch.
+    pub(crate) fn falls_short_of(self, other: Self) -> bool {
+        (self.epoch, self.epoch_id) == (other.epoch, other.epoch_id)
+            && self.position < other.position
+    }
+
     /// Writes it as the headers of batches and segments hold it.
     pub(crate) fn encode(&self, out: &mut impl BufMut) {
         out.put_u64_le(self.position.0);

@@ -190,7 +190,7 @@ impl Config {
     }
 
     /// The loss that an operator has accepted since `epoch`, if any.
-    pub(crate) fn loss_since(&self, epoch: Epoch) -> Option<AcceptedLoss> {
+    pub fn loss_since(&self, epoch: Epoch) -> Option<AcceptedLoss> {
         self.accepted_loss.filter(|loss| loss.epoch > epoch)
     }
 

@@ -331,6 +331,36 @@ fn no_crash_while_a_log_is_ended_keeps_it_from_being_restored() {
 }
 
 #[test]
+fn a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed() {
+    // In its records, or in the whole checksum of its header. A later floor may have replaced it.
+    let cases = [(10, 11, true), (9, 11, false), (10, 10, false)];
+    for ((committed, floor, is_damage), offsets) in
+        cases.into_iter().flat_map(|it| [(it, [14_000; 2]), (it, [12_288, 12_292])])
+    {
+        let (mut member, disk) = stopped_at(9);
+        let Started { folder, mut writer, .. } = member.start(&disk.vfs()).unwrap();
+        writer.append(&[batch(10, Point::Plain)]).unwrap();
+        let seen = Seen { committed: mark(committed).into(), ..Seen::default() };
+        folder.set_seen(&disk.vfs(), member.config.cluster, seen).unwrap();
+        drop((folder, writer));
+        member.config.floor = LogId { epoch: Epoch(2), position: Position(floor) };
+        offsets.iter().for_each(|at| spoil(&disk, "log/00000000000000000009.log", *at));
+        crash_during_recovery(&disk, &(), |vfs, ()| {
+            let Started { folder, writer, .. } = member.start(vfs)?;
+            let had = folder.loss()?.map(|loss| loss.end());
+            assert_eq!((writer.end(), had), (mark(9), is_damage.then(|| mark(10).into())));
+            Ok(())
+        });
+        if is_damage {
+            // The second kind has left the batch sound.
+            let copy = (offsets[0] == offsets[1]).then(|| batch(10, Point::Plain));
+            have_found(&member, &disk, copy.as_slice(), None);
+            assert_restores(&member, &disk, [0, 10], true);
+        }
+    }
+}
+
+#[test]
 fn a_log_can_be_restored_from_where_another_node_ends() {
     let (member, disk) = stopped_at(10);
     spoil(&disk, "log/00000000000000000005.log", 6000);

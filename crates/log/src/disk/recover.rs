@@ -9,10 +9,11 @@ use bytes::Bytes;
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{
-    SegmentHeader, VERSION, decode_group, decode_group_header, decode_mended_group,
+    GROUP_HEADER_SIZE, SegmentHeader, VERSION, decode_group, decode_group_header,
+    decode_mended_group,
 };
 use super::{DiskError, Segment, segment_path, spare_path};
-use crate::{Batch, Mark, Position};
+use crate::{Batch, BatchHeader, Mark, Position};
 
 /// The files in `dir` whose names end in `extension`, in the order of their names.
 pub(super) fn list(vfs: &dyn Vfs, dir: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
@@ -66,6 +67,7 @@ pub(super) fn scan(
     dir: &Path,
     checkpoint: Position,
     salvage: Option<Mark>,
+    synced: Option<Mark>,
 ) -> Result<Found, DiskError> {
     let mut found = Found::default();
     for path in list(vfs, dir, "log")?.iter().rev() {
@@ -88,7 +90,7 @@ pub(super) fn scan(
             (Ok(segment), Some(end)) => scan_groups(segment, end)?,
             (Ok(mut segment), None) => {
                 let gap;
-                (found.last_group, gap) = scan_last_segment(dir, &mut segment)?;
+                (found.last_group, gap) = scan_last_segment(dir, &mut segment, synced)?;
                 (segment, gap)
             }
         };
@@ -208,6 +210,7 @@ pub(super) fn scan_groups(mut segment: Segment, end: Mark) -> io::Result<(Segmen
 fn scan_last_segment(
     dir: &Path,
     segment: &mut Segment,
+    synced: Option<Mark>,
 ) -> Result<(Option<Vec<Batch>>, Option<Gap>), DiskError> {
     let (bytes, lost) = segment.file.read_with_losses(0, segment.file.size()? as usize)?;
     let (mut last, mut gap) = (None::<(Vec<Batch>, usize)>, None);
@@ -229,7 +232,15 @@ fn scan_last_segment(
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
     let end = last.as_ref().and_then(|(batches, _)| batches.last()).map_or(segment.end, Batch::end);
-    let (mended, _) = mended_groups(&bytes, segment.salt, offset as usize, end);
+    let (mended, next) = mended_groups(&bytes, segment.salt, offset as usize, end);
+    let end = mended.last().map_or(end, Batch::end);
+    // Only if something is left of the group. A log that has been ended here is not ended again.
+    let first = bytes.get(next + GROUP_HEADER_SIZE..).and_then(|it| BatchHeader::decode(it).ok());
+    if synced.is_some_and(|synced| end.falls_short_of(synced))
+        && (begun(next) || first.is_some_and(|first| first.first() == end.position.next()))
+    {
+        return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
+    }
     if mended.is_empty() {
         return Ok((last.map(|(batches, _)| batches), gap));
     }

@@ -64,6 +64,17 @@ impl Outline {
         *last = mark.position.max(*last);
     }
 
+    /// Goes on to `mark`, if that is a later record of the last epoch, and says whether it was.
+    pub fn extend_to(&mut self, mark: Mark) -> bool {
+        let is_short = self.0.last_key_value().is_some_and(|(&epoch, &(epoch_id, position))| {
+            Mark { epoch, epoch_id, position, ..mark }.falls_short_of(mark)
+        });
+        if is_short {
+            self.note(mark);
+        }
+        is_short
+    }
+
     /// Adds what another log shows of this one. They agree on all before an epoch that both have.
     pub fn learn(&mut self, other: &Self) {
         let is_shared = |(epoch, (id, _)): &(&Epoch, &(EpochId, Position))| {

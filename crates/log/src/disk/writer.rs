@@ -51,7 +51,7 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Position,
     ) -> Result<Self, DiskError> {
-        Self::open_with(vfs, dir, segment_bytes, checkpoint, None)
+        Self::open_with(vfs, dir, segment_bytes, checkpoint, None, None)
     }
 
     /// The same, but damage that it finds up to `checkpoint` costs only the log up to there. With
@@ -63,7 +63,19 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Mark,
     ) -> Result<Self, DiskError> {
-        Self::open_with(vfs, dir, segment_bytes, checkpoint.position, Some(checkpoint))
+        Self::salvage_knowing(vfs, dir, segment_bytes, checkpoint, None)
+    }
+
+    /// The same, of a log that is known to have `synced` a record. A bad last group up to there, in
+    /// that epoch, is damage and no torn write.
+    pub fn salvage_knowing(
+        vfs: &Arc<dyn Vfs>,
+        dir: &Path,
+        segment_bytes: u64,
+        checkpoint: Mark,
+        synced: Option<Mark>,
+    ) -> Result<Self, DiskError> {
+        Self::open_with(vfs, dir, segment_bytes, checkpoint.position, Some(checkpoint), synced)
     }
 
     fn open_with(
@@ -72,12 +84,13 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Position,
         salvage: Option<Mark>,
+        synced: Option<Mark>,
     ) -> Result<Self, DiskError> {
         vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
         vfs.sync_dir(dir)?;
         let recover::Found { segments, given_up, last_group } =
-            recover::scan(&**vfs, dir, checkpoint, salvage)?;
+            recover::scan(&**vfs, dir, checkpoint, salvage, synced)?;
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
