@@ -46,6 +46,12 @@ The first idea for the last group was to note as a loss any sound batch that fol
 - `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
+## Attack
+
+Only by the author so far. Fifty rounds of B87's attack ran as before. Thirty more, under load and with failovers and power cuts, struck every 23rd batch in both logs at different bytes, and each last group's header.
+They lost nothing, unless one batch was also destroyed on every node on purpose, and nothing that was given up returned.
+
 ## Cost
 
 A new message in a search (protocol 8). No file changes its format. A join hashes a batch up to 258 times, and holds four copies of it.
+A node whose last group is damaged may now report a loss, where it used to be silent.
