@@ -1,5 +1,7 @@
 # B1: damage that no check read spread to every node
 
+Found by the review of a240445.
+
 ## How it showed
 
 One bit was flipped in an archive, in a block of a collection that had been deleted. It passed `check-backup`, `restore`, both transfers and `verify`.

@@ -1,5 +1,7 @@
 # B2: two old disks lost writes without a word
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/two_old_disks_lose_writes.py`, in both scenes. Two nodes took 1,000 writes alone, and were put back from earlier copies. The cluster
 served without those writes, used their positions again, and named no trouble.

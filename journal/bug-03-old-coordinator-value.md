@@ -1,5 +1,7 @@
 # B3: an older value of the same epoch was accepted
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/old_coordinator_value_loses_writes.py`. The coordinator was put back to a value with an earlier sync set, and one disk was lost. A node that had long
 been away was elected, and two sound nodes cut 1,000 acknowledged writes.

@@ -1,5 +1,7 @@
 # B4: the recipe for a lost coordinator turned off the detection of empty disks
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/remade_value_forgets_floor.py`: after the recipe, two nodes started on empty folders, the stale third was elected, and 100 acknowledged writes were lost.
 

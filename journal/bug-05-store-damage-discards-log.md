@@ -1,5 +1,7 @@
 # B5: damage in the store also discarded a sound log
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/store_damage_discards_good_log.py` a bit rots in a backup's store while the third node is down, and then the primary's disk is lost.

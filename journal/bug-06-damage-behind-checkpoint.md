@@ -1,5 +1,7 @@
 # B6: damage behind the checkpoint cost the whole log
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/damage_behind_checkpoint_costs_whole_log.py` a shipper meets a flipped bit far behind the checkpoint, in the segment that also holds the checkpoint.

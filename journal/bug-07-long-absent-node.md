@@ -1,5 +1,7 @@
 # B7: a node that had missed 64 epochs set the last copy aside
 
+Found by the review of a240445.
+
 ## How it showed
 
 - `tests/bugs/long_absent_node_discards_last_copy.py`: a node misses 66 switchovers, the other disks are lost, and `accept-loss` goes on empty.

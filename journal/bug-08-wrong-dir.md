@@ -1,5 +1,7 @@
 # B8: a wrong `--dir` deleted somebody else's files
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/wrong_dir_deletes_scratch.py` starts a node on a folder like a home folder. The node deleted `scratch/`, and moved `log/` and `store/`.

@@ -1,5 +1,7 @@
 # B9: an archive lacked a write that was acknowledged before it began
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/backup_lacks_acknowledged_write.py`: a backup that still followed a deposed primary was asked for an archive. The command exited with 0, and the

@@ -1,5 +1,7 @@
 # B10: `accept-loss` named a position before which writes were lost
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/accept_loss_names_wrong_position.py`: it said "after position 1002", and the acknowledged writes 5 to 104 were gone.
 

@@ -1,5 +1,7 @@
 # B102: a node with no store saves no writes until its copy has arrived
 
+Found by a review of what B37 and B38 had left.
+
 Mended for a node that has kept its log. Open for one that the primary's log no longer reaches.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # B103: once the reserve is lost, deleting part of the data may give no room back
 
+Found by a review of what B44 and B46 had left.
+
 Mended for small checkpoints. Open for larger ones, and for merges.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # B11: `accept-loss` gave up writes that running nodes held
 
+Found by the review of a240445.
+
 ## How it showed
 `a_primary_with_no_backup_saves_nothing_and_its_tail_is_cut` failed once on a busy machine. Just after a start, a node whose log
 ended at 9 was elected by force, and two with 102 cut theirs. In the simulator it happens every time if the node that is asked is cut off for a second.

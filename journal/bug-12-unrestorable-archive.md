@@ -1,5 +1,7 @@
 # B12: `check-backup` passed archives that `restore` refused
 
+Found by the review of a240445.
+
 ## How it showed
 
 With a bit flipped in the list of files in `backup.json`, `check-backup` called the archive whole and `restore` refused it (`tests/bugs/check_backup_passes_unrestorable.py`).

@@ -1,5 +1,7 @@
 # B13: a Python block that was executed again wrote nothing
 
+Found by the review of a240445.
+
 ## How it showed
 
 After `Unavailable`, a second `block.execute()` returned a `Result` with a position, and nothing had been written

@@ -1,5 +1,7 @@
 # B14: `WATCH` of an expired key missed later writes
 
+Found by the review of a240445.
+
 ## How it showed
 
 One client watched a key that was past its deadline and not yet swept. Another set it and deleted it again, and the first one's

@@ -1,5 +1,7 @@
 # B15: one wrong clock ended a lock early at a failover
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/lock_ends_early_at_failover.py`: two nodes started, one with its clock 1.9 s behind, and a third followed. A lock of 2.5 s then had a second holder

@@ -1,5 +1,7 @@
 # B16: a paused machine served stale reads
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/paused_machine_serves_stale_reads.py`, for a backup and for the primary: after a pause of 6 s that `CLOCK_BOOTTIME` did not count, as in a

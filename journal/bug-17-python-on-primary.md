@@ -1,5 +1,7 @@
 # B17: `on_primary=True` read from a backup
 
+Found by the review of a240445.
+
 ## How it showed
 
 For up to 5 s after a switchover, the Python package's `execute(on_primary=True)` missed acknowledged writes

@@ -1,5 +1,7 @@
 # B18: `WAIT` and `WAITAOF` answered 1 at once
 
+Found by the review of a240445.
+
 ## How it showed
 
 `WAIT 3 0` returned 1 while two backups were stopped, and `WAIT 3 2000` returned 1 while all three had the write

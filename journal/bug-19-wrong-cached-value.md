@@ -1,5 +1,7 @@
 # B19: a wrong value in the cache passed `verify` and the scrub
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/wrong_cached_value_passes_verify.py` changes a value in a backup's memory after its checkpoint. The backup served it, and `verify` passed.

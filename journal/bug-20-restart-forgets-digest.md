@@ -1,5 +1,7 @@
 # B20: a restart forgot a digest that had not been compared
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/restart_forgets_differing_digest.py`, a backup checkpoints a wrong value and restarts before the primary has finished that checkpoint. It went on serving the value.

@@ -1,5 +1,7 @@
 # B21: a wrong primary stopped the right backups
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/wrong_primary_stops_right_backups.py` a backup with a wrong value is elected. In the scene `rotten_memory` of `tests/promises/spot_checks.py` the primary goes wrong itself.

@@ -1,5 +1,7 @@
 # B23: a right backup stayed suspect after it had won the vote
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/right_backup_stays_suspect.py` the wrong primary restarts in the middle of a vote. The quicker backup never served again, and the wrong node did.

@@ -1,5 +1,7 @@
 # B24: a new primary could queue checkpoints out of order
 
+Found by the review of a240445.
+
 ## How it showed
 
 Only on a build with a sleep inside `Store::publish`, after an epoch's first record: every backup's digests then differed from the primary's.

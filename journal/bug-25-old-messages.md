@@ -1,5 +1,7 @@
 # B25: `SUBSCRIBE` delivered old messages
 
+Found by the review of a240445.
+
 ## How it showed
 
 A client that subscribed on a pooled connection was told of earlier failovers, and so took a backup for the primary

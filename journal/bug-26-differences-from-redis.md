@@ -1,5 +1,7 @@
 # B26: small differences from Redis 7.0
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/unlisted_differences.py` shows seven. An independent review found five more: `EXEC x` left its block open; a bad subcommand

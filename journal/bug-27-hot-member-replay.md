@@ -1,5 +1,7 @@
 # B27: one busy member made replay quadratic
 
+Found by the review of a240445.
+
 ## How it showed
 
 With one field of a large hash counted up 50,000 times a second, a backup that was paused for 6 s fell further behind for as long as the load lasted.

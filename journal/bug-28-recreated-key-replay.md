@@ -1,5 +1,7 @@
 # B28: a key that was deleted and made again made replay quadratic
 
+Found by the review of a240445.
+
 ## How it showed
 
 With `DEL` and `SADD` of one key 50,000 times a second, a paused backup never caught up, and a restart took 147 s.

@@ -1,5 +1,7 @@
 # B29: one large record made every backup refuse reads
 
+Found by the review of a240445.
+
 ## How it showed
 
 On a busy machine, one `COPY` of 3.6 million members took every backup over 2 s to replay, so all refused reads at once (`tests/bugs/one_large_record_stops_all_backups.py`).

@@ -1,5 +1,7 @@
 # B30: a backlog of FLUSHALLs outgrew a backup's memory
 
+Found by the review of a240445.
+
 ## How it showed
 
 A backup with 400,000 small sets and `--memory 512MiB` was stopped while 40 `FLUSHALL`s were sent. Replaying them took it to 2.5 times its bound (`tests/bugs/flushall_backlog_outgrows_memory.py`).

@@ -1,5 +1,7 @@
 # B31: a backup that is far behind is elected
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/lagging_node_elected.py`: the coordinator blips as the primary dies, a laggard reaches it first, and all wait for it.

@@ -1,5 +1,7 @@
 # B32: a leader that cannot open connections keeps its role
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/leader_that_cannot_call_stays.py` and `primary_that_cannot_ship_stays.py`: no write for ever, and no trouble in `status`.

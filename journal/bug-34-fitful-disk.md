@@ -1,5 +1,7 @@
 # B34: a primary whose syncs hang most of the time stays
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/sick_primary_keeps_its_role.py fitful`: syncs hang for 2.7 s in every 4.

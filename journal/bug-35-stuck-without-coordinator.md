@@ -1,5 +1,7 @@
 # B35: a stuck primary that cannot reach the coordinator stays
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/stuck_primary_without_coordinator_stays.py`.

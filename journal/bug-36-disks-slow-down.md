@@ -1,5 +1,7 @@
 # B36: writes stop when all disks become slow at once
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/disks_slow_down_and_writes_stop.py`: gaps of 5 to 13 s, and a needless failover.

@@ -1,5 +1,7 @@
 # B37: `abreast trust PRIMARY` stopped all writes and reads
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/trust_stops_the_cluster.py` both backups are condemned at once. The primary lost its lease until the first copy had arrived.

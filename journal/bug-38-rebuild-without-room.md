@@ -1,5 +1,7 @@
 # B38: a rebuild with no room stopped writes
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/rebuild_without_room_stops_writes.py` a backup waits for room for its copy, and saves no log meanwhile. With one more node down, or both backups waiting, no write was taken.

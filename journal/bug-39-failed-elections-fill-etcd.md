@@ -1,5 +1,7 @@
 # B39: elections that fail fill etcd
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/failed_elections_fill_etcd.py`: a thousand elections a second, until etcd refused the node that would have mended the cluster.

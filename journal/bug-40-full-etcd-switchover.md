@@ -1,5 +1,7 @@
 # B40: with etcd full, a switchover takes the cluster down
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/full_etcd_stops_writes.py`.

@@ -1,5 +1,7 @@
 # B41: two backups that were cut off sent clients to an old primary
 
+Found by the review of a240445.
+
 ## How it showed
 
 With the peer links split two and two, and a switchover on the primary's side, the Python package could write nothing

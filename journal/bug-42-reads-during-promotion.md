@@ -1,5 +1,7 @@
 # B42: a backup refused reads as it was promoted
 
+Found by the review of a240445.
+
 ## How it showed
 
 A few plain reads got `-TRYAGAIN this node's role has changed` from a node that was fresh before and after

@@ -1,5 +1,7 @@
 # B43: a primary with no backup filled its own disk
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/lone_primary_fills_its_disk.py`: with no client, no backup and one key past its deadline, the log grew by 400 kB a second.

@@ -1,5 +1,7 @@
 # B44: a checkpoint outgrew the disk, and `FLUSHALL` waited behind it
 
+Found by the review of a240445.
+
 ## How it showed
 
 One value under many keys packed sixteenfold in the log and not at all in the store. Its checkpoint never fitted, on any node, and `FLUSHALL` freed nothing (`tests/bugs/checkpoint_outgrows_full_disk.py`).

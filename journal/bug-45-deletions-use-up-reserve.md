@@ -1,5 +1,7 @@
 # B45: deletions used up the reserve
 
+Found by the review of a240445.
+
 ## How it showed
 
 On a full disk, deleting small members took room and gave none back, until deletions were refused too (`tests/bugs/deletions_use_up_reserve.py`).

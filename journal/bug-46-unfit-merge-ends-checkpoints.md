@@ -1,5 +1,7 @@
 # B46: one merge that did not fit ended all checkpoints
 
+Found by the review of a240445.
+
 ## How it showed
 
 With most of the reserve lost, a large hash could not be merged. Its partition came to 64 runs, and then no checkpoint was taken again, not even that of `FLUSHALL` (`tests/bugs/flushall_stalls_behind_unfit_merge.py`).

@@ -1,5 +1,7 @@
 # B47: a merge wrote several times what it read
 
+Found by the review of a240445.
+
 ## How it showed
 
 After the writes had changed their kind, the merge of a hash of 120 MiB needed over 700, and failed again and again (`tests/bugs/merge_outgrows_its_inputs.py`).

@@ -1,5 +1,7 @@
 # B49: half a copy from a primary that hung blocked the next
 
+Found by the review of a240445.
+
 ## How it showed
 
 In `tests/bugs/abandoned_copy_blocks_the_next.py` a primary is frozen while it sends a copy, and is replaced. What had arrived stayed in `scratch/`, so the new primary's copy was refused for want of room.

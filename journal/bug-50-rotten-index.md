@@ -1,5 +1,7 @@
 # B50: a rotten index on the primary blocked every rebuild
 
+Found by the review of a240445.
+
 ## How it showed
 
 With one bit flipped in a run's index on the primary's disk, `verify` passed, and every copy was refused by its receiver, for ever (`tests/bugs/rotten_index_blocks_every_rebuild.py`).

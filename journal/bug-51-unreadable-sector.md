@@ -1,5 +1,7 @@
 # B51: an unreadable sector gave a crash loop
 
+Found by the review of a240445.
+
 ## How it showed
 
 With one sector of a backup's store giving `EIO`, the node exited at every `verify`, and started again on the same store (`tests/bugs/unreadable_sector_crash_loop.py`).

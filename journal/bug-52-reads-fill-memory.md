@@ -1,5 +1,7 @@
 # B52: reads took a node far past its memory
 
+Found by the review of a240445.
+
 ## How it showed
 
 Draining queues that lay on disk, or only reading a large collection that had had one write, took a node of 128 MiB past 1 GiB in seconds.

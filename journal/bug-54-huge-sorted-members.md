@@ -1,5 +1,7 @@
 # B54: huge members of a sorted set kept nodes from starting
 
+Found by the review of a240445.
+
 ## How it showed
 
 Seventeen members of 30 MB took every node of 256 MiB past 900 MiB, and again at each start, with no client (`tests/bugs/large_sorted_members_kill_every_node.py`).

@@ -1,5 +1,7 @@
 # B55: two writers took a node a fifth past its bound
 
+Found by the review of a240445.
+
 ## How it showed
 
 Values that grew from 1 kB to 100 kB took a node of 1 GiB to 1,599 MiB, where its bound is 1,326. The script is `tests/bugs/resident_memory_passes_its_bound.py`.

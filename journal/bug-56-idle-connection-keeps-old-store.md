@@ -1,5 +1,7 @@
 # B56: an idle connection kept the cache of a store that had been replaced
 
+Found by the review of a240445.
+
 ## How it showed
 
 A backup that took a new copy kept the old store's whole cache for as long as one connection sent nothing. The script is `tests/bugs/idle_client_pins_old_store.py`.

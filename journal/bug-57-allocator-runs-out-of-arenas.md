@@ -1,5 +1,7 @@
 # B57: the allocator ran out of arenas
 
+Found by the review of a240445.
+
 ## How it showed
 
 A node aborted at 337 GiB of heap, or at 159 if `CFLAGS` was set for its build. The script is `tests/bugs/allocator_runs_out_of_arenas.py`. [The crash at 25 GiB](arenas.md) had the same cause, and no test.

@@ -1,5 +1,7 @@
 # B58: long bounds and options took memory outside the budget
 
+Found by the review of a240445.
+
 ## How it showed
 
 One `ZLEXCOUNT` with two bounds of 120 MiB, or one `EXPIRE` with an option of 240 MiB, took a node with `--memory 256MiB` to over 1.3 GiB

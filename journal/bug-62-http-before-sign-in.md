@@ -1,5 +1,7 @@
 # B62: HTTP was not refused before signing in
 
+Found by the review of a240445.
+
 ## How it showed
 
 With passwords on, a browser's POST could try passwords and then run the rest of its body (`tests/bugs/browser_post_runs_commands.py`).

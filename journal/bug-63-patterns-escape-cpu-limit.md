@@ -1,5 +1,7 @@
 # B63: patterns escaped `--max-cpu-ms`
 
+Found by the review of a240445.
+
 ## How it showed
 
 A block of `SSCAN … MATCH` on a long member, and a `CONFIG GET` with many long patterns, ran far beyond the limit

@@ -1,5 +1,7 @@
 # B64: closed connections kept their places
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/closed_connections_fill_max_clients.py`: connections that were reset during a long `AT` filled `--max-clients` for up to 24 h.

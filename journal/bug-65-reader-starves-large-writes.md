@@ -1,5 +1,7 @@
 # B65: slow reads got large writes refused
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/reader_starves_large_writes.py`: 64 reads of 30 s each held the budget, and another user's `SET` of 8 MB was refused after 30 s.

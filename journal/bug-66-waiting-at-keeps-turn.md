@@ -1,5 +1,7 @@
 # B66: a waiting `AT` kept the turn at the reserve
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/waiting_at_blocks_large_requests.py`: a connection that held no memory got every other large request refused.

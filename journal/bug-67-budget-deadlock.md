@@ -1,5 +1,7 @@
 # B67: the budget deadlocked on pipelined large writes
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/pipelined_large_writes_deadlock.py`: 600 clients that each pipelined four `SET`s of 1 MiB got no reply for 30 s.

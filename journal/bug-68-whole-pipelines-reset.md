@@ -1,5 +1,7 @@
 # B68: whole pipelines were reset as idle
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/whole_pipelines_are_reset.py`: of 32 clients that each sent 10 MB before reading, some were reset with thousands of `INCR`s applied.

@@ -1,5 +1,7 @@
 # B69: a whole pipeline hung at a switchover
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/pipeline_hangs_after_switchover.py`: the client never finished sending. Since B56 it was reset after 10 s, with no replies.

@@ -1,5 +1,7 @@
 # B70: a write on a primary with no backups was never answered
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/cut_off_primary_never_answers.py`: no answer in 45 s to a write that was logged as the only backup died.

@@ -1,5 +1,7 @@
 # B71: SIGTERM dropped answers
 
+Found by the review of a240445.
+
 ## How it showed
 
 `tests/bugs/sigterm_drops_answers.py`: 300 `INCR`s took effect, and about a third were answered.

@@ -1,5 +1,7 @@
 # B72: a request that waits behind a slow write froze every connection
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/waiting_slow_request_freezes_node.py`: `PING` took seconds while a block with `DBSIZE` waited for a slow write's shard.
 

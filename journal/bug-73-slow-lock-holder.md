@@ -1,5 +1,7 @@
 # B73: a slow request that held locks stalled unrelated reads and writes
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/slow_lock_holder_stops_all_writes.py`, also with `write`, and `wide_block_stalls_unrelated_reads.py`.
 

@@ -1,5 +1,7 @@
 # B74: a command over thousands of expiring keys was refused every time
 
+Found by the review of a240445.
+
 ## How it showed
 `tests/bugs/expiring_keys_starve_large_commands.py`: `MGET`, `DEL` and a block over 50,000 keys got `TRYAGAIN` five times out of five.
 

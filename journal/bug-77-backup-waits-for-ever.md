@@ -1,5 +1,7 @@
 # B77: `backup` and `verify` could wait for ever
 
+Found by the review of a240445.
+
 ## How it showed
 
 Four scripts in `tests/bugs/`: the node that was asked froze (`backup_hangs_on_frozen_node.py`), another member's disk hung (`backup_hangs_on_other_nodes_disk.py`), a failover

@@ -1,5 +1,7 @@
 # B78: `up` failed after `member remove`, and could advertise another cluster
 
+Found by the review of a240445.
+
 ## How it showed
 
 `up` started the removed node, which exited, and then stopped the others (`tests/bugs/up_fails_after_member_remove.py`).

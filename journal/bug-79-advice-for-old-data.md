@@ -1,5 +1,7 @@
 # B79: the refusal of 0.1's data advised a command that does not exist
 
+Found by the review of a240445.
+
 ## How it showed
 
 The message, and two documents, named `abreast import` (`tests/bugs/refusal_names_missing_import.py`).

@@ -1,5 +1,7 @@
 # B80: one changed byte in `node.json` discarded the store and the log
 
+Found by reading, in the work on B5.
+
 ## How it showed
 
 By reading, while looking for other ways into B5. The test below then showed it: with one bit of the label changed, a start set all the node's data aside,

@@ -1,5 +1,7 @@
 # B81: the compaction debt wrapped when a transfer began
 
+Found as a lead of the review of a240445.
+
 ## How it showed
 
 A subtraction in `Job::claim` underflowed once, in a build with overflow checks. In a release build the debt became a number near 2^64 until the next planning, which tells the governor to let compactions go flat out.

@@ -1,5 +1,7 @@
 # B82: a client with unread replies held up large requests, and was evicted for it
 
+Found by a test that failed now and then.
+
 ## How it showed
 
 `connections::clients_that_do_not_read_hold_up_nobody_and_lose_nothing` lost a connection in 3 of 32 runs, eight at a time on four cores. The node's log showed evictions.

@@ -1,5 +1,7 @@
 # B84: two old disks lose the writes after the last watermark
 
+Found in the work on B2.
+
 ## How it showed
 A write was acknowledged while the coordinator was down, and both disks were put back to before it. The cluster served without it, and said nothing.
 

@@ -1,5 +1,7 @@
 # B85: nodes that know no better serve from an old value
 
+Found in the work on B3.
+
 ## How it showed
 The coordinator was put back, one disk was lost, and the two nodes of the old sync set started first. They served old data until a node that knew better started. Then the cluster stopped, with both histories in place.
 

@@ -1,5 +1,7 @@
 # B86: two old disks go unnoticed when the value is made anew too
 
+Found in the work on B4.
+
 ## How it showed
 The coordinator lost its value, two disks were put back, and the third node had stopped before they were copied. The cluster served without their later writes, and said nothing.
 

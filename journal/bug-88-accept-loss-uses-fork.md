@@ -1,5 +1,7 @@
 # B88: `accept-loss` can go on with a fork's data
 
+Found in the work on B7.
+
 ## How it showed
 The coordinator had forgotten an epoch, a fork's folder of that epoch took a member's place, and the other disk was lost. `status` said that the data could not be checked. `accept-loss` went on with it, and the fork's value was served.
 

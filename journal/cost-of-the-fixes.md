@@ -15,6 +15,17 @@ Each bug's own entry has its costs in availability, formats and the protocol.
 
 No difference is larger than the noise. These runs are too short to meet the scrub, or to outgrow memory, and no ten-minute run has been made.
 
+The same on `a68de7a`, after the mends up to B149. Again all six were fresh, with no wrong answer, and one run of each met a busy host.
+
+| | a240445 | a68de7a |
+| --- | --- | --- |
+| 99% of acknowledgements, ms | 6.7 (6.6 to 11.0) | 6.5 (6.5 to 10.5) |
+| the primary's CPU, s | 115 (114 to 133) | 120 (118 to 125) |
+| a backup's CPU, s | 52 (52 to 67) | 55 (54 to 57) |
+| on disk at the end, all four nodes, GiB | 6.2 (6.1 to 6.2) | **9.7** (9.7 to 9.7) |
+
+The quiet runs suggest 4 to 5% more CPU. The disk's growth was not traced; a node now keeps a checkpoint's log until its digest has matched (B21), and its reserve is larger.
+
 ## Verify
 
 With the final `verify` of 6.2 million records, on the earlier `3cf0f07`, a whole run took 5 s longer, and a backup's CPU rose from 66 s (66 to 71) to 77 (75 to 78).

@@ -1,0 +1,232 @@
+# The journal
+
+Why things are as they are: decisions with the options that lost, measurements, and every numbered bug.
+The README and docs/ say what holds now. An entry here is of its time.
+
+## Decisions, measurements and checks
+
+- [Admission control](admission.md)
+- [The size of the allocator's arenas](arenas.md)
+- [Checkpoints and merges beside the log](background-work.md)
+- [What a backup is, and where it goes](backup.md)
+- [The baseline](baseline.md)
+- [A block cache of our own, or the page cache](block-cache.md)
+- [Which codec for blocks](block-codec.md)
+- [One profile, for the program and its tests](build.md)
+- [Large values and long histories](cliffs.md)
+- [The time that keys expire by](cluster-clock.md)
+- [How a collection is stored](collections.md)
+- [The commit path's cost and tail](commit-path.md)
+- [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
+- [What the fixes since a240445 cost](cost-of-the-fixes.md)
+- [A disk that tests can crash](crash-tests.md)
+- [The log on disk](disk-log.md)
+- [A reserve that is really held](disk-reserve.md)
+- [Driving replication](driver.md)
+- [What the outside check saw on earlier builds](earlier-checks.md)
+- [Runs of earlier builds](earlier-runs.md)
+- [Testing the engine](engine-tests.md)
+- [RocksDB, once the data outgrows memory](engine.md)
+- [Telling this cluster's history from any other](epoch-ids.md)
+- [Finding expired keys, and listing keys after deletions](expiry.md)
+- [One pool of extents, and no deleted files](extent-pool.md)
+- [Who is primary](failover.md)
+- [One rule for clients' memory](fair-shares.md)
+- [Fewer bytes on disk](fewer-bytes.md)
+- [What the first outside tests found](first-user.md)
+- [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
+- [How compaction knows where the garbage is](garbage-estimate.md)
+- [One I/O governor](io-governor.md)
+- [The keyed hash](keyed-hash.md)
+- [The leads of the review of a240445](leads.md)
+- [The load generator](load-generator.md)
+- [Headers end to end, and a tree that can be prefetched](log-structured-headers.md)
+- [Long keys](long-keys.md)
+- [An LSM tree of our own, or RocksDB](lsm-engine.md)
+- [The main job and its target](main-job.md)
+- [Thousands of connections](many-connections.md)
+- [One memory budget for requests, write sets and replies](memory-budget.md)
+- [How objects lie in memory](memory-layer.md)
+- [Fewer misses, on data ten times the memory](misses.md)
+- [Watching a node without slowing it](monitor.md)
+- [One miss path](one-miss-path.md)
+- [Checking histories from outside](outside-check.md)
+- [Checks of the promises, after the fixes](promise-checks.md)
+- [One analyser caps replay](replay-analyser.md)
+- [Snapshots pause replay](replay-snapshots.md)
+- [A viral album makes one chain](replay-viral.md)
+- [The shape of the replication protocol](replication.md)
+- [The path of a request](request-path.md)
+- [Resident memory](resident-memory.md)
+- [Parsing requests](resp-parser.md)
+- [RocksDB at its best](rocksdb-tuned.md)
+- [Rebuilds that end, and disks that fill](room.md)
+- [Saturated disks](saturated-disks.md)
+- [Scheduling: reserved cores and priorities](scheduling.md)
+- [Comparing the whole state, and what to do when it differs](scrub.md)
+- [Caching on the second miss](second-miss.md)
+- [Passwords, peers and TLS without taxing the main job](security.md)
+- [Sentinel's answers between two primaries](sentinel-failover.md)
+- [Shipping: fewer bytes, and fewer copies](shipping.md)
+- [What the simulator found](simulator.md)
+- [A backup on a disk that is short of operations](slow-disk.md)
+- [A primary on a slow disk](slow-primary.md)
+- [What holds up the slowest 1% of writes](slowest-requests.md)
+- [Where the objects live](storage.md)
+- [Two fault tests that had been eased](strict-tests.md)
+- [Three workers at one claim](three-workers-at-one-claim.md)
+- [The receiver of a copy checks it against the operator's verdict](verdicts.md)
+- [The primary's write path](write-path.md)
+
+## Bugs
+
+B1 to B79 come from a review of a240445. The later ones were found while those were mended and tested. B142 turned out to be B138.
+
+- [B1](bug-01-unchecked-blocks.md): damage that no check read spread to every node
+- [B2](bug-02-two-old-disks.md): two old disks lost writes without a word
+- [B3](bug-03-old-coordinator-value.md): an older value of the same epoch was accepted
+- [B4](bug-04-remade-value-forgets-floor.md): the recipe for a lost coordinator turned off the detection of empty disks
+- [B5](bug-05-store-damage-discards-log.md): damage in the store also discarded a sound log
+- [B6](bug-06-damage-behind-checkpoint.md): damage behind the checkpoint cost the whole log
+- [B7](bug-07-long-absent-node.md): a node that had missed 64 epochs set the last copy aside
+- [B8](bug-08-wrong-dir.md): a wrong `--dir` deleted somebody else's files
+- [B9](bug-09-archive-lacks-a-write.md): an archive lacked a write that was acknowledged before it began
+- [B10](bug-10-accept-loss-names-wrong-position.md): `accept-loss` named a position before which writes were lost
+- [B11](bug-11-forced-election-too-soon.md): `accept-loss` gave up writes that running nodes held
+- [B12](bug-12-unrestorable-archive.md): `check-backup` passed archives that `restore` refused
+- [B13](bug-13-python-retried-block.md): a Python block that was executed again wrote nothing
+- [B14](bug-14-watch-of-expired-key.md): `WATCH` of an expired key missed later writes
+- [B15](bug-15-lock-ends-early.md): one wrong clock ended a lock early at a failover
+- [B16](bug-16-paused-machine.md): a paused machine served stale reads
+- [B17](bug-17-python-on-primary.md): `on_primary=True` read from a backup
+- [B18](bug-18-wait-counts.md): `WAIT` and `WAITAOF` answered 1 at once
+- [B19](bug-19-wrong-cached-value.md): a wrong value in the cache passed `verify` and the scrub
+- [B20](bug-20-restart-forgets-digest.md): a restart forgot a digest that had not been compared
+- [B21](bug-21-wrong-primary-stops-right-backups.md): a wrong primary stopped the right backups
+- [B22](bug-22-condemned-node-returns.md): a wrong node that was down during `trust` came back and served
+- [B23](bug-23-right-backup-stays-suspect.md): a right backup stayed suspect after it had won the vote
+- [B24](bug-24-checkpoints-out-of-order.md): a new primary could queue checkpoints out of order
+- [B25](bug-25-old-messages.md): `SUBSCRIBE` delivered old messages
+- [B26](bug-26-differences-from-redis.md): small differences from Redis 7.0
+- [B27](bug-27-hot-member-replay.md): one busy member made replay quadratic
+- [B28](bug-28-recreated-key-replay.md): a key that was deleted and made again made replay quadratic
+- [B29](bug-29-one-large-record.md): one large record made every backup refuse reads
+- [B30](bug-30-flushall-backlog.md): a backlog of FLUSHALLs outgrew a backup's memory
+- [B31](bug-31-laggard-elected.md): a backup that is far behind is elected
+- [B32](bug-32-leader-that-cannot-call.md): a leader that cannot open connections keeps its role
+- [B33](bug-33-hung-store.md): a primary whose store hangs refuses writes for ever
+- [B34](bug-34-fitful-disk.md): a primary whose syncs hang most of the time stays
+- [B35](bug-35-stuck-without-coordinator.md): a stuck primary that cannot reach the coordinator stays
+- [B36](bug-36-disks-slow-down.md): writes stop when all disks become slow at once
+- [B37](bug-37-trust-stops-the-cluster.md): `abreast trust PRIMARY` stopped all writes and reads
+- [B38](bug-38-rebuild-without-room.md): a rebuild with no room stopped writes
+- [B39](bug-39-failed-elections-fill-etcd.md): elections that fail fill etcd
+- [B40](bug-40-full-etcd-switchover.md): with etcd full, a switchover takes the cluster down
+- [B41](bug-41-cut-off-pair-misdirects-clients.md): two backups that were cut off sent clients to an old primary
+- [B42](bug-42-reads-during-promotion.md): a backup refused reads as it was promoted
+- [B43](bug-43-lone-primary-fills-its-disk.md): a primary with no backup filled its own disk
+- [B44](bug-44-checkpoint-outgrows-disk.md): a checkpoint outgrew the disk, and `FLUSHALL` waited behind it
+- [B45](bug-45-deletions-use-up-reserve.md): deletions used up the reserve
+- [B46](bug-46-unfit-merge-ends-checkpoints.md): one merge that did not fit ended all checkpoints
+- [B47](bug-47-merge-outgrows-inputs.md): a merge wrote several times what it read
+- [B48](bug-48-full-backup-stays-out.md): a backup whose disk was full stayed out, even after `FLUSHALL` (**open**)
+- [B49](bug-49-abandoned-copy.md): half a copy from a primary that hung blocked the next
+- [B50](bug-50-rotten-index.md): a rotten index on the primary blocked every rebuild
+- [B51](bug-51-unreadable-sector.md): an unreadable sector gave a crash loop
+- [B52](bug-52-reads-fill-memory.md): reads took a node far past its memory
+- [B53](bug-53-reads-stop-writes.md): clients that only read made the primary refuse every write
+- [B54](bug-54-huge-sorted-members.md): huge members of a sorted set kept nodes from starting
+- [B55](bug-55-writers-outrun-the-controller.md): two writers took a node a fifth past its bound
+- [B56](bug-56-idle-connection-keeps-old-store.md): an idle connection kept the cache of a store that had been replaced
+- [B57](bug-57-allocator-runs-out-of-arenas.md): the allocator ran out of arenas
+- [B58](bug-58-long-arguments-outside-budget.md): long bounds and options took memory outside the budget
+- [B59](bug-59-strangers-exhaust-memory.md): strangers can exhaust a node's memory
+- [B60](bug-60-peer-flood-delays-failover.md): a flood on the peer port delays a failover
+- [B61](bug-61-idle-callers-fail-health-checks.md): idle callers make health checks time out
+- [B62](bug-62-http-before-sign-in.md): HTTP was not refused before signing in
+- [B63](bug-63-patterns-escape-cpu-limit.md): patterns escaped `--max-cpu-ms`
+- [B64](bug-64-closed-connections-keep-places.md): closed connections kept their places
+- [B65](bug-65-reader-starves-large-writes.md): slow reads got large writes refused
+- [B66](bug-66-waiting-at-keeps-turn.md): a waiting `AT` kept the turn at the reserve
+- [B67](bug-67-budget-deadlock.md): the budget deadlocked on pipelined large writes
+- [B68](bug-68-whole-pipelines-reset.md): whole pipelines were reset as idle
+- [B69](bug-69-pipeline-hangs-at-switchover.md): a whole pipeline hung at a switchover
+- [B70](bug-70-cut-off-primary-never-answers.md): a write on a primary with no backups was never answered
+- [B71](bug-71-sigterm-drops-answers.md): SIGTERM dropped answers
+- [B72](bug-72-frozen-connections.md): a request that waits behind a slow write froze every connection
+- [B73](bug-73-slow-lock-holder.md): a slow request that held locks stalled unrelated reads and writes
+- [B74](bug-74-expiring-keys.md): a command over thousands of expiring keys was refused every time
+- [B75](bug-75-record-of-small-entries.md): a record of very many small entries was refused under 64 MiB
+- [B76](bug-76-lrem-refused.md): `LREM` of a few tiny elements was refused for ever
+- [B77](bug-77-backup-waits-for-ever.md): `backup` and `verify` could wait for ever
+- [B78](bug-78-up-after-member-remove.md): `up` failed after `member remove`, and could advertise another cluster
+- [B79](bug-79-advice-for-old-data.md): the refusal of 0.1's data advised a command that does not exist
+- [B80](bug-80-damaged-label.md): one changed byte in `node.json` discarded the store and the log
+- [B81](bug-81-compaction-debt-wraps.md): the compaction debt wrapped when a transfer began
+- [B82](bug-82-unread-replies-hold-the-reserve.md): a client with unread replies held up large requests, and was evicted for it
+- [B83](bug-83-monotonic-jump-ends-keys-early.md): a jump of the primary's monotonic clock ended keys early
+- [B84](bug-84-writes-after-the-watermark.md): two old disks lose the writes after the last watermark (**open**)
+- [B85](bug-85-unaware-nodes.md): nodes that know no better serve from an old value (**open**)
+- [B86](bug-86-old-disks-after-remade-value.md): two old disks go unnoticed when the value is made anew too (**open**)
+- [B87](bug-87-records-behind-damage.md): damage costs the sound records behind it
+- [B88](bug-88-accept-loss-uses-fork.md): `accept-loss` can go on with a fork's data (**open**)
+- [B89](bug-89-primary-serves-during-audit.md): a wrong primary served while the log was audited
+- [B90](bug-90-backlog-of-huge-records.md): a backlog of huge records outgrew a small node's memory
+- [B91](bug-91-not-heard-after-restart.md): a node that cannot open connections was not heard by nodes that restart
+- [B92](bug-92-slow-write-under-locks.md): some slow writes still ran under their locks
+- [B93](bug-93-huge-record-stops-heartbeats.md): sealing a huge record holds up heartbeats
+- [B94](bug-94-kept-logs-fill-shared-disk.md): logs that are kept for an absent member fill a shared disk
+- [B95](bug-95-reader-stays-on-old-primary.md): a client of the master went on reading from the old primary
+- [B96](bug-96-ioredis-5-ends.md): ioredis 5 ended for good with the settings that we advised
+- [B97](bug-97-block-runs-without-its-watch.md): with the settings that we advised, a block ran without its WATCH
+- [B98](bug-98-dense-record-on-small-backup.md): one record of millions of entries outgrows a small backup (**open**)
+- [B99](bug-99-used-up-quota.md): a quota that was used up was not a full disk
+- [B100](bug-100-flushall-behind-backlog.md): `FLUSHALL` was refused once deletions had piled up on a full disk
+- [B101](bug-101-merged-again-for-nothing.md): a short disk merged the same data after every checkpoint
+- [B102](bug-102-no-store-no-writes.md): a node with no store saves no writes until its copy has arrived (**open**)
+- [B103](bug-103-lost-reserve.md): once the reserve is lost, deleting part of the data may give no room back (**open**)
+- [B104](bug-104-block-of-millions.md): a block of over six million commands is refused under 64 MiB (**open**)
+- [B105](bug-105-redis-py-repeats-watched-block.md): with the settings that we advised, redis-py applied a watched block twice
+- [B106](bug-106-python-package-two-promises.md): the Python package waited twice for a frozen primary, and said that a refused block had run
+- [B107](bug-107-remade-value-mixes-histories.md): the recipe for a lost etcd value mixed two histories
+- [B108](bug-108-loss-named-by-other-history.md): `accept-loss` named a position of the wrong history
+- [B109](bug-109-slow-link-ends-lock-early.md): a lock ended early when a slow link cleared
+- [B110](bug-110-distant-backup-shows-expired-key.md): a backup behind a slow link showed a key 3.2 s past its deadline
+- [B111](bug-111-outvoted-primary-serves-again.md): an outvoted primary served its wrong value again
+- [B112](bug-112-primary-behind-slow-link.md): a primary behind a slow link served nothing, and never gave way
+- [B113](bug-113-slower-link-refuses-deadlines.md): a link that slows has deadlines refused for seconds (**open**)
+- [B114](bug-114-clients-stay-with-cut-off-primary.md): redis-py and node-redis never left a primary that was cut off
+- [B115](bug-115-slow-backup-blocks-elections.md): one backup behind a slow link made every election fail, or won it
+- [B116](bug-116-huge-value-beside-full-cache.md): huge values take a node with a full cache a little past its bound
+- [B117](bug-117-start-with-less-memory.md): a node that starts with far less memory holds one large checkpoint's log
+- [B118](bug-118-slow-store-keeps-role.md): a primary whose store alone is slow keeps its role
+- [B119](bug-119-large-commit-holds-its-locks.md): a write of a million keys stalls other requests while it commits (**open**)
+- [B120](bug-120-trust-clears-condemned-node.md): `trust` cleared a node that had been condemned
+- [B121](bug-121-interrupted-restore-blocks-the-next.md): an interrupted restore made every later one refuse
+- [B122](bug-122-half-a-trust-spreads-wrong-data.md): a `trust` that failed halfway had a right member rebuilt from the wrong primary
+- [B123](bug-123-time-records-keep-admission-shut.md): with distant backups, one expired key stopped all writes
+- [B124](bug-124-removed-node-escapes-trust.md): a wrong member that was removed before `trust` served its value when it was added again
+- [B125](bug-125-hung-backup-blocks-elections.md): a backup whose disk hung was elected, and then blocked every election
+- [B126](bug-126-node-redis-watch-hangs.md): node-redis hung for good when a failover interrupted a watched block
+- [B127](bug-127-redis-py-stays-on-stale-backup.md): redis-py's `slave_for` never left a stale backup
+- [B128](bug-128-balancer-reads-from-old-primary.md): HAProxy's write port read from a backup after a switchover
+- [B129](bug-129-late-sign-in-stays-on-old-primary.md): a client that signed in after a failover stayed on the old primary
+- [B130](bug-130-advice-fails-on-redis-py-5.md): the advised `transaction` applied a block twice with redis-py 5
+- [B131](bug-131-sound-records-not-found.md): two damaged logs can still lose records that have a sound copy (mended in part) (**open**)
+- [B132](bug-132-upgrade-advises-loss.md): halfway through an upgrade, `status` advised a loss, and that lost writes
+- [B133](bug-133-trust-of-doubted-node.md): `trust` of a node in doubt cleared a suspect one too
+- [B134](bug-134-node-redis-one-way-cut.md): node-redis never left an old primary that was cut off in one direction
+- [B135](bug-135-upgraded-store-escapes-trust.md): a wrong store that `a240445` wrote last escaped `trust`
+- [B136](bug-136-balancer-reads-from-restarted-primary.md): HAProxy's write port read from a primary that had been restarted
+- [B137](bug-137-python-block-with-watch.md): the Python package said that none of a block had run, though it had
+- [B138](bug-138-first-failover-not-announced.md): a node that had only just met its first primary did not announce the successor
+- [B139](bug-139-short-history-cut.md): the recipe cut a short history that one backup still had
+- [B140](bug-140-loss-of-history-on-lost-disks.md): `accept-loss` overlooked a history whose disks were lost
+- [B141](bug-141-slow-way-out-hides-jump.md): a slower way out hid a jump of the clock
+- [B143](bug-143-lossy-primary-stays.md): B143 (open): a primary that loses many packets keeps its role (**open**)
+- [B144](bug-144-slowed-backup-rejoins.md): a backup whose link had just slowed rejoined the sync set, and held up the election
+- [B145](bug-145-trust-clears-node-with-another-fault.md): `trust` of a stopped node cleared one that had been stopped for another fault
+- [B146](bug-146-tls-change-advises-loss.md): halfway through a change of TLS, `status` advised a loss, and that lost writes
+- [B147](bug-147-xfs-reserve-stops-growing.md): on XFS the reserve could not grow while it was larger than the free space
+- [B148](bug-148-log-crowds-out-copy.md): the log of a node with no store can crowd out its copy (**open**)
+- [B149](bug-149-promoted-node-serves-write-port.md): HAProxy's write port read from a node that was about to get its role back
