@@ -36,6 +36,9 @@ An outvoted node now sends no copy (`transfer/send.rs`), and the script's mode `
 
 Copies that began before a trusted primary was told used to be stopped by their own audits, in one run of five. They now begin afterwards, and none was in six runs.
 
+A second tester rebuilt or emptied every backup during the audit, with two nodes and with three. No copy was sent while the primary was outvoted.
+But the end of its own audit brought the wrong value back ([B151](bug-151-own-audit-ends-the-dispute.md)), and the emptied backups never caught up ([B153](bug-153-damaged-batch-is-resent.md)). Both are mended.
+
 ## What remains
 
 By reading: a copy that is already on its way when the primary is outvoted still arrives, serves nothing, and needs another `rebuild`.

@@ -44,6 +44,10 @@ A truncated segment and lasting bad sectors were restored too: in 52 s, with one
 - `mute`: a node that could not open connections could not search, and the cluster went on from the other's older disk. It now asks to be called back.
 - `slow`: with 1 MiB of bad sectors in each log, each node took longer to read its own than the two minutes that it was given. There was no primary after seven minutes. It now has an hour.
 
+A second tester attacked those two mends on real nodes. A call back that was half a second late, or a reset connection, still ended the search for good: [B150](bug-150-failed-search-counts-as-done.md), mended.
+The hour is a real cost. A third node, outside the sync set, whose reads hung, held up a search that did not need it for all of the 150 s that it was watched. `status` did not name it, and offered `accept-loss`.
+In a second run that node was killed, and every write was back within a second.
+
 ## What remains
 - A record with no sound copy still costs all that follow it, since they may depend on it.
 - Sound records were not found if both logs were damaged in one batch, or in their last group: [B131](bug-131-sound-records-not-found.md).

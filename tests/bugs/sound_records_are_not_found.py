@@ -6,15 +6,35 @@ headers: as `batch`, but n0's bit is in the batch's header.
 torn: each log has a flipped bit in the records of its last group, in different places. Both look like torn writes.
 unnoted: the same, and neither disk has noted yet that the group was committed.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
+late: as mute, and n1 takes half a second more to call back.
+reset: as mute, but n0 can call. The connections of its search are reset for a second or two.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
-Should: the last write is there. With `control` n1's log is spared, or the fault is left out. `mute` and `slow` need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|mute|slow [control]   (exit 1: the bug shows)"""
+Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last four need cc.
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|mute|late|reset|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
 from rewind import *
 
 MUTE = "#include <errno.h>\nint connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
+HEADERS = "".join(f"#include <{name}.h>\n" for name in ("errno", "string", "sys/prctl", "sys/syscall", "time", "unistd"))
+LATE = HEADERS + r"""
+int connect(int fd, const void *to, unsigned size) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strstr(thread, "callback")) usleep(500000);
+    return syscall(SYS_connect, fd, to, size);
+}
+"""
+RESET = HEADERS + r"""
+ssize_t recv(int fd, void *to, size_t size, int flags) {
+    static time_t first;
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strstr(thread, "restorer") && time(0) <= (first = first ?: time(0)) + 1) return errno = ECONNRESET, -1;
+    return syscall(SYS_recvfrom, fd, to, size, flags, 0, 0);
+}
+"""
 SLOW = r"""
 #include <string.h>
 #include <sys/prctl.h>
@@ -82,13 +102,14 @@ def torn(is_noted=True):
 
 
 def start_with(shim, *nodes):
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=shim.encode(), check=True)
-    os.environ["LD_PRELOAD"] = "" if is_control else f"{cl.dir}/shim.so"
+    library = f"{cl.dir}/shim{nodes[0]}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=shim.encode(), check=True)
+    os.environ["LD_PRELOAD"] = "" if is_control else library
     start(cl, *nodes)
     del os.environ["LD_PRELOAD"]
 
 
-def mute():
+def hole_and_old_disk():
     save(cl, marks[0]), save(cl, "old")
     cl.p[1].send_signal(signal.SIGSTOP)
     copy(cl, "n1", "old-disk")
@@ -96,8 +117,24 @@ def mute():
     save(cl, "newer"), save(cl, "new")
     stop(cl, 0, 1)
     copy(cl, "old-disk", "n1"), flip(0, marks[0])
+
+
+def mute():
+    hole_and_old_disk()
     cl.start(1)
     start_with(MUTE, 0)
+
+
+def late():
+    hole_and_old_disk()
+    start_with(LATE, 1)
+    start_with(MUTE, 0)
+
+
+def reset():
+    hole_and_old_disk()
+    cl.start(1)
+    start_with(RESET, 0)
 
 
 def slow():
@@ -110,7 +147,7 @@ def slow():
 
 def shows():
     cl.ready()
-    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, mute, slow)}
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, mute, late, reset, slow)}
     {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
     if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])

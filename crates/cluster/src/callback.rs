@@ -24,6 +24,8 @@ use crate::{intake, restoring, transfer};
 
 /// How long a call back is waited for, before the stream is given up or it is asked for again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// A search that is given up may cost writes, and nothing is served meanwhile anyway.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The thread that took the call must drive its socket until this is dropped.
 pub(crate) type Loan = oneshot::Sender<Infallible>;
@@ -94,7 +96,8 @@ pub(crate) async fn connect(shared: &Shared, to: &Contact, flow: Flow) -> io::Re
     };
     let mut call = expect(shared, to.name, flow);
     shared.driver.lock().peers.send(to.name, Note::CallBack(flow));
-    tokio::time::timeout(PATIENCE, call.recv()).await.ok().flatten().ok_or(error)
+    let patience = if flow == Flow::Search { SEARCH_PATIENCE } else { PATIENCE };
+    tokio::time::timeout(patience, call.recv()).await.ok().flatten().ok_or(error)
 }
 
 /// Calls a peer that has asked for that, and takes what it has to send.

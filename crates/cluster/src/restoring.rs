@@ -26,6 +26,8 @@ use crate::{Error, clock};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least pause before the same nodes are asked again, in case a sector can be read by then.
 const PAUSE: Duration = Duration::from_secs(3);
+/// How often a search that is awaited may fail before the cluster goes on without it.
+const TRIES: u32 = 5;
 /// For a node's offer, which takes few reads.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Before it sends a batch it reads all of its log, and each MiB of bad sectors there takes two
@@ -187,9 +189,19 @@ enum Note {
     End,
 }
 
+/// How a search has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    /// A start would now have more of the log.
+    Found,
+    Nothing,
+    /// Nothing was found, but not everything could be looked at.
+    Failed,
+}
+
 /// Ends the node, which then starts again, once it has found more of its log.
 pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
-    let mut rest_until = None;
+    let (mut rest_until, mut failures) = (None, 0);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(due) = shared.driver.lock().machine.search() else { continue };
@@ -198,20 +210,27 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
             continue;
         }
         let peers: Vec<Name> = due.peers.iter().map(|(name, _)| *name).collect();
-        match search(shared, &peers).await {
-            Ok(true) => return shared.fail(Error::LogIsBack),
-            Ok(false) => {}
-            Err(error) => tracing::warn!("the search for the rest of the log has failed: {error}"),
+        let outcome = search(shared, &peers).await.unwrap_or_else(|error| {
+            tracing::warn!("the search for the rest of the log has failed: {error}");
+            Outcome::Failed
+        });
+        match outcome {
+            Outcome::Found => return shared.fail(Error::LogIsBack),
+            Outcome::Failed if due.is_awaited && failures + 1 < TRIES => {
+                failures += 1;
+                tokio::time::sleep(PAUSE).await;
+                continue;
+            }
+            Outcome::Failed | Outcome::Nothing => failures = 0,
         }
         due.peers.into_iter().for_each(|(_, process)| shared.handle(Input::Searched(process)));
         rest_until = Some(clock::now() + PAUSE.max(clock::now() - began));
     }
 }
 
-/// Says whether a start would now have more of the log.
-async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
+async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
     let (folder, end) = (&shared.folder, shared.tail.log.history().end);
-    let Some(mut loss) = folder.loss()? else { return Ok(false) };
+    let Some(mut loss) = folder.loss()? else { return Ok(Outcome::Nothing) };
     loss.look_again(folder, end.position)?;
 
     let (mut links, mut offers) = (Vec::new(), Vec::new());
@@ -238,8 +257,9 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
     }
 
     let wanted = loss.wanted(shared.driver.lock().machine.config());
+    let mut in_vain = if offers.len() < peers.len() { Outcome::Failed } else { Outcome::Nothing };
     if !wanted.holds(end) {
-        return Ok(false);
+        return Ok(in_vain);
     }
     let last = wanted.end().1;
     let look = || match end.position < last {
@@ -255,7 +275,10 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
         match fetch(shared, link, (&wanted, &finds), gaps).await {
             Ok(false) => continue,
             Ok(true) => {}
-            Err(error) => tracing::warn!("not all of the missing log has come: {error}"),
+            Err(error) => {
+                tracing::warn!("not all of the missing log has come: {error}");
+                in_vain = Outcome::Failed;
+            }
         }
         finds = look()?;
     }
@@ -268,7 +291,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
     loss.due = match start {
         _ if reach > end.position || loss.is_undone_by(end) => Some(Restoration::Extend),
         Some(start) => Some(Restoration::From(start)),
-        None => return Ok(false),
+        None => return Ok(in_vain),
     };
     // A node that has caught up forgets its loss under this lock.
     let _swapping = shared.swapping.lock();
@@ -276,7 +299,7 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<bool> {
     if is_needed {
         folder.set_loss(&loss)?;
     }
-    Ok(is_needed)
+    Ok(if is_needed { Outcome::Found } else { Outcome::Nothing })
 }
 
 /// Sets aside what the peer has of the `gaps`, or can mend of our `own`, and says whether there was any.

@@ -27,6 +27,8 @@ pub(crate) fn start(
 ) -> Worker {
     let generation = shared.tail.generation();
     shared.spawn("shipper", async move |shared| {
+        // The receiver checks each batch, and ends the stream at a bad one. So that may be next.
+        shared.tail.forget_damaged(after);
         let ship = async {
             let (Link { mut sender, receiver }, _loan) =
                 callback::connect(shared, &to, Flow::Log).await?;

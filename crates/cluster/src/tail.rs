@@ -71,6 +71,21 @@ impl Tail {
         }
     }
 
+    /// Leaves it to the disk to give a batch of the next [read](Self::read) that has gone bad in memory.
+    pub(crate) fn forget_damaged(&self, after: Position) {
+        let generation = self.generation();
+        let mut batches = self.read_memory(after).into_iter().flatten();
+        let damaged = batches.find(|batch| Batch::decode(batch.bytes().clone()).is_err());
+        let Some(end) = damaged.map(|batch| batch.end().position) else { return };
+        tracing::error!(position = %end, "a batch is damaged in memory");
+        let through = end.min(self.log.history().end.position);
+        let mut state = self.state.lock();
+        if state.generation == generation {
+            state.batches.retain(|batch| batch.end().position > through);
+            state.bytes = state.batches.iter().map(weight).sum();
+        }
+    }
+
     /// Begins a new generation, because the log is about to lose what follows `position`.
     pub(crate) fn cut(&self, position: Position) {
         let mut state = self.state.lock();

@@ -131,6 +131,7 @@ impl Digests {
                     let witnesses = self.witnesses_against(entry, jury);
                     dispute.is_accused |= witnesses >= if is_audited { 1 } else { 2 };
                     is_wrong |= is_audited && witnesses >= 2;
+                    dispute.is_accused |= self.is_alone_against_its_log(entry, jury);
                 }
             }
             dispute.is_accused || !is_audited || differences.contains(&entry)
@@ -141,6 +142,13 @@ impl Digests {
             true => StoreHealth::Suspect,
             false => StoreHealth::Sound,
         }
+    }
+
+    /// Whether its own audit contradicts `entry`, and no other store is left that could settle that.
+    fn is_alone_against_its_log(&self, entry: Entry, jury: &Jury) -> bool {
+        let mut originals = self.bulletins(jury).filter(|it| it.is_original_at(entry.at));
+        self.own.audits.find(entry.at).is_some_and(|audit| audit != entry.digest)
+            && originals.all(|it| it.changes.find(entry.at).is_none())
     }
 
     /// The last of its digests that differ from another node's, and that no audit has upheld.

@@ -298,6 +298,23 @@ fn a_primary_stays_outvoted_though_those_that_outvoted_it_lose_their_stores() {
 }
 
 #[test]
+fn a_primary_that_its_own_audit_contradicts_stops_though_its_accusers_have_lost_their_stores() {
+    let mut nodes = Nodes::new();
+    nodes.logs = [None; 4];
+    nodes.checkpoint(5, [1, 2, 2, 2]);
+    nodes.settle();
+    for backup in 1..4 {
+        let (lineage, coverage) = (Lineage::root(name(backup)), Coverage::default());
+        nodes.digests[backup].begin(lineage, coverage, Case::default(), Position::ZERO, &[]);
+    }
+    nodes.settle();
+    nodes.logs[0] = Some(2);
+    assert_eq!(nodes.settle()[0], Suspect);
+    nodes.restart(0);
+    assert_eq!(nodes.settle()[0], Suspect);
+}
+
+#[test]
 fn an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible() {
     let outcome = |logs| {
         let mut nodes = Nodes::new();
