@@ -310,3 +310,14 @@ Read by a tester who wrote none of them.
 | `full_disk_with_reserve_lost.py flush` sends its first 3,000 removals as one block, before the reserve is lost | as strict. The old script can no longer set its scene (exit 2). The new one has the same assertions, passes, and on 37dc8b3 fails for B100's own reason: `FLUSHALL` is refused as overload |
 | the shim in `primary_with_failing_store_stays.py` matches any `/store/` | the same in the old modes, where only n0 loads it. Their requests and limits are unchanged |
 | `monotonic_jump_ends_keys_early.py` and `slower_link_refuses_deadlines.py` run only as `__main__` | the same when run as scripts, exit codes included |
+
+## The edits that came with B125, and with the attacks on B87 and B111
+
+Read by a tester who wrote none of them. The simulator's were read, and not run again.
+
+| the edit | verdict |
+| --- | --- |
+| `ad5c797`: a seed that damages a log runs again with holes | as strict as before `d87dc64`: the first run draws the same faults, both must pass, and only the first is counted. No run has both plain damage and holes any more |
+| `6d260fd`: a tenth of the larger seeds end with a hung backup | as strict: it draws nothing until the old phases have passed, and `members` is only moved. Its events add to the counts that must be reached |
+| `a66e08e`: the mode `rebuilt`, with an audit of 8 s | the other modes keep their 60 s and their steps |
+| `a6ff8af`: `sound_records_are_not_found.py` gains `slow`, and no longer asserts that a primary is found | the old modes take the same steps, with the same limits. No primary is now a failure, where it was no verdict. An open case could therefore fail as expected for that reason |
