@@ -230,3 +230,6 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B147](bug-147-xfs-reserve-stops-growing.md): on XFS the reserve could not grow while it was larger than the free space
 - [B148](bug-148-log-crowds-out-copy.md): the log of a node with no store can crowd out its copy (**open**)
 - [B149](bug-149-promoted-node-serves-write-port.md): HAProxy's write port read from a node that was about to get its role back
+- [B150](bug-150-failed-search-counts-as-done.md): a search for a damaged log's records counted as done though it had failed
+- [B151](bug-151-own-audit-ends-the-dispute.md): an outvoted primary served its wrong value once its own audit had ended
+- [B153](bug-153-damaged-batch-is-resent.md): a batch that had gone bad in memory was sent for ever
