@@ -25,3 +25,7 @@ Without the fix it showed in two runs of four, and one had no scene. With it, in
 ## Cost
 
 None.
+
+## Attack
+
+The reserve is the only caller, and it did rely on holes being filled, after a sparse copy of the folder: [B154](bug-154-copied-reserve-is-hollow.md).

@@ -142,4 +142,9 @@ pub enum RequestError {
         /// What happened instead.
         reason: String,
     },
+    /// The primary was to be rebuilt, and it is not clear from whom.
+    #[error(
+        "{0} is the primary, and its backups may differ: run verify, and trust one that is right"
+    )]
+    BackupsMayDiffer(String),
 }

@@ -58,6 +58,7 @@ impl Node {
         let name: Name = options.name.parse()?;
         let reserve = Reserve::new(&options.storage.vfs, &options.dir);
         let folder = Folder::lock(&reserve.retrying_vfs(), &options.dir)?;
+        reserve.discard_if_hollow();
         let listener = callers::bind(&options.peer_listen)
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
         let doorman = callers::Doorman::post(&listener, options.peer_tls.clone())?;

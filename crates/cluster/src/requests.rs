@@ -235,8 +235,8 @@ async fn await_commit(shared: &Shared, service: &Service, record: LogId) -> Repl
     }
 }
 
-/// Marks a member's store as wrong. The primary's can be only while every backup is suspect, and
-/// that is then the same as trusting them.
+/// Marks a member's store as wrong. The primary's can be only while every backup is suspect and a
+/// `verify` has shown them alike, and that is then the same as trusting them.
 pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), RequestError> {
     let status = shared.driver.lock().machine.status();
     status.members.iter().find(|m| m.name == name).ok_or(CommandError::NotMember(name))?;
@@ -251,7 +251,14 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
                 .map(drop)
         }
         (true, Some(_), _) => Err(CommandError::IsPrimary(name).into()),
-        (true, None, Some((suspect, _))) => trust(shared, suspect).await.map(drop),
+        (true, None, Some((suspect, _))) => {
+            let backups =
+                Vec::from_iter(status.members.iter().map(|m| m.name).filter(|it| *it != name));
+            if !shared.outlets.digests.lock().are_alike_against(&backups, name, shared.name) {
+                return Err(RequestError::BackupsMayDiffer(name.to_string()));
+            }
+            trust(shared, suspect).await.map(drop)
+        }
         (_, None, _) => Err(CommandError::NoBackup.into()),
     }
 }

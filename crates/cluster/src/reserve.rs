@@ -100,6 +100,16 @@ impl Reserve {
         self.vfs.size(&self.dir.join(FILE)).unwrap_or(0)
     }
 
+    /// A copy of the folder may have left holes in the file, which hold no room. It is then emptied,
+    /// and grows again.
+    pub(crate) fn discard_if_hollow(&self) {
+        if self.vfs.has_holes(&self.dir.join(FILE))
+            && let Err(error) = self.resize(self.held(), 0)
+        {
+            tracing::warn!("the reserve has holes, and could not be emptied: {error}");
+        }
+    }
+
     /// The bytes that this node can write: those that are free, and those that it holds.
     pub(crate) fn available(&self) -> io::Result<u64> {
         let quota = self.quota.lock();

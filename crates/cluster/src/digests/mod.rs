@@ -215,6 +215,20 @@ impl Digests {
         differs.or(at(true).max().map(DigestCheck::Agrees)).unwrap_or(DigestCheck::Unknown)
     }
 
+    /// Whether the last `verify` of `odd` showed the `rest` to be alike and unlike it, and no digest
+    /// has parted them since, on the node `me`. A slice would not do: they may differ in another.
+    pub(crate) fn are_alike_against(&self, rest: &[Name], odd: Name, me: Name) -> bool {
+        let Some(last) = self.of(odd, me).and_then(|it| it.wholes.latest().last()) else {
+            return false;
+        };
+        let whole = |name| self.of(name, me)?.wholes.find(last.at);
+        let are_alike =
+            |a, b| whole(a) == whole(b) && !matches!(self.check(a, b, me), DigestCheck::Differs(_));
+        rest.iter().all(|&a| {
+            whole(a).is_some_and(|it| it != last.digest) && rest.iter().all(|&b| are_alike(a, b))
+        })
+    }
+
     /// What the digests say of this node's store, whose `health` is so far as given.
     pub(crate) fn judge(&mut self, health: StoreHealth, jury: &Jury) -> StoreHealth {
         self.others.retain(|name, _| jury.others.contains(name));

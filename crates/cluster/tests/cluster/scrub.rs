@@ -192,6 +192,23 @@ fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
 }
 
 #[test]
+fn a_rebuild_of_the_primary_does_not_choose_among_backups_that_differ() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 2);
+    plant(&mut cluster, 1);
+    plant_bits(&mut cluster, 0, 2);
+    copy_primary_to(&cluster, 3);
+    switch_to(&cluster, 1);
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[0, 2, 3]);
+    cluster.runtime.block_on(cluster.node(1).rebuild(name(1))).unwrap_err();
+
+    eventually(|| cluster.runtime.block_on(cluster.node(2).trust(name(2))).ok());
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [true, true, false, false]);
+}
+
+#[test]
 fn trust_of_a_stopped_node_clears_no_other_without_comparing_it() {
     let mut cluster = start_without_scrubbing();
     switch_to(&cluster, 0);

@@ -1,0 +1,24 @@
+# B154: after a sparse copy of a data folder, its reserve held no room
+
+Found by an attack on the mend of [B147](bug-147-xfs-reserve-stops-growing.md).
+
+## How it showed
+
+A stopped node's folder was moved with `cp -a --sparse=always`, which leaves holes for zeros as `rsync -S` does. The reserve had its 40 MiB of size, and no blocks.
+Before B147's mend its next growth filled the holes. After it, nothing did. Plain `cp -a` left none. A full disk was not staged on top of this.
+
+## Cause
+
+The node takes the file's size for the room that it holds.
+
+## Fix
+
+A node that starts empties a reserve that has holes, and it grows again as usual.
+
+## Test
+
+`tests/bugs/copied_reserve_is_hollow.py`, which fails without the fix.
+
+## Cost
+
+On a file system that allocates nothing ahead, the file is emptied and grown at every start.
