@@ -232,4 +232,6 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B149](bug-149-promoted-node-serves-write-port.md): HAProxy's write port read from a node that was about to get its role back
 - [B150](bug-150-failed-search-counts-as-done.md): a search for a damaged log's records counted as done though it had failed
 - [B151](bug-151-own-audit-ends-the-dispute.md): an outvoted primary served its wrong value once its own audit had ended
+- [B152](bug-152-rebuild-of-primary-trusts-first-backup.md): `rebuild` of the primary trusted the first stopped backup, even a wrong one
 - [B153](bug-153-damaged-batch-is-resent.md): a batch that had gone bad in memory was sent for ever
+- [B154](bug-154-copied-reserve-is-hollow.md): after a sparse copy of a data folder, its reserve held no room

@@ -22,3 +22,5 @@ A block takes no command that a node would run at once. `execute_command` raises
 
 Every command's name was tried in a block, and some other spellings. Two kinds got past the check: `"WATCH k"` as one argument, which redis-py splits, and `AT 0 0 EXEC`.
 With `"DISCARD "`, half of the block ran. The check now finds the name as a node would, and the script has both kinds. None of the 177 cases is wrong since.
+
+Of twelve more spellings one got past: `EXEC` as a `bytearray` after `AT`. The whole block ran, and was reported as aborted. Buffers are now read as bytes, and the script has such a case.

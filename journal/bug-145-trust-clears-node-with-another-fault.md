@@ -31,6 +31,9 @@ The first version widened what remained of B122. If `trust` failed before it tol
 Now a node in doubt is not condemned while a member that may be the named one gives no digest: one that is down or stopped, and not in doubt. So a wrong node may stay stopped for longer.
 `half_a_trust_condemns_no_right_store_while_the_trusted_one_is_down` fails without that.
 
+A second tester ran `trust` among restarts, pauses and switchovers: 97 rounds with one fault, and 13 with two different ones. Every cluster recovered, but for two rounds in which `verify` had not run, as below.
+`rebuild` of the primary still guessed at sides: [B152](bug-152-rebuild-of-primary-trusts-first-backup.md).
+
 ## What remains
 
 Nodes that serve are left to serve if the named one does too, unless their digests are known to differ. `trust` does not look for a fault that nothing has found yet, so run `verify` first, as the documents say.

@@ -24,6 +24,11 @@ A connection that is only closed still counts for nothing, since a proxy does th
 
 No loss can be accepted while a member runs whose certificate is not accepted, or while something else answers TLS at a dead member's address. Stop that first.
 
+## Attack
+
+The change of authority in `docs/security.md` lost nothing, and gave no advice of a loss. With TLS on, `accept-loss` worked when two nodes were killed, and after the two with the old authority were stopped.
+While those ran it did nothing, though its reason, "the cluster can go on without a loss", says less than the status above it. `docs/operations.md` still said that they count as gone, and was corrected.
+
 ## What remains
 
 A node of an earlier build without TLS hangs up on a TLS greeting in silence, and so counts as gone. Do not turn TLS on in the middle of an upgrade.

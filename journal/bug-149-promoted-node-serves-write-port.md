@@ -23,6 +23,10 @@ While a balancer may still take it for the primary, it answers those clients wit
 
 A few refused reads, if the role comes back within 1.5 s.
 
+## Attack
+
+Nothing was found by reading, or in one more run of the script on a busy machine, with 8,060 reads. HAProxy itself was not tried again.
+
 ## What remains
 
 By reading: a client that connects to a node between its being named to lead and its promotion, with no balancer involved, still gets a backup's reads until then.

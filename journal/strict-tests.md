@@ -321,3 +321,13 @@ Read by a tester who wrote none of them. The simulator's were read, and not run 
 | `6d260fd`: a tenth of the larger seeds end with a hung backup | as strict: it draws nothing until the old phases have passed, and `members` is only moved. Its events add to the counts that must be reached |
 | `a66e08e`: the mode `rebuilt`, with an audit of 8 s | the other modes keep their 60 s and their steps |
 | `a6ff8af`: `sound_records_are_not_found.py` gains `slow`, and no longer asserts that a primary is found | the old modes take the same steps, with the same limits. No primary is now a failure, where it was no verdict. An open case could therefore fail as expected for that reason |
+
+## The edits that came with B137 and B145 to B149
+
+Read by a tester who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `89c18ce`: `plant` in the `scrub` tests calls `plant_bits` with 1 | as strict: it flips the same bit |
+| `99b6a9d`: `python_package_small_promises.py nested` tries two more commands | stricter, with the same assertion |
+| the other tests and cases in those, `5f72bac` and `3f9587f` | only added |

@@ -22,7 +22,7 @@ cluster = abreast.Cluster([f"127.0.0.1:{7400 + (old + i) % 3}" for i in range(3)
 session = cluster.session()
 session.set("k", 0)
 if sys.argv[2] == "nested":
-    for command in (["WATCH", "k"], ["multi"], [b"EXEC"], ["DISCARD"], ["WATCH k"], ["AT", 0, 0, "EXEC"]):
+    for command in (["WATCH", "k"], ["multi"], [b"EXEC"], ["DISCARD"], ["WATCH k"], ["AT", 0, 0, "EXEC"], ["AT", 0, 0, memoryview(b"EXEC")]):
         try:
             session.block().incr("k").execute_command(*command).incr("k").execute()
         except redis.RedisError as error:

@@ -63,7 +63,8 @@ class Block(CoreCommands):
     def execute_command(self, *args, **options) -> "Block":
         # redis-py splits the first argument into words, and `AT` carries another command.
         words = [*text(args[0]).split(), *args[1:4]]
-        name = text(words[3] if text(words[0]).upper() == "AT" and words[3:] else words[0])
+        name = words[3] if text(words[0]).upper() == "AT" and words[3:] else words[0]
+        name = text(bytes(name) if isinstance(name, (bytearray, memoryview)) else name)
         # A node runs these at once, so the reply would not say whether the block has run.
         if str(name).upper() in ("DISCARD", "EXEC", "MULTI", "QUIT", "RESET", "WATCH"):
             raise DataError(f"{name} cannot be part of a block")
