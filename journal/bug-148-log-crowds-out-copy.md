@@ -1,6 +1,6 @@
 # B148: the log of a node with no store can crowd out its copy
 
-Found by an attack on the fix for [B102](bug-102-no-store-no-writes.md), which caused it. **Open.**
+Found by an attack on the fix for [B102](bug-102-no-store-no-writes.md), which caused it.
 
 ## How it showed
 One of three nodes was down. Another had lost its store, and saved the writes while its copy came, until its disk was nearly full. Then it was restarted.
@@ -13,11 +13,17 @@ Only the room for the copy that is on its way is claimed. The log may take the r
 That log cannot be trimmed. Before B102's fix the writes waited, so the data did not grow.
 
 ## Fix
-None was tried. The claim would have to grow with the primary's store, and hold between copies. That refuses writes sooner, also where no copy is interrupted.
-B102's fix was kept: without it writes stop for the whole of every such copy, and this also takes a tight disk and an interruption.
+A node with no store keeps room for a copy that starts afresh: the size of the leader's store and what that store is owed, less what the copy on its way has been given (`keep_for_copy` in `cluster/src/room.rs`).
+This is worked out at every measurement, so it grows with the store and holds between copies and after a restart. Once the log reaches that room the node is short, so a sole backup's writes are refused until the copy has arrived. Deletions go on, and no log is discarded.
+
+`status` now says of such a node that it has no store, instead of that its digest differs. It no longer advises emptying its folder before another backup is up to date.
 
 ## Test
-`tests/bugs/storeless_log_crowds_out_copy.py`, which is expected to fail.
+`tests/bugs/storeless_log_crowds_out_copy.py`. Without the fix a copy of 644 MiB did not fit beside 514 MiB of log. With it, writes were refused at 255 MiB of log, and the copy arrived after the restart.
+`room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy` checks the arithmetic. Nobody else has attacked the fix.
 
 ## Cost
-None, since nothing was changed.
+On a tight disk, a sole backup with no store takes about half as many writes before they wait for its copy, also where no copy is interrupted. Peers' remarks have a new field (protocol 8).
+
+## What remains
+No room is kept for a copy that does not fit anyway. Writes then go on and add to what is lacking, which is the cost that B102 records. The same holds if the log that the node has to catch up on, when it becomes the only backup, takes the room.

@@ -255,7 +255,8 @@ fn row(member: &MemberStatus) -> [String; 11] {
         (!member.reachable, "unreachable"),
         (!member.in_sync_set, "outside the sync set"),
         (member.rebuilding, "rebuilding"),
-        (member.store != StoreHealth::Sound, "its digest differs"),
+        (member.lacks_store, "it has no store"),
+        (member.store != StoreHealth::Sound && !member.lacks_store, "its digest differs"),
         (member.congested, "waiting for its checkpoints"),
     ];
     let notes: Vec<_> = notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note).collect();

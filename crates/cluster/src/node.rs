@@ -123,6 +123,7 @@ impl Node {
             reserve,
             room: Mutex::default(),
             claimed_bytes: 0.into(),
+            copy_bytes: 0.into(),
             snag: Mutex::default(),
             evidence: Default::default(),
             stopping: false.into(),

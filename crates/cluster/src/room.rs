@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use abreast_log::Position;
-use abreast_replication::Name;
+use abreast_replication::{Footing, Name};
 use abreast_store::Store;
 use serde::{Deserialize, Serialize};
 
 use crate::reserve::{Plan, SLICE};
 use crate::shared::Shared;
-use crate::transfer::Snag;
+use crate::transfer::{Snag, receive};
 
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
@@ -30,6 +30,8 @@ pub(crate) struct Room {
     available: u64,
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
+    /// What a node with no store [keeps free](keep_for_copy). It stops writes, but not deletions.
+    for_copy: u64,
     /// The log that is kept only for other members, or to be written over. It is given up as the disk
     /// fills, so it is no reason to refuse writes.
     kept: u64,
@@ -79,6 +81,7 @@ impl Room {
             let plan = room.plan(is_at_work, store.is_wipe_held_up());
             shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
+        room.for_copy = keep_for_copy(shared, room).unwrap_or(0);
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
         store.note_shortage(room.is_short());
@@ -160,12 +163,12 @@ impl Room {
     }
 
     pub(crate) fn is_short(self) -> bool {
-        self.lacks(0) > 0
+        self.lacks(self.for_copy) > 0
     }
 
     /// Disks that are alike become short together, and nothing is gained by moving between them.
     pub(crate) fn is_ample(self) -> bool {
-        self.lacks(self.margin()) == 0
+        self.lacks(self.for_copy + self.margin()) == 0
     }
 
     /// Whether more log would soon come out of the reserve.
@@ -190,7 +193,7 @@ impl Room {
 
     pub(crate) fn trouble(self, name: Name) -> Option<String> {
         let remedy = "delete data, make room on it, or move the node to a larger one";
-        let (free, lacks) = (self.available >> 20, self.lacks(0).div_ceil(1 << 20));
+        let (free, lacks) = (self.available >> 20, self.lacks(self.for_copy).div_ceil(1 << 20));
         self.is_short().then(|| {
             format!("the disk of {name} has {free} MiB left, which is {lacks} too few: {remedy}")
         })
@@ -218,6 +221,21 @@ impl Room {
             (log_bytes + self.kept_by_neighbours + self.available).saturating_sub(self.owed);
         MAX_FOLLOWED_BYTES.min(spare / 2 / (self.neighbours + 1)).max(self.for_deletions() / 4)
     }
+}
+
+/// A log with no store cannot be trimmed, and the primary's store grows with it. The copy on its way
+/// may be interrupted at any time, so room is kept for one that starts afresh: for all that the
+/// primary's store has or is owed. None is kept if such a copy does not fit anyway.
+fn keep_for_copy(shared: &Shared, room: Room) -> Option<u64> {
+    let primary = {
+        let driver = shared.driver.lock();
+        let Footing::LogOnly(_) = driver.machine.footing() else { return None };
+        // It may have no lease until this node follows it, and takes writes at once then.
+        driver.peers.remarks(driver.machine.status().config?.leader?)
+    };
+    let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
+    receive::fits_in(shared, room, store.saturating_sub(has))
+        .then(|| (store + primary.room.owed).saturating_sub(has))
 }
 
 /// It goes by the last measurement.
@@ -251,6 +269,13 @@ mod tests {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
         assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
         assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy() {
+        let room = |available| Room { for_copy: 30_000, ..room(available) };
+        assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [UNLIMITED, 9483]);
+        assert!(room(98_191).lacks_for_copy(29_999) == 0 && !room(70_000).is_out());
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub(crate) room: Mutex<Room>,
     /// What has yet to arrive of a copy whose room the log must not take. It counts as used.
     pub(crate) claimed_bytes: AtomicU64,
+    /// That, and what has arrived of the same copy.
+    pub(crate) copy_bytes: AtomicU64,
     pub(crate) snag: Mutex<Option<Snag>>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
-use abreast_replication::{Member, Role, StoreHealth, Trouble};
+use abreast_replication::{Footing, Member, Report, Role, StoreHealth, Trouble};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Driver;
@@ -77,6 +77,9 @@ pub struct MemberStatus {
     pub rebuilding: bool,
     /// Whether its store can be believed.
     pub store: StoreHealth,
+    /// It has only a log, which no store of its own reaches. `store` then calls it wrong.
+    #[serde(default)]
+    pub lacks_store: bool,
     /// How its last digests compare with the primary's.
     pub digests: DigestCheck,
     /// How much of its store has been compared with another node's.
@@ -203,9 +206,13 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) 
         {
             troubles.push(remarks.room.wait(name, old, new));
         }
-        troubles.extend(remarks.snag.map(|snag| snag.trouble(name)));
+        troubles.extend(remarks.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
     }
     troubles
+}
+
+fn lacks_store(report: Option<Report>) -> bool {
+    report.is_some_and(|it| matches!(it.footing, Footing::LogOnly(_)))
 }
 
 fn describe(
@@ -246,6 +253,7 @@ fn describe(
         congested: remarks.congested && reachable,
         rebuilding: report.is_some_and(|r| r.rebuilding || r.copying),
         store: report.map(|r| r.store).unwrap_or_default(),
+        lacks_store: lacks_store(report),
         digests: seen.primary.map_or(DigestCheck::Unknown, check),
         scrub: bulletin.map(|bulletin| bulletin.scrub).unwrap_or_default(),
         copied_from: source.map(|(member, position)| (member.to_string(), position)),

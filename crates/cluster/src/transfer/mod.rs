@@ -63,8 +63,15 @@ pub(crate) enum Snag {
 }
 
 impl Snag {
-    pub(crate) fn trouble(self, name: Name) -> String {
+    pub(crate) fn trouble(self, name: Name, lacks_store: bool) -> String {
         match self {
+            // Its log may have the only second copy of some writes.
+            Self::NoRoom(bytes) if lacks_store => format!(
+                "{name} has lost its store, and has no room for a copy of {} MiB beside its log: \
+                 make room, or bring another backup up to date and then empty the data folder of \
+                 {name}",
+                bytes.div_ceil(1 << 20)
+            ),
             Self::NoRoom(bytes) => format!(
                 "{name} needs a new copy of the data, and has no room for its {} MiB beside the \
                  old one: make room, or stop it and empty its data folder",

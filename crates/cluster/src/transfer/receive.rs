@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -101,7 +102,8 @@ async fn take_rounds(
 ) -> io::Result<Mark> {
     let (mut rounds, mut held, mut whole, mut is_outrun) = (0, 0, None, false);
     let (vfs, mut new) = (shared.folder.vfs(), BTreeSet::new());
-    let mut claim = Claim { shared, bytes: 0 };
+    let mut claim = Claim { total: &shared.claimed_bytes, bytes: 0 };
+    let mut whole_claim = Claim { total: &shared.copy_bytes, bytes: 0 };
     loop {
         // Whatever comes now, but for the order to install, changes the files.
         match (link.receiver.receive().await?, whole.take()) {
@@ -124,6 +126,7 @@ async fn take_rounds(
                 }
                 if matches!(shared.driver.lock().machine.footing(), Footing::LogOnly(_)) {
                     claim.set(bytes);
+                    whole_claim.set(held + bytes);
                 }
                 link.sender.send(&Receipt::Done).await?;
             }
@@ -159,16 +162,16 @@ async fn take_rounds(
     }
 }
 
-/// The room for the rest of a round. A log that has no store cannot be trimmed, so if it took that,
+/// Room that a copy has been given. A log that has no store cannot be trimmed, so if it took that,
 /// no copy would ever fit. The node is short of room before then, and writes wait for the copy.
 struct Claim<'a> {
-    shared: &'a Shared,
+    total: &'a AtomicU64,
     bytes: u64,
 }
 
 impl Claim<'_> {
     fn set(&mut self, bytes: u64) {
-        self.shared.claimed_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.total.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         self.bytes = bytes;
     }
 }
@@ -179,11 +182,15 @@ impl Drop for Claim<'_> {
     }
 }
 
-/// Whether there is room for `bytes` of a copy. A sound store is deleted once it has been replaced,
-/// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
-/// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
 fn has_room(shared: &Shared, bytes: u64) -> bool {
     let room = *shared.room.lock();
+    fits_in(shared, room, bytes)
+}
+
+/// Whether `room` will do for `bytes` of a copy. A sound store is deleted once it has been replaced,
+/// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
+/// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
+pub(crate) fn fits_in(shared: &Shared, room: Room, bytes: u64) -> bool {
     let (store, status) = {
         let driver = shared.driver.lock();
         (Arc::clone(&driver.store), driver.machine.status())
