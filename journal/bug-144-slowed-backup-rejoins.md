@@ -14,8 +14,14 @@ Why such an election can fail outright was not traced. Probably TCP sends that n
 **Tests.** `a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set` in `sim/tests/defects.rs`, which also catches `KeepSlowBackup`, and `slow_backup_blocks_election.py sudden`. Both fail without the fix.
 The staged case now takes 0.6 s.
 
-**Attack.** None by anyone else.
-
 **Cost.** After a stall a backup rejoins with its first timely echo, about a heartbeat later.
 
 **What remains.** If the primary dies before the backup has left at all, the election needs that node, as B115 describes. In eight staged trials, with round trips of 0.7 to 1.8 s, that took up to 5.4 s.
+
+## Attack
+
+Could the rule keep out a backup that is needed? In 17 runs on three nodes, one backup was dropped from the sync set, and came back behind a link that took 0 to 1.4 s or stalled for up to 0.7 s in every 1.2.
+Then the other was killed, paused, restarted, denied its log, or left alone. No confirmed write was lost.
+
+When the other was killed, paused or restarted, writes waited 0.7 s at most, or 1.4 s while messages that had been delayed so long were still under way.
+When it was denied its log and the link took 0.44 s or more, they did not resume in 30 s. That is [B158](bug-158-starved-backup-keeps-out-slow-one.md), which showed without this fix too, and is mended.

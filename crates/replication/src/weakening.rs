@@ -91,6 +91,8 @@ pub enum Weakening {
     MatchByNumbers,
     /// Keep a backup in the sync set however slow its link is.
     KeepSlowBackup,
+    /// Keep a backup with a slow link out of the sync set for one that gets no log.
+    PreferStarved,
     /// Time an election as if every link were quick.
     IgnoreDelays,
     /// On a value that was made anew, cut a backup's tail if no other disk has it.
@@ -104,7 +106,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 45] = [
+    pub const ALL: [Self; 46] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -146,6 +148,7 @@ impl Weakening {
         Self::ForceGreaterLoss,
         Self::MatchByNumbers,
         Self::KeepSlowBackup,
+        Self::PreferStarved,
         Self::IgnoreDelays,
         Self::CutReceived,
         Self::IgnoreStuckPromise,

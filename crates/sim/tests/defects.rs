@@ -443,6 +443,22 @@ fn a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set() {
     }
 }
 
+#[test]
+fn a_backup_behind_a_slow_link_saves_writes_if_the_other_gets_no_log() {
+    needs((Weakening::PreferStarved, Promise::Recovers), 3, |world| {
+        world.inject(SlowLink(2, ms(0), ms(500)));
+        world.run_for(ms(6000))?;
+        expect(world.config().sync_set.len() == 2, "it never left")?;
+        world.inject(HoldStreams(1, ms(600_000)));
+        world.run_for(ms(1000))?;
+        let committed =
+            |world: &World| world.status(0).unwrap().members[0].report.unwrap().committed;
+        let before = committed(world);
+        world.run_for(ms(6000))?;
+        expect(committed(world) > before, "no write was saved")
+    });
+}
+
 /// The primary could not drop it, for want of the coordinator.
 #[test]
 fn an_election_waits_for_a_backup_behind_a_slow_link_and_is_not_won_by_it() {

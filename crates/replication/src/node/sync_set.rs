@@ -26,10 +26,16 @@ impl Node {
             && (peer.link.is_in_time(self.now, &self.timing) || !self.is_outrun(peer))
     }
 
-    /// Whether another sound backup has a quick link.
+    /// Whether another sound backup has a quick link, and gets the log.
     fn is_outrun(&self, peer: &Peer) -> bool {
+        let is_fed = |other: &Peer| {
+            other.report.is_some_and(|it| !it.starved) || self.is_weakened(Weakening::PreferStarved)
+        };
         let does_better = |other: &Peer| {
-            other.name != peer.name && other.link.is_quick(&self.timing) && self.is_sound(other)
+            other.name != peer.name
+                && other.link.is_quick(&self.timing)
+                && self.is_sound(other)
+                && is_fed(other)
         };
         self.peers.iter().any(does_better) && !self.is_weakened(Weakening::KeepSlowBackup)
     }
