@@ -27,3 +27,4 @@ On a tight disk, a sole backup with no store takes about half as many writes bef
 
 ## What remains
 No room is kept for a copy that does not fit anyway. Writes then go on and add to what is lacking, which is the cost that B102 records. The same holds if the log that the node has to catch up on, when it becomes the only backup, takes the room.
+A few writes may get through after each restart, until the next measurement is heard of: 1 to 92 of 256 KiB, in a run with four restarts under load. The copy still arrived, but very many restarts could add up.
