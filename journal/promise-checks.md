@@ -1,9 +1,10 @@
 # Checks of the promises, after the fixes
 
 An independent review ran the checkers on each batch of fixes. [The list](../tests/promises/PROMISES.md) has the results by promise, and this page has every run.
-The machine had 32 cores and a load of 30 to over 800, so the runs say little about speed. All data was in memory-backed files, and no run was longer than a few minutes.
+The machine had 32 cores and a load of 30 to over 800, so the runs say little about speed. Nearly all data was in memory-backed files, and no run was longer than a few minutes.
 
-**No run on the mended builds lost a write or gave a wrong answer.** One bug was found, [B94](bug-94-kept-logs-fill-shared-disk.md), which `a240445` has too.
+**No run on the mended builds lost a write.** The first series found [B94](bug-94-kept-logs-fill-shared-disk.md), which `a240445` has too. [The second](#the-second-series-b95-on) met slow and lossy links:
+backups showed keys slightly too long (B110), and there were outages (B112, B143, B144).
 
 ## What was added
 
@@ -114,3 +115,98 @@ Seed 901 played `rebuild,damaged_disk,kill_primary,empty_disk,damage_where_the_n
 | 902 | file, peers and HTTP, graph, 64 | 16 | 285,248 | 90,030 | 533 |
 | 903 | etcd3, peers and HTTP, sharded, 64 | 13 | 265,925 | 78,693 | 510 |
 | 904 | the same | 11 | 267,571 | 89,165 | 559 |
+
+## The second series: B95 on
+
+### A tester's 23 runs
+
+Twelve passed. The tester added faults of its own, which are not in this repository: overlapping ones ("storms"), other sizes of cluster, power cuts on ext4, and narrow, late or lossy links.
+Seeds 9102, 9104, 9106 and 9108 had their data on a disk. The histories were not kept, nor were the reports of eight failed runs, whose counts are blank and whose verdicts are from the tester's notes.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `92d0ed0` | 9101 | 240 s, etcd3, TLS none, serial × 2, 64 MiB, flush 0, crowd 2000 | any | 575,905 | 26 | held |
+| `92d0ed0` | 9201 | 170 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 1, crowd 5000 | storms | 350,352 | 9 | held |
+| `be01b04` | 9301 | 100 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 1, crowd 5000 | power; on ext4 | 191,574 | 4 | held |
+| `be01b04` | 9202 | 170 s, coordinator etcd1, tls none, memory 32, replay sharded, flush 0, crowd 2000 | storms; 7 members |  |  | **failed** `expiry`: B110 |
+| `92d0ed0` | 9102 | 240 s | any |  |  | **failed** `pipelines` (7) |
+| `be01b04` | 9302 | 150 s, etcd1, TLS peers,http, sharded × 2, 32 MiB, flush 1, crowd 2000 | no_calls | 298,159 | 8 | held |
+| `fd1bea7` | 9203 | 170 s, coordinator etcd1, tls none, memory 32, replay sharded, crowd 20000 | storms; 2 members |  |  | **failed** `pipelines` (7) |
+| `fd1bea7` | 9103 | 240 s, etcd3, TLS peers,http, sharded × 2, 64 MiB, flush 0, crowd 5000 | any | 417,798 | 22 | held |
+| `fd1bea7` | 9204 | 170 s, coordinator etcd1, tls none, memory 64, replay sharded, crowd -1, flush 0 | storms; 3 members |  |  | **failed** `pipelines` (7) |
+| `fd1bea7` | 9303 | 170 s, coordinator etcd1, tls none, memory 64, replay sharded, flush 0, crowd 2000 | latency, one_far_backup, far_primary |  |  | **failed**; the report is lost. These faults are B112's |
+| `fd1bea7` | 9104 | 240 s, etcd3, TLS all, serial × 2, 256 MiB, flush 0, crowd 0 | any | 387,852 | 20 | held |
+| `1d27b48` | 9205 | 150 s, etcd1, TLS none, sharded × 2, 1024 MiB, flush 0, crowd 0 | two_damaged_logs | 313,337 | 21 | held, without `memory` |
+| `1d27b48` | 9304 | 130 s, coordinator etcd1, tls none, memory 64, replay sharded, flush 0, crowd 0 | lossy_primary, lossy_backup_then_kill |  |  | **failed**; the report is lost. These faults are B143's |
+| `d107a0b` | 9105 | 240 s, etcd3, TLS none, sharded × 2, 256 MiB, flush 0, crowd 2000 | any | 455,094 | 24 | held |
+| `7b16159` | 9305 | 150 s, etcd1, TLS none, sharded × 8, 32 MiB, flush 0, crowd 5000 | power, rebuilds, frenzy; 3 members; on ext4 | 242,543 | 4 | held |
+| `7b16159` | 9206 | 190 s, coordinator etcd3, tls all, memory 32, replay graph, flush 1, crowd 0 | storms, no_calls; 5 members |  |  | **failed** `pipelines` (7) |
+| `7b16159` | 9106 | 240 s, etcd1, TLS peers,http, serial × 2, 64 MiB, flush 0, crowd 5000 | any | 319,047 | 14 | held |
+| `6b2e057` | 9306 | 120 s, etcd1, TLS none, sharded × 8, 64 MiB, flush 0, crowd 0 | huge; 3 members; on ext4 | 213,548 | 4 | held |
+| `6b2e057` | 9207 | 150 s, coordinator etcd1, tls none, memory 64, replay sharded, flush 0, crowd 2000 | latency, narrow |  |  | **failed** `serving` (6) |
+| `6b2e057` | 9107 | 240 s, etcd3, TLS all, sharded × 2, 64 MiB, flush 1, crowd 0 | any | 483,565 | 24 | **failed** `serving` (6) |
+| a draft of B112's mend | 9208 | 200 s, etcd1, TLS none, sharded × 8, 64 MiB, flush 0, crowd 2000 | latency, narrow, far_primary, one_far_backup, lossy_primary, frenzy | 332,659 | 9 | **failed** `writes_resume`, `serving`: B143 |
+| a draft of B112's mend | 9108 | 150 s, etcd3, TLS peers,http, sharded × 2, 64 MiB, flush 0, crowd 2000 | any | 266,081 | 14 | held |
+| a draft of B112's mend | 9307 | 200 s, etcd3, TLS all, graph × 8, 256 MiB, flush 0, crowd 0 | kill_primary, freeze, stutter, isolate, cut_one_way, halves, primary_reaches_one_backup, storm, down_to_two, switchover, sigterm, stuck_primary, slow_backup, failover_with_a_backlog, etcd_member_and_primary, backups_without_etcd, small_clock_error, rebuild, flap, no_calls | 389,573 | 18 | **failed** `serving` (6) |
+
+### What was added
+
+| | for | seen to fire |
+| --- | --- | --- |
+| faults `distant_primary`, `distant_backup`, `two_distant_backups`: lasting delay on a node's link, frame by frame | B109, B110, B112, B115, B123 | the first two on `9efa409`, and the second found B144 |
+| fault `two_damaged_logs` | B87 | not run on a build with that bug |
+| check `stays_primary`, staged check `old_connections` | B95 | in the self-test, and on `37dc8b3` |
+
+Not added: loss of packets (B143), stock clients, a balancer, rolling upgrades, and the faults behind the bugs of `trust` and of full disks. Only their scripts check those.
+
+### The reviewer's runs
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9efa409` | 401 | 80 s, etcd1, TLS all, serial × 8, 64 MiB, flush 0, crowd 0 | distant_primary, distant_backup, two_distant_backups, two_damaged_logs | 85,722 | 4 | **failed** `writes_resume`, `serving`, as it should (B112, B115) (8) |
+| `9efa409` | 9203 | 170 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 0, crowd 20000 | storms; 2 members | 99,252 | 6 | **failed** the old `serving` and `pipelines` (6, 7), and the first `stays_primary` (9); passes all now (8) |
+| `9efa409` | 9107 | 200 s, etcd3, TLS all, sharded × 2, 64 MiB, flush 1, crowd 0 | isolate, cut_one_way, switchover, freeze, sigterm | 240,777 | 23 | **failed** the old `serving` (6), and the first `stays_primary` (9); passes both now (8) |
+| `9efa409` | 402 | 50 s, etcd1, TLS none, serial × 2, 256 MiB, flush 0, crowd 5000 | two_damaged_logs | 79,294 | 7 | held, but no pair of logs was damaged (10) |
+| `9efa409` | 9204 | 170 s, etcd1, TLS none, sharded × 2, 64 MiB, flush 0, crowd -1 | storms; 3 members | 207,868 | 8 | held; three reads were excused (6) |
+| `16298ec` | 403 | 50 s, etcd1, TLS none, serial × 8, 256 MiB, flush 0, crowd 5000 | two_damaged_logs | 107,960 | 6 | held |
+| `9efa409` | 9102 | 240 s, etcd3, TLS all, sharded × 8, 256 MiB, flush 0, crowd 0 | any | 389,310 | 25 | held |
+| `16298ec` | 404 | 170 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 0, crowd 2000 | distant_primary, distant_backup, two_distant_backups | 295,299 | 9 | held |
+| `16298ec` | 405 | 150 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 2000 | distant_primary, distant_backup | 345,545 | 9 | **failed** `writes_resume`, `serving`: B144 |
+| B144's mend, before `8ce55ed` | 405 | 150 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 2000 | distant_primary, distant_backup | 242,859 | 8 | held |
+| `8ce55ed` | 410 | 150 s, etcd1, TLS peers,http, sharded × 2, 256 MiB, flush 0, crowd 2000 | distant_primary, distant_backup, two_distant_backups, two_damaged_logs, empty_disk, rebuild, damaged_disk, old_value, etcd_value_lost, slow_backup | 329,442 | 15 | held |
+| `59f680c` | 422 | 150 s, etcd1, TLS all, sharded × 2, 64 MiB, flush 0, crowd 0 | any | 278,992 | 14 | held |
+| `59f680c` | 421 | 150 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 5000 | any | 265,834 | 14 | held |
+| `59f680c` | 423 | 120 s, etcd1, TLS peers,http, graph × 8, 32 MiB, flush 0, crowd 5000 | distant_primary, distant_backup, two_distant_backups, two_damaged_logs, stuck_primary, old_value, etcd_value_lost, empty_disk, rebuild | 173,835 | 9 | held |
+| `59f680c` | 424 | 120 s, etcd3, TLS peers,http, serial × 2, 64 MiB, flush 1, crowd 2000 | any | 204,675 | 14 | held |
+| `59f680c` | 425 | 100 s, file, TLS none, sharded × 8, 32 MiB, flush 1, crowd -1 | any | 178,968 | 11 | held |
+| `17308ea` | 431 | 100 s, etcd1, TLS none, serial × 8, 256 MiB, flush 0, crowd 5000 | two_damaged_logs, damaged_disk, damage_where_the_newest_writes_are, kill_all, two_old_disks, rebuild, distant_backup | 168,264 | 10 | held |
+| `17308ea` | 432 | 100 s, etcd3, TLS peers,http, sharded × 8, 32 MiB, flush 0, crowd 2000 | any | 176,653 | 11 | held |
+| `17308ea` | 433 | 62 s, etcd3, TLS all, sharded × 2, 256 MiB, flush 0, crowd 0 | storm, two_old_disks, archive_at_failover, hot_backlog, backups_without_etcd, etcd_member_and_primary | 138,339 | 6 | held |
+| `05da9c5` | 440 | 55 s, etcd1, TLS none, sharded × 2, 64 MiB, flush 0, crowd 5000 | distant_backup, two_distant_backups, empty_disk, kill_primary | 141,346 | 5 | held |
+
+| commit | options | operations | faults | result |
+| --- | --- | --- | --- | --- |
+| `8ce55ed` | `--seed 11 --seconds 120` | 1,336,736 | 30 | passed |
+| `59f680c` | `--seed 12 --seconds 120` | 794,588 | 32 | passed |
+| `59f680c` | `--seed 13 --seconds 80 --large` | 378,520 | 20 | passed |
+| `59f680c` | `--seed 14 --seconds 80 --coordinator file --replay graph --crowd "--rate 20000"` | 402,484 | 18 | passed |
+| `59f680c` | `--seed 15 --seconds 60 --nodes 7` | 719,853 | 11 | passed |
+| `17308ea` | `--seed 16 --seconds 110` | 880,492 | 26 | passed |
+| `05da9c5` | `--seed 17 --seconds 60` | 532,913 | 15 | passed |
+
+All 25 staged checks held on `8ce55ed` and on `59f680c`. A first start of them on `8ce55ed` was given no program, and set no scene.
+On `59f680c` the 86 cases of B83, B87, B89, B93 and B95 on gave 76 passes and 9 expected failures; that of B113, which is open, did not show. On `17308ea` those of B131 and of B150 to B154 gave: 9 passed, 1 failed as expected. On `05da9c5` those of B144, B148 and B158 passed.
+
+The tests that CI runs were read for connections that B95's rule could now close, and none was changed. Two that keep a connection to a restarted primary were staged 40 times, with and without stalls, and run 25 times each; none was closed.
+The contract's 52 tests of failovers, refusals and clocks passed six times, the monitor's five times, the stock clients' three times, and the short runs of `abreast-check` once. That tool takes any refusal or closed connection, and reconnects.
+
+### The failures that were not the program's
+
+6. `serving` blamed a settled former primary for one `TRYAGAIN`. That is how it closes a connection that was made to it as primary, since B95; the check never counted the closing itself.
+   The recorder now notes when a connection was last used. In all four cases that three new runs gave, it was before the cluster had settled, the node had just lost the role, and the next request found the connection closed.
+   The check excuses only that: this error, on such a node, at the connection's first use since. It counts them, and the self-test shows it firing if any condition is missing. The tester's own histories could not be judged again.
+7. `pipelines` blamed the calm for a connection that a former primary closed, because the client first used it then. It happened once in four new runs that were looked at, and the same rule now decides, if nothing was acknowledged. A hang is never excused.
+   Three of the tester's four failures were before B95's mend. By reading, the client's `PING` there found a connection that had been closed during the fault; the rule covers that too, but it was not seen again.
+8. A slip in the recorder's change made the judge crash. The history was judged afterwards.
+9. The first `stays_primary` forbade the role `slave` on a connection that had been told `master`. `ROLE` changes as a handover begins, before the connection is closed, and none of those reads missed a write. The check now asks for exactly that.
+10. The marks that `two_damaged_logs` looks for were mostly packed in the log, here and in seed 401. They are now long enough not to be, and the report counts the pairs.
