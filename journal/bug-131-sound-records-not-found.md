@@ -37,19 +37,30 @@ The first idea for the last group was to note as a loss any sound batch that fol
   So it is if the group begins an epoch, or if its first sector is gone in both logs.
 - A byte is wrong in both copies, or they have garbage in turns at more than eight places, or garbage in one ends just where it begins in the other.
 - One stretch of damage takes the headers of several batches, and the other copy of a later one of those is damaged too. Nothing says where the first copy begins.
+  Four flipped bits are enough: one in each copy of two headers in a row.
 - Only two copies are joined at a time.
 
 ## Test
 
-- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers` and `torn` fail without the fix. `unnoted` is expected to fail.
+- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers` and `torn` fail without the fix. `unnoted` and `neighbours` are expected to fail.
 - `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
 - `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
 ## Attack
 
-Only by the author so far. Fifty rounds of B87's attack ran as before. Thirty more, under load and with failovers and power cuts, struck every 23rd batch in both logs at different bytes, and each last group's header.
+By the author: fifty rounds of B87's attack ran as before. Thirty more, under load and with failovers and power cuts, struck every 23rd batch in both logs at different bytes, and each last group's header.
 They lost nothing, unless one batch was also destroyed on every node on purpose, and nothing that was given up returned.
+
+By a tester who wrote none of it, on two and three real nodes:
+
+- **No torn write was taken for damage.** 149 power cuts under load tore 459 writes of the log, by sectors or bytes. They followed cuts, switchovers, rebuilds, damage and accepted losses.
+  In 88 `seen.json` could not be written. Some rounds reused segment files, or began on folders of a240445 or 37dc8b3. Each restart needed no operator, lost nothing, and brought back nothing that was gone.
+  By reading, only an accepted loss lets a cut or a copy take a log back behind what `seen.json` names.
+- Damaged last groups came back if only one disk had noted them, after a clean stop, and after kills during the search. Two of them among three nodes need `accept-loss`, which loses nothing. 37dc8b3 stopped there too.
+- In eight rounds every log had three batches damaged, and in seven of those the restoration was torn. Seven came back whole. One stopped a batch after the first damage, which led to `neighbours`.
+  That is no new fault, since 37dc8b3 loses more there. No fix was tried: the node that has joined one header would have to divide both nodes' damaged bytes anew.
+- The log's crash tests passed with 20 seeds, the folder's with 12, and the archive's with 100. Runs of the first two with 300 and 100 were stopped for time, with no failure.
 
 ## Cost
 

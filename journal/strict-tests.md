@@ -331,3 +331,11 @@ Read by a tester who wrote none of them.
 | `89c18ce`: `plant` in the `scrub` tests calls `plant_bits` with 1 | as strict: it flips the same bit |
 | `99b6a9d`: `python_package_small_promises.py nested` tries two more commands | stricter, with the same assertion |
 | the other tests and cases in those, `5f72bac` and `3f9587f` | only added |
+
+## The edit that came with B131
+
+Read by a tester who did not write it.
+
+| the edit | verdict |
+| --- | --- |
+| `59f680c`: `a_torn_last_group_is_dropped_whichever_block_was_lost` no longer flips a bit in the group's header | the old case was wrong: it lost no block, and demanded that a group with every record sound be dropped, which is B131. The new test is as strict. The other case and the assertions are the same, and it now really loses each block, and the first sector. `last_groups_with_damaged_headers_are_kept_through_any_crash` covers the old case's byte, and `a_group_from_an_earlier_use_of_the_file_is_not_mended` a header that does not vouch for sound batches |

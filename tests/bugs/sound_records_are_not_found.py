@@ -5,12 +5,13 @@ last: each log has a flipped bit in the header of its last group, which then pas
 headers: as `batch`, but n0's bit is in the batch's header.
 torn: each log has a flipped bit in the records of its last group, in different places. Both look like torn writes.
 unnoted: the same, and neither disk has noted yet that the group was committed.
+neighbours: two batches in a row have a flipped bit in their headers, in each log at another byte.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 late: as mute, and n1 takes half a second more to call back.
 reset: as mute, but n0 can call. The connections of its search are reset for a second or two.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
 Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last four need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|mute|late|reset|slow [control]   (exit 1: the bug shows)"""
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|neighbours|mute|late|reset|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -101,6 +102,16 @@ def torn(is_noted=True):
     start(cl, 0, 1)
 
 
+def neighbours():
+    for value in *marks[:2], "newer", "new":
+        save(cl, value)
+    stop(cl, 0, 1)
+    for i in range(2 - is_control):
+        for mark in marks[:2]:
+            flip(i, mark, lambda at: at // 4096 * 4096 + 50 + 20 * i)
+    start(cl, 0, 1)
+
+
 def start_with(shim, *nodes):
     library = f"{cl.dir}/shim{nodes[0]}.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=shim.encode(), check=True)
@@ -147,7 +158,7 @@ def slow():
 
 def shows():
     cl.ready()
-    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, mute, late, reset, slow)}
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, neighbours, mute, late, reset, slow)}
     {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
     if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])
