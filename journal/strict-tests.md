@@ -339,3 +339,27 @@ Read by a tester who did not write it.
 | the edit | verdict |
 | --- | --- |
 | `59f680c`: `a_torn_last_group_is_dropped_whichever_block_was_lost` no longer flips a bit in the group's header | the old case was wrong: it lost no block, and demanded that a group with every record sound be dropped, which is B131. The new test is as strict. The other case and the assertions are the same, and it now really loses each block, and the first sector. `last_groups_with_damaged_headers_are_kept_through_any_crash` covers the old case's byte, and `a_group_from_an_earlier_use_of_the_file_is_not_mended` a header that does not vouch for sound batches |
+
+## The promise checker's `serving` and `pipelines`, and the last edits
+
+Read by a tester who wrote none of them. Only the checker's judge was run.
+
+`f690864` excuses a connection that a former primary had to close (P46, P108). The old checks were wrong to blame that. The self-test passes, and eleven more histories were put to the old judge and the new.
+Both still blame a node that never led, the new primary, a connection used after the cluster settled, a term that ended only within the calm, a record without `used_before`, and a pipeline that hangs.
+
+**The excuse is a little wider than it need be.** The judge does not know when a node stepped down, or when a connection was made. So it also excuses a connection that was last used after the successor's election
+but before the cluster was noted as settled, though the node may have accepted it as a backup. The old checks would have caught a backup that turned such a client away later. This was not mended.
+The scene `old_connections` demands that a new connection to the former primary is served, but at once, and not after a pause.
+
+| the edit | verdict |
+| --- | --- |
+| the checker's four new faults | a seed now draws other faults. No limit changed |
+| `7cf51e8`: the marks of `two_damaged_logs` lie amid noise | as strict: it only helps the fault to find them |
+| a tenth of the simulator's seeds end with a slow link; two calls in `link/tests` have a new argument | as strict: the phase follows the old ones, and no assertion changed |
+| calls of `begin` in `digests/tests.rs` have a new argument | as strict |
+| `17308ea`: the mode `nested` tries one more command | stricter |
+| `2e60174`: `accept_loss_uses_fork.py` has the mode `unused` | the default takes the same steps in the same order |
+| the modes added to `sound_records_are_not_found.py` and `wrong_primary_serves_during_audit.py` for B131, B150, B151, B155 and B156; a scene of `last_copies.rs` moved into a function | the old modes and the story take the same steps, with the same limits. Whether `emptied` is as sensitive since B153 was not tried |
+
+Every other line that was removed or changed since 37dc8b3 in `crates/*/tests`, the `tests.rs` files and `tests/bugs` is accounted for above, or is an import, a comment or a moved helper.
+Each of the 14 cases in `cases.txt` whose line changed is still there, as `mended`.
