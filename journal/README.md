@@ -235,3 +235,6 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B152](bug-152-rebuild-of-primary-trusts-first-backup.md): `rebuild` of the primary trusted the first stopped backup, even a wrong one
 - [B153](bug-153-damaged-batch-is-resent.md): a batch that had gone bad in memory was sent for ever
 - [B154](bug-154-copied-reserve-is-hollow.md): after a sparse copy of a data folder, its reserve held no room
+- [B155](bug-155-restart-forgets-the-votes.md): an outvoted primary served its wrong value again after a restart
+- [B156](bug-156-five-failed-searches.md): after five failed searches the cluster went on from an older disk
+- [B157](bug-157-hung-node-holds-up-search.md): a node whose reads hang holds up a search that does not need it (**open**)

@@ -11,8 +11,9 @@ The cluster went on from the older disk with no operator, and without the last s
 
 **Test.** Modes `reset` and `late` of `sound_records_are_not_found.py`. Each lost the write in three runs of three before, and in none of three after. Their controls pass on both builds.
 
-**Attack.** None but the author's runs.
-
-**What remains.** After five failures the cluster still goes on, since a node that can never be asked must not block `accept-loss` for ever.
-
 **Cost.** If the search keeps failing, that election or `accept-loss` waits for 12 s more, and for 25 s more for each node that neither takes the call nor calls back.
+
+## Attack
+
+A tester reset the search's connections for longer than its five tries. The cluster then went on from the older disk, with no operator: [B156](bug-156-five-failed-searches.md), mended.
+Modes `reset`, `late` and `mute` still pass. In `late` an operator's `accept-loss` came during the search, waited, and was told that nothing need be lost.

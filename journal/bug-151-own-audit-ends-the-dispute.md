@@ -12,8 +12,11 @@ After `rebuild` it did so until the copies had audited themselves.
 **Test.** Mode `alone` of `wrong_primary_serves_during_audit.py` fails without the fix, and also requires that `trust` ends the outage.
 `a_primary_that_its_own_audit_contradicts_stops_though_its_accusers_have_lost_their_stores` in `digests/tests.rs` adds the restart.
 
-**Attack.** By the author only, with two and three real nodes. After `rebuild` nothing was served until `trust`. Emptied backups that could replay the whole log had the primary rebuilt, with no operator.
-
-**What remains.** If the primary is also restarted before its audit ends, it has forgotten the votes, serves the value and sends copies. That was seen once. By reading, it stops when the audit ends.
+**The author's runs** had two and three real nodes. After `rebuild` nothing was served until `trust`. Emptied backups that could replay the whole log had the primary rebuilt, with no operator.
 
 **Cost.** An outage until `trust`, if the only store that is left is one that its own log contradicts.
+
+## Attack
+
+A tester also restarted the primary before its audit had ended, and it served the wrong value: [B155](bug-155-restart-forgets-the-votes.md), mended.
+With two nodes and the backup emptied, no wrong value was served, and both were right within 10 s with no operator (one run).

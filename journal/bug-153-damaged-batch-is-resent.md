@@ -10,7 +10,10 @@
 
 **Test.** `damaged_batch_in_memory_is_resent.py`: the backup was still loading after 20 s in three runs of three before, and served in all three after. The control passes on the old build.
 
-**Attack.** None but the author's runs. A batch that goes bad before it is written was not tried.
-
 **Cost.** A checksum of about 1 MiB, or of one larger batch, when a stream opens.
 The emptied node in mode `emptied` of `wrong_primary_serves_during_audit.py` was held back by this bug, and now soon votes again. So B111 rests more on its unit test.
+
+## Attack
+
+A tester damaged eight batches, spread over 10 MB of memory, for an emptied backup and for one that was only behind. Two more runs flipped a bit in a batch's header.
+Each time the backup served within 2 s, every damaged batch was logged once, and `verify` agreed. A batch that goes bad before it is written was not tried.

@@ -9,9 +9,12 @@ neighbours: two batches in a row have a flipped bit in their headers, in each lo
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 late: as mute, and n1 takes half a second more to call back.
 reset: as mute, but n0 can call. The connections of its search are reset for a second or two.
+resets: as reset, but for 20 s, which is past the fifth try.
+endless: as reset, but for good. Here the cluster should wait for the operator, and then go on from the older disk.
+hung: the logs of n1 and n2 have holes in turns. n0 is outside the sync set, has nothing that they lack, and its reads hang.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
-Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last four need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|neighbours|mute|late|reset|slow [control]   (exit 1: the bug shows)"""
+Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last seven need cc.
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|neighbours|mute|late|reset|resets|endless|hung|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -36,6 +39,14 @@ ssize_t recv(int fd, void *to, size_t size, int flags) {
     return syscall(SYS_recvfrom, fd, to, size, flags, 0, 0);
 }
 """
+HUNG = HEADERS + r"""
+ssize_t pread64(int fd, void *to, size_t size, off_t at) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strstr(thread, "peer-in")) sleep(9999);
+    return syscall(SYS_pread64, fd, to, size, at);
+}
+"""
 SLOW = r"""
 #include <string.h>
 #include <sys/prctl.h>
@@ -49,7 +60,8 @@ ssize_t pread64(int fd, void *to, size_t size, off_t at) {
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
-cl, marks, is_control = Cluster(sys.argv[1], 27240, n=2), [os.urandom(1000) for _ in range(3)], "control" in sys.argv
+cl = Cluster(sys.argv[1], 27240, n=3 if "hung" in sys.argv else 2)
+marks, is_control = [os.urandom(1000) for _ in range(3)], "control" in sys.argv
 
 
 def flip(i, mark, place=lambda at: at):
@@ -148,6 +160,32 @@ def reset():
     start_with(RESET, 0)
 
 
+def resets():
+    hole_and_old_disk()
+    cl.start(1)
+    start_with(RESET.replace("+ 1)", "+ 20)"), 0)
+    cl.primary(40)
+
+
+def endless():
+    hole_and_old_disk()
+    cl.start(1)
+    start_with(RESET.replace("+ 1)", "+ 9999)"), 0)
+
+
+def hung():
+    cl.cli("switchover", 0, "--to", "n1")
+    stop(cl, 0)
+    wait_for_sync_set(cl, 1, 2)
+    for value in *marks, "newer", "new":
+        save(cl, value)
+    stop(cl, 1, 2)
+    flip(1, marks[0]), flip(2, marks[1]), flip(1, marks[2])
+    start_with(HUNG, 0)
+    time.sleep(1)
+    start(cl, 1, 2)
+
+
 def slow():
     for value in *marks, "newer", "new":
         save(cl, value)
@@ -158,8 +196,13 @@ def slow():
 
 def shows():
     cl.ready()
-    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, neighbours, mute, late, reset, slow)}
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, neighbours, mute, late, reset, resets, endless, hung, slow)}
     {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
+    if "endless" in sys.argv:
+        if served(cl, 20) is not None:
+            return True
+        print(cl.cli("status", 1)[1], cl.cli("accept-loss", 1, "--yes")[1], sep="\n")
+        return served(cl) != b"old"
     if served(cl, 150 if "slow" in sys.argv else 6) is None:
         print(cl.cli("accept-loss", 1, "--yes")[1])
     value = served(cl)

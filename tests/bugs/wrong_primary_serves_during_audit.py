@@ -4,13 +4,16 @@ the digest out from its log. That takes up to a minute for the largest checkpoin
 primary goes on serving the value.
 Should: it serves nothing once it is contradicted, and yet a right primary is not replaced by backups that share a bug in replay.
 Needs gcc, and the right to write /proc/PID/mem.
-usage: wrong_primary_serves_during_audit.py ABREAST [elected|write|emptied|trusted|rebuilt|alone]   (exit 1: the bug shows; 2: the scene could not be set)
+usage: wrong_primary_serves_during_audit.py ABREAST [elected|write|emptied|trusted|rebuilt|alone|restarted]   (exit 1: the bug shows; 2: the scene could not be set)
 With `elected` the value goes wrong on a backup, which is then elected. That one only replayed the write, and does stop.
 With `write` the primary must not build on the value either, and must keep its role while the backups go on serving.
 With `emptied` one of the backups then comes back with an empty folder, which must not bring the value back.
 With `trusted` an operator then trusts the primary, which must serve again without waiting for the audit.
 With `rebuilt` an operator then rebuilds a backup. The other must go on serving, and all must once the audit has ended.
-With `alone` an operator rebuilds both. The primary's own audit must not bring the value back, and `trust` must end the outage."""
+With `alone` an operator rebuilds both. The primary's own audit must not bring the value back, and `trust` must end the outage.
+With `restarted` the primary is then also restarted before its audit has ended, which must not bring the value back either."""
+
+import contextlib
 
 from cluster import *
 
@@ -44,7 +47,7 @@ def flip(pid):
 
 
 def main(folder):
-    open(f"{folder}/slow.c", "w").write(SOURCE.replace("60", "8") if {"rebuilt", "alone"} & {*sys.argv} else SOURCE)
+    open(f"{folder}/slow.c", "w").write(SOURCE.replace("60", "8") if {"rebuilt", "alone", "restarted"} & {*sys.argv} else SOURCE)
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{folder}/slow.so", f"{folder}/slow.c"], check=True)
     os.environ["LD_PRELOAD"] = f"{folder}/slow.so"
     cl, victim = Cluster(sys.argv[1], 27860), int("elected" in sys.argv)
@@ -99,6 +102,19 @@ def main(folder):
         while WRONG not in (answers := [cl.conn(i)("GET", "balance") for i in range(3)]) and time.time() < end:
             time.sleep(0.05)
         print("after the audit, the nodes answer", answers, cl.cli("status", 0)[1], cl.cli("trust", 0, "n0")[1], sep="\n")
+        if cl.primary() is None:
+            return 1
+    if "restarted" in sys.argv and WRONG not in answers:
+        time.sleep(1)
+        assert [cl.cli("rebuild", 0, name)[0] for name in ("n1", "n2")] == [0, 0]
+        time.sleep(1)
+        cl.kill(0), cl.start(0)
+        end = time.time() + 12
+        while WRONG not in answers and time.time() < end:
+            time.sleep(0.05)
+            with contextlib.suppress(OSError):
+                answers = [cl.conn(i)("GET", "balance") for i in range(3)]
+        print("after the restart, the nodes answer", answers, cl.cli("status", 0)[1], cl.cli("trust", 0, "n0")[1], sep="\n")
         if cl.primary() is None:
             return 1
     return 1 if WRONG in answers else 0

@@ -26,7 +26,7 @@ use crate::{Error, clock};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least pause before the same nodes are asked again, in case a sector can be read by then.
 const PAUSE: Duration = Duration::from_secs(3);
-/// How often a search that is awaited may fail before the cluster goes on without it.
+/// How often a search that is awaited may fail before an operator may go on without it.
 const TRIES: u32 = 5;
 /// For a node's offer, which takes few reads.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -223,7 +223,8 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
             }
             Outcome::Failed | Outcome::Nothing => failures = 0,
         }
-        due.peers.into_iter().for_each(|(_, process)| shared.handle(Input::Searched(process)));
+        let input = if outcome == Outcome::Failed { Input::SearchFailed } else { Input::Searched };
+        due.peers.into_iter().for_each(|(_, process)| shared.handle(input(process)));
         rest_until = Some(clock::now() + PAUSE.max(clock::now() - began));
     }
 }

@@ -158,8 +158,10 @@ pub enum Input {
     /// The disk has no room for more log, but it has for a copy of the primary's store, and would
     /// have enough with that in the place of its own. Give it again for as long as that is so.
     CopyWouldFit,
-    /// This process has nothing that would make the log longer, or could not be asked.
+    /// This process has nothing that would make the log longer.
     Searched(Incarnation),
+    /// It could not be searched, though that was tried several times. Go on trying.
+    SearchFailed(Incarnation),
     /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
     DiskFailed,
 }

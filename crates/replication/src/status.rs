@@ -103,8 +103,10 @@ pub struct Report {
     pub trusted: bool,
     /// Its disk is known to have lost some of that.
     pub lost: bool,
-    /// It may get its log back through this record, from a node that it has not asked yet.
+    /// It may get its log back through this record, from a node that it has not searched yet.
     pub searching: Option<LogId>,
+    /// It has tried every such node, and failed. So an operator need not wait for it.
+    pub search_failed: bool,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
     /// What else keeps it from making progress.

@@ -40,6 +40,8 @@ pub enum Weakening {
     ForceBeforeSearch,
     /// Let restarted nodes elect a log that is shorter than one that may yet be restored.
     ElectBeforeSearch,
+    /// The same, once the search has failed.
+    ElectAfterFailedSearch,
     /// A member that is still opening its data counts as gone.
     IgnoreOpening,
     /// Forget at a start what the members' disks were known to hold.
@@ -106,7 +108,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 46] = [
+    pub const ALL: [Self; 47] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -123,6 +125,7 @@ impl Weakening {
         Self::ForceAtOnce,
         Self::ForceBeforeSearch,
         Self::ElectBeforeSearch,
+        Self::ElectAfterFailedSearch,
         Self::IgnoreOpening,
         Self::ForgetHoldings,
         Self::ServeOnOldValue,

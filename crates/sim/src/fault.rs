@@ -39,6 +39,8 @@ pub enum Fault {
     StickDisk(usize, Duration),
     /// No seal ends for this long, as when a huge record is being copied.
     HoldSeals(usize, Duration),
+    /// Its searches for the rest of a damaged log fail for this long.
+    FailSearches(usize, Duration),
     /// A sync fails.
     FailSync(usize),
     /// Log and checkpoints do not reach the machine for this long, though control messages do.
@@ -176,6 +178,9 @@ impl World {
             }
             Fault::HoldSeals(machine, span) => {
                 self.machines[machine].seals_held_until = self.now + span;
+            }
+            Fault::FailSearches(machine, span) => {
+                self.machines[machine].searches_fail_until = self.now + span;
             }
             Fault::FailSync(machine) => self.give(machine, Input::DiskFailed),
             Fault::HoldStreams(machine, span) => {

@@ -38,6 +38,12 @@ impl World {
 
     pub(crate) fn search(&mut self, machine: usize, search: Search) {
         let Some(mut had) = self.machines[machine].disk.loss.clone() else { return };
+        if self.now < self.machines[machine].searches_fail_until {
+            return search
+                .peers
+                .iter()
+                .for_each(|(_, it)| self.tell(machine, Input::SearchFailed(*it)));
+        }
         let mut found = self.machines[machine].disk.aside.clone();
         for (index, peer) in self.machines.iter().enumerate() {
             let is_asked = search.peers.iter().any(|(name, _)| *name == peer.name);

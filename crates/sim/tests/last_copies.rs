@@ -181,19 +181,45 @@ fn no_loss_is_accepted_before_they_have_had_their_chance() {
     });
 }
 
+/// The log of machine 0 has holes, and that of machine 1 has lost its end unnoticed.
+fn damage_one_log_and_tear_the_other(world: &mut World) -> Outcome {
+    world.inject(Kill(2));
+    world.run_for(ms(200))?;
+    // Nothing else shows that the last records were saved.
+    world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+    world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
+    world.inject(LoseDisk(1, Loss::Last(10)));
+    for machine in 0..3 {
+        world.inject(LoseDisk(machine, Loss::Seen));
+        world.inject(Start(machine));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_last_write_that_passed_for_torn_is_taken_from_behind_the_holes_of_another_log() {
     story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
-        world.inject(Kill(2));
-        world.run_for(ms(200))?;
-        // Nothing else shows that the last records were saved.
-        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
-        world.inject(LoseDisk(0, Loss::Holes { parity: 0, spared: 25 }));
-        world.inject(LoseDisk(1, Loss::Last(10)));
-        for machine in 0..3 {
-            world.inject(LoseDisk(machine, Loss::Seen));
-            world.inject(Start(machine));
-        }
+        damage_one_log_and_tear_the_other(world)?;
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn no_shorter_log_is_elected_while_the_search_fails() {
+    story(Some((Weakening::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
+        damage_one_log_and_tear_the_other(world)?;
+        world.inject(FailSearches(0, ms(8000)));
+        world.run_for(ms(8000))?;
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_loss_can_be_accepted_while_the_search_fails() {
+    story(None, |world| {
+        damage_one_log_and_tear_the_other(world)?;
+        world.inject(FailSearches(0, ms(3_600_000)));
+        accept_loss(world, 1)?;
         world.run_until_whole().map(drop)
     });
 }

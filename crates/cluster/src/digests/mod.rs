@@ -108,6 +108,8 @@ impl Digests {
         let (matched, covered) = (earlier.first().map_or(void, |it| it.after), own.states.end());
         let (saved, others) = (Some(case.clone()), std::mem::take(&mut self.others));
         let (opened, ran_after, losses) = (own.changes.end(), Position::ZERO, Vec::new());
+        // The votes are not saved, and the stores that gave them may be gone.
+        let outvoted = case.disputes.iter().map(|dispute| dispute.entry).collect();
         *self = Self {
             own,
             others,
@@ -117,7 +119,7 @@ impl Digests {
             had_checkpoint: end > Position::ZERO,
             ran_after,
             losses,
-            outvoted: Vec::new(),
+            outvoted,
             matched,
             coverage,
             covered,

@@ -315,6 +315,22 @@ fn a_primary_that_its_own_audit_contradicts_stops_though_its_accusers_have_lost_
 }
 
 #[test]
+fn a_primary_stays_outvoted_through_a_restart_until_its_audit_has_ended() {
+    let mut nodes = Nodes::new();
+    nodes.logs = [None; 4];
+    nodes.checkpoint(5, [1, 2, 2, 2]);
+    nodes.settle();
+    for backup in 1..4 {
+        let (lineage, coverage) = (Lineage::root(name(backup)), Coverage::default());
+        nodes.digests[backup].begin(lineage, coverage, Case::default(), Position::ZERO, &[]);
+    }
+    nodes.restart(0);
+    assert_eq!((nodes.settle()[0], nodes.outvoted(4)[0]), (Sound, true));
+    nodes.logs[0] = Some(1);
+    assert_eq!((nodes.settle()[0], nodes.outvoted(4)[0]), (Sound, false));
+}
+
+#[test]
 fn an_outvoted_primary_goes_on_once_any_audit_upholds_it_or_its_own_is_impossible() {
     let outcome = |logs| {
         let mut nodes = Nodes::new();

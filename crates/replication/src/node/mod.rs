@@ -55,6 +55,7 @@ use self::loss::Acceptance;
 use self::operate::Operation;
 use self::peers::Peer;
 use self::progress::Progress;
+use self::search::Searched;
 use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
@@ -115,6 +116,8 @@ pub struct Node {
     had: Option<LogId>,
     /// See [`Report::searching`].
     searching: Option<LogId>,
+    /// See [`Report::search_failed`].
+    search_failed: bool,
     freshness: Freshness,
 
     /// The last number given to a report or a stream.
@@ -183,6 +186,7 @@ impl Node {
             lost: start.damaged,
             had: start.had,
             searching: start.had,
+            search_failed: false,
             freshness: Freshness::default(),
             numbered: 0,
             is_only_doubted: false,
@@ -232,7 +236,8 @@ impl Node {
             Input::Store(health) => self.on_store_judged(health),
             Input::StorePace(pace) => self.progress.store = pace,
             Input::CopyWouldFit => self.begin_copy(),
-            Input::Searched(process) => self.on_searched(process),
+            Input::Searched(process) => self.on_searched(process, Searched::Yes),
+            Input::SearchFailed(process) => self.on_searched(process, Searched::Failed),
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
         if !routine || self.is_changing_hands() {

@@ -6,6 +6,7 @@ use super::copy::CopyFeed;
 use super::feed::Feed;
 use super::links::Link;
 use super::log::Work;
+use super::search::Searched;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
 use crate::weakening::Weakening;
@@ -36,8 +37,7 @@ pub(super) struct Peer {
     pub(super) needs: Position,
     /// On a primary: its confirmations count, for commit and for the lease.
     pub(super) counts: bool,
-    /// The driver has looked there for what damage has cost the log.
-    pub(super) is_searched: bool,
+    pub(super) searched: Searched,
 }
 
 impl Peer {
@@ -57,7 +57,7 @@ impl Peer {
             pinged: Time::ZERO,
             needs: Position::MAX,
             counts: false,
-            is_searched: false,
+            searched: Searched::NotYet,
         }
     }
 }
@@ -221,6 +221,7 @@ impl Node {
             trusted: self.trusted,
             lost: self.lost,
             searching: self.searching,
+            search_failed: self.search_failed,
             stalled: self.is_stalled(),
             ailment: self.ailment(),
             steady: self.is_steady(),

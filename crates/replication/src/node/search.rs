@@ -3,10 +3,19 @@
 //! The driver looks for the records, and a node that finds some starts again with them, so elections need
 //! no rule for logs with holes. They only wait for the search where it could save a write: before one
 //! is forced, and before restarted nodes go on from a shorter log than the damaged one was.
+//! If it fails, only an operator may go on without it.
 
 use super::Node;
 use crate::weakening::Weakening;
 use crate::{Incarnation, Search};
+
+/// Whether the driver has looked on a peer for what damage has cost the log. It only rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Searched {
+    NotYet,
+    Failed,
+    Yes,
+}
 
 impl Node {
     /// Where to look for the records that damage has cost the log, if no election can do without.
@@ -16,20 +25,25 @@ impl Node {
             let live = || self.peers.iter().filter(|peer| self.live_report(peer).is_some());
             Search {
                 peers: live().filter_map(|peer| Some((peer.name, peer.incarnation?))).collect(),
-                is_awaited: live().any(|peer| !peer.is_searched),
+                is_awaited: live().any(|peer| peer.searched == Searched::NotYet),
             }
         })
     }
 
-    pub(super) fn on_searched(&mut self, process: Incarnation) {
+    pub(super) fn on_searched(&mut self, process: Incarnation, searched: Searched) {
         let mut peers = self.peers.iter_mut();
         if let Some(peer) = peers.find(|peer| peer.incarnation == Some(process)) {
-            peer.is_searched = true;
+            peer.searched = peer.searched.max(searched);
         }
     }
 
     pub(super) fn advance_search(&mut self) {
-        let may_find = self.peers.iter().any(|peer| !peer.is_searched && !self.is_gone(peer));
+        let present = self.peers.iter().filter(|peer| !self.is_gone(peer));
+        let least = present.map(|peer| peer.searched).min().unwrap_or(Searched::Yes);
+        self.search_failed = least == Searched::Failed;
+        let has_given_up =
+            self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);
+        let may_find = least != Searched::Yes && !has_given_up;
         self.searching = self.had.filter(|_| self.lost && may_find);
         // A node that sees a quorum all the same will not look, and so must not be waited for.
         if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
@@ -37,9 +51,11 @@ impl Node {
         }
     }
 
-    /// Whether some node has yet to look on another.
+    /// Whether some node has yet to try another.
     pub(super) fn is_search_awaited(&self) -> bool {
-        self.usable_reports().iter().any(|(_, report)| report.searching.is_some())
+        self.usable_reports()
+            .iter()
+            .any(|(_, report)| report.searching.is_some() && !report.search_failed)
             && !self.is_weakened(Weakening::ForceBeforeSearch)
     }
 }
