@@ -11,7 +11,7 @@
 **Test.** `damaged_batch_in_memory_is_resent.py`: the backup was still loading after 20 s in three runs of three before, and served in all three after. The control passes on the old build.
 
 **Cost.** A checksum of about 1 MiB, or of one larger batch, when a stream opens.
-The emptied node in mode `emptied` of `wrong_primary_serves_during_audit.py` was held back by this bug, and now soon votes again. So B111 rests more on its unit test.
+The emptied node in mode `emptied` of `wrong_primary_serves_during_audit.py` was held back by this bug, and now soon votes again. That mode still fails without the fix for B111.
 
 ## Attack
 

@@ -363,3 +363,13 @@ The scene `old_connections` demands that a new connection to the former primary 
 
 Every other line that was removed or changed since 37dc8b3 in `crates/*/tests`, the `tests.rs` files and `tests/bugs` is accounted for above, or is an import, a comment or a moved helper.
 Each of the 14 cases in `cases.txt` whose line changed is still there, as `mended`.
+
+## The edits that came with B150, B151 and B153
+
+Read by a tester who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `4725605`: `sound_records_are_not_found.py` gains `late` and `reset`, shares the scene of `mute`, and names a shim's file by its node | as strict: the old modes take the same steps in the same order, with the same limits |
+| `4725605`: `wrong_primary_serves_during_audit.py` gains `alone`, with an audit of 8 s | as strict: the other modes keep their delays, steps and assertions |
+| the mode `emptied` is unchanged, but B153 lets its emptied node catch up | still sensitive: with B111's fix taken out, it failed in three runs of three |
