@@ -238,3 +238,5 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B155](bug-155-restart-forgets-the-votes.md): an outvoted primary served its wrong value again after a restart
 - [B156](bug-156-five-failed-searches.md): after five failed searches the cluster went on from an older disk
 - [B157](bug-157-hung-node-holds-up-search.md): a node whose reads hang holds up a search that does not need it (**open**)
+- [B158](bug-158-starved-backup-keeps-out-slow-one.md): a backup that got no log kept a slow one out of the sync set
+- [B159](bug-159-trickling-backup-keeps-out-slow-one.md): a backup whose log only trickles in keeps a slow one out of the sync set (**open**)

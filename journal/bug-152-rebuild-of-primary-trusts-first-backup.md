@@ -22,3 +22,8 @@ It is refused unless the primary's last `verify` showed every other member to be
 ## Cost
 
 If only the scrub has found the difference, or a member missed the `verify`, the operator has to name a node.
+
+## Attack
+
+A tester ran the scene on real processes, once in each of three ways. With n0 down during `verify`, the command was refused, both then and once n0 was back. With all nodes restarted after `verify`, it was refused too.
+`trust n2` then mended both clusters. With three right backups, and the command sent to a backup, it was accepted. All four nodes served the right value at the end of each run. Nothing was found.

@@ -22,3 +22,10 @@ A node that starts empties a reserve that has holes, and it grows again as usual
 ## Cost
 
 On a file system that allocates nothing ahead, the file is emptied and grown at every start.
+
+## Attack
+
+A tester made holes in a stopped node's reserve, filled its disk (tmpfs) with another file, and started it: twice with the whole reserve hollow, twice with one hole of 4 KiB, and once with none.
+It started and became the primary each time, and no write was lost. The reserve was whole again within seconds of the other file's removal.
+On the full disk an emptied reserve did not grow again, so one small hole cost all of its 72 to 80 MiB until there was room. With no hole, 40 MiB stayed held.
+In one run with a hollow reserve, a `DEL` was refused on the full disk, which is the state that B103 describes.
