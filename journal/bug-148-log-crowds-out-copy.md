@@ -20,7 +20,7 @@ This is worked out at every measurement, so it grows with the store and holds be
 
 ## Test
 `tests/bugs/storeless_log_crowds_out_copy.py`. Without the fix a copy of 644 MiB did not fit beside 514 MiB of log. With it, writes were refused at 255 MiB of log, and the copy arrived after the restart.
-`room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy` checks the arithmetic. Nobody else has attacked the fix.
+`room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy` checks the arithmetic.
 
 ## Cost
 On a tight disk, a sole backup with no store takes about half as many writes before they wait for its copy, also where no copy is interrupted. Peers' remarks have a new field (protocol 8).
@@ -28,3 +28,8 @@ On a tight disk, a sole backup with no store takes about half as many writes bef
 ## What remains
 No room is kept for a copy that does not fit anyway. Writes then go on and add to what is lacking, which is the cost that B102 records. The same holds if the log that the node has to catch up on, when it becomes the only backup, takes the room.
 A few writes may get through after each restart, until the next measurement is heard of: 1 to 92 of 256 KiB, in a run with four restarts under load. The copy still arrived, but very many restarts could add up.
+
+## Attack
+A tester ran the test's scene with two writers, and read back every acknowledged write. Once writes were refused, the copy still arrived after 12 restarts of the node (one run), after 4 or 14 of it and the primary together (three runs),
+and when the third node came back, which let writes go on (one run). The copies matched in `verify`. Up to 147 writes of 256 KiB got through at a restart.
+They do add up. After about 23 restarts of both, or about 10 with four writers, the copy no longer fitted. That is [B160](bug-160-restarts-use-up-room-for-copy.md). No run that read its writes back had lost one.
