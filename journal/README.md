@@ -230,7 +230,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B147](bug-147-xfs-reserve-stops-growing.md): on XFS the reserve could not grow while it was larger than the free space
 - [B148](bug-148-log-crowds-out-copy.md): the log of a node with no store can crowd out its copy
 - [B149](bug-149-promoted-node-serves-write-port.md): HAProxy's write port read from a node that was about to get its role back
-- [B150](bug-150-failed-search-counts-as-done.md): a search for a damaged log's records counted as done though it had failed
+- [B150](bug-150-failed-search-counts-as-done.md): a search that failed counted as done
 - [B151](bug-151-own-audit-ends-the-dispute.md): an outvoted primary served its wrong value once its own audit had ended
 - [B152](bug-152-rebuild-of-primary-trusts-first-backup.md): `rebuild` of the primary trusted the first stopped backup, even a wrong one
 - [B153](bug-153-damaged-batch-is-resent.md): a batch that had gone bad in memory was sent for ever
@@ -239,5 +239,5 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B156](bug-156-five-failed-searches.md): after five failed searches the cluster went on from an older disk
 - [B157](bug-157-hung-node-holds-up-search.md): a node whose reads hang holds up a search that does not need it (**open**)
 - [B158](bug-158-starved-backup-keeps-out-slow-one.md): a backup that got no log kept a slow one out of the sync set
-- [B159](bug-159-trickling-backup-keeps-out-slow-one.md): a backup whose log only trickles in keeps a slow one out of the sync set (**open**)
-- [B160](bug-160-restarts-use-up-room-for-copy.md): restarts under load use up the room kept for a copy (**open**)
+- [B159](bug-159-trickling-backup-keeps-out-slow-one.md): B159 (open): a backup whose log only trickles in keeps a slow one out of the sync set (**open**)
+- [B160](bug-160-restarts-use-up-room-for-copy.md): B160 (open): restarts under load use up the room kept for a copy (**open**)

@@ -210,3 +210,15 @@ The contract's 52 tests of failovers, refusals and clocks passed six times, the 
 8. A slip in the recorder's change made the judge crash. The history was judged afterwards.
 9. The first `stays_primary` forbade the role `slave` on a connection that had been told `master`. `ROLE` changes as a handover begins, before the connection is closed, and none of those reads missed a write. The check now asks for exactly that.
 10. The marks that `two_damaged_logs` looks for were mostly packed in the log, here and in seed 401. They are now long enough not to be, and the report counts the pairs.
+
+### Around the mends of B155 and B156
+
+| program | seed | faults | result |
+| --- | --- | --- | --- |
+| `05da9c5` | 501, 502 | | could not be made: a fault's name was mistyped |
+| `05da9c5` | 501, 502 | 14 and 11, of kills, freezes, cuts and switchovers | **failed** `serving`, twice each, under a first narrowing of the excuse in (6). The connections had been made to a primary that had stepped down but knew no successor, and had never been served by it. Both histories pass the rule as it now stands. |
+| `6a26c2b` | 503, 504 | 7 and 8, of any kind | held |
+| `6a26c2b` | 505 | 9, of `two_damaged_logs`, `cut_one_way`, `isolate` and `damaged_disk` | held |
+
+`pipelined_large_writes_deadlock.py` (B67) had one to three of its 600 clients evicted in two of six runs at a load average of about 100, and in one of four on 37dc8b3. By reading, the script's one thread left a half-sent request
+alone for over 3 s, which is the rule for eviction. That was not traced.

@@ -348,7 +348,7 @@ Read by a tester who wrote none of them. Only the checker's judge was run.
 Both still blame a node that never led, the new primary, a connection used after the cluster settled, a term that ended only within the calm, a record without `used_before`, and a pipeline that hangs.
 
 **The excuse is a little wider than it need be.** The judge does not know when a node stepped down, or when a connection was made. So it also excuses a connection that was last used after the successor's election
-but before the cluster was noted as settled, though the node may have accepted it as a backup. The old checks would have caught a backup that turned such a client away later. This was not mended.
+but before the cluster was noted as settled, though the node may have accepted it as a backup. The old checks would have caught a backup that turned such a client away later. The excuse now ends when the node first serves again, or 1.5 s after its term if that is later, and the self-test has that case. That narrowing has had no second reader.
 The scene `old_connections` demands that a new connection to the former primary is served, but at once, and not after a pause.
 
 | the edit | verdict |
