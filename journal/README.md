@@ -241,3 +241,4 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B158](bug-158-starved-backup-keeps-out-slow-one.md): a backup that got no log kept a slow one out of the sync set
 - [B159](bug-159-trickling-backup-keeps-out-slow-one.md): B159 (open): a backup whose log only trickles in keeps a slow one out of the sync set (**open**)
 - [B160](bug-160-restarts-use-up-room-for-copy.md): B160 (open): restarts under load use up the room kept for a copy (**open**)
+- [B161](bug-161-dropped-packets-look-like-a-stall.md): a client whose packets the kernel dropped is evicted as if it had stalled (**open**)

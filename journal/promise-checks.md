@@ -220,5 +220,4 @@ The contract's 52 tests of failovers, refusals and clocks passed six times, the 
 | `6a26c2b` | 503, 504 | 7 and 8, of any kind | held |
 | `6a26c2b` | 505 | 9, of `two_damaged_logs`, `cut_one_way`, `isolate` and `damaged_disk` | held |
 
-`pipelined_large_writes_deadlock.py` (B67) had one to three of its 600 clients evicted in two of six runs at a load average of about 100, and in one of four on 37dc8b3. By reading, the script's one thread left a half-sent request
-alone for over 3 s, which is the rule for eviction. That was not traced.
+`pipelined_large_writes_deadlock.py` (B67) had one to three of its 600 clients evicted in two of six runs at a load average of about 100, and in one of four on 37dc8b3. It then failed a full run of the tests, and is [B161](bug-161-dropped-packets-look-like-a-stall.md).
