@@ -17,7 +17,7 @@ None has been built. A client might be allowed to stall for as long as the node 
 
 ## Test
 
-`tests/bugs/pipelined_large_writes_deadlock.py`, unchanged, is now expected to fail. It shows this only beside other heavy traffic. Until it is mended, B67's deadlock is guarded only by the Rust tests that its entry names.
+`tests/bugs/pipelined_large_writes_deadlock.py` is now expected to fail. It shows this only beside other heavy traffic. Its mode `stall` has the same load and limits, and must pass: it fails on B67's deadlock alone.
 
 ## Cost
 
