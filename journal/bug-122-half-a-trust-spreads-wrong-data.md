@@ -27,6 +27,7 @@ None unless two members differ from the primary.
 
 Nothing was found by reading, or in [the random scenes of B120](bug-120-trust-clears-condemned-node.md#attack), which have faults during `trust`. The case below was not staged.
 
-## What remains
+## The named member is down too
 
-If the named member was down as well, the absentee was still compared with the primary alone. That was mended with [B145](bug-145-trust-clears-node-with-another-fault.md#attack).
+Then the absentee was still compared with the primary alone. That was mended with [B145](bug-145-trust-clears-node-with-another-fault.md#attack), whose test
+`half_a_trust_condemns_no_right_store_while_the_trusted_one_is_down` shows it. Nothing remains.

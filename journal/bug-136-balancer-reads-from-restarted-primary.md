@@ -22,10 +22,13 @@ A node that is told to stop does not exit until 1.5 s after it last passed that 
 
 Where `/primary` is asked, a primary takes up to 1.5 s longer to exit. It has handed over by then.
 
-## What remains
+## After a crash
 
-A primary that is killed, and started again within a second by something other than that unit, can still get the write port's readers for the rest of that second. Two reads missed a write in nine such kills.
-The documents say to wait.
+A primary that was killed, and started again within a second by something other than that unit, still got the write port's readers for the rest of that second. Two reads missed a write in nine such kills.
+Now a process leaves the empty file `balanced` in its folder before it first passes `/primary`, and a start that finds it waits 1.5 s before it opens any port (`cluster/src/balancer.rs`). An orderly stop removes it.
+`a_primary_that_was_killed_opens_no_port_while_a_balancer_may_take_it_for_the_primary` shows that. To have every start wait was dropped, since it would slow clusters that have no balancer.
+
+The cost is those 1.5 s, and one check that may wait 0.2 s for the disk. If the file cannot be made, the node says so in its log and passes the check all the same, or a full disk would shut out the deletions that mend it.
 
 ## Attack
 

@@ -29,6 +29,8 @@ No loss can be accepted while a member runs whose certificate is not accepted, o
 The change of authority in `docs/security.md` lost nothing, and gave no advice of a loss. With TLS on, `accept-loss` worked when two nodes were killed, and after the two with the old authority were stopped.
 While those ran it did nothing, though its reason, "the cluster can go on without a loss", says less than the status above it. `docs/operations.md` still said that they count as gone, and was corrected.
 
-## What remains
+## An upgrade that turns TLS on
 
-A node of an earlier build without TLS hangs up on a TLS greeting in silence, and so counts as gone. Do not turn TLS on in the middle of an upgrade.
+A node of an earlier build without TLS hangs up on a TLS greeting in silence, and so still counted as gone. Now a caller that is hung up on calls once more, without TLS, and says only that its protocol is 0.
+Every build refuses that in words, and a proxy does not. Nothing else is sent on that connection, so it is no way round TLS.
+`an_earlier_build_without_tls_is_told_from_a_node_that_is_gone` in `link/tests/hostile.rs` shows it. The cost is a second connection for each such call.

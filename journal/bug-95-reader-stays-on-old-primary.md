@@ -35,6 +35,9 @@ An idle connection to the old primary gets one `TRYAGAIN`.
 A client that is slow between its question and its connection, or that connects to a restarted master though it is flagged `s_down`, reaches a backup. The node cannot tell it from a reader of backups.
 Sentinel's rules for clients have them check `ROLE` for this reason.
 
+This breaks no promise. P108 is of connections that were made to the primary, and this one is made to a node that is a backup, says so in `ROLE`, and keeps a backup's promises: one prefix, and no more than 2 s behind.
+Its writes are refused. The two kinds of client send the very same bytes, so no rule in the node can turn away one and serve the other. `docs/clients.md` tells such clients to check, and the Python package does.
+
 ## Attack
 
 A tester ran twelve of redis-py's readers through twelve each of switchovers, pauses, and kills and stops with an immediate restart. All ended on the primary.

@@ -133,6 +133,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         args.security.permit_listening(address)?;
     }
     let (users, tls) = (args.security.users()?, args.security.acceptor(Ports::Clients)?);
+    abreast_cluster::wait_for_balancers(&args.dir);
     let listener = listen(&args.listen)?;
     let sentinel_listener = args.sentinel_listen.as_deref().map(listen).transpose()?;
     let http_listener = args.http_listen.as_deref().map(listen).transpose()?;
@@ -198,10 +199,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
     let deadline = Instant::now() + STOP_WAIT;
     node.stop();
     server.drain(deadline.max(Instant::now() + STOP_WAIT / 2));
-    // The next process would not know, and would serve the write port's readers as a backup.
-    while node.is_balancers_primary() {
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    node.outlast_balancers();
     Ok(())
 }
 

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::restoring::Loss;
-use crate::{Error, clock, format, reserve};
+use crate::{Error, balancer, clock, format, reserve};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
 /// the layout of values, which would be misread.
@@ -511,6 +511,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
             OWNER | SEEN | "seen.new" | LOSS | "loss.new" | reserve::FILE if has_lock => continue,
+            balancer::FILE if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,
             _ => return Ok(Some(entry.into())),

@@ -36,6 +36,7 @@
 mod admission;
 mod auditing;
 mod backup;
+mod balancer;
 mod callback;
 mod callers;
 mod chores;
@@ -82,6 +83,7 @@ mod writing;
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use backup::{Backup, BackupError, Manifest, restore};
+pub use balancer::wait_for_balancers;
 pub use clock::{ClockTrust, ClusterClock, wall_ms};
 pub use coordination::{init, members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::backup::{self, Backup, BackupError};
+use crate::balancer::Balancers;
 use crate::disk::Disk;
 use crate::driver::{self, Driver};
 use crate::folder::Folder;
@@ -38,16 +39,13 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 /// Lets a failed node's last messages out, which make the failover quicker.
 const LAST_WORDS: Duration = Duration::from_millis(50);
-/// How long a load balancer may go by a check that passed: three of `deploy/haproxy.cfg`'s rounds.
-const BALANCER_MEMORY: Duration = Duration::from_millis(1500);
 
 /// One running member of a cluster. Dropping it stops it without handing over.
 pub struct Node {
     shared: Arc<Shared>,
     /// None once stopped.
     workers: Mutex<Option<Vec<Worker>>>,
-    /// Until when a load balancer may take this node for the primary.
-    balanced_until: Mutex<Duration>,
+    balancers: Balancers,
 }
 
 impl Node {
@@ -66,6 +64,7 @@ impl Node {
             block_on(coordination::first_read(&options.coordinator))?;
         config.member(name).ok_or(Halt::NotMember)?;
         folder.claim(config.cluster, name, hash_secret)?;
+        let balancers = Balancers::new(&options.dir);
 
         let outlets = Arc::<Outlets>::default();
         let seen = folder.seen(config.cluster);
@@ -150,11 +149,7 @@ impl Node {
                 );
             }),
         ];
-        Ok(Arc::new(Self {
-            shared,
-            workers: Some(workers).into(),
-            balanced_until: Mutex::default(),
-        }))
+        Ok(Arc::new(Self { shared, workers: Some(workers).into(), balancers }))
     }
 
     /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
@@ -193,12 +188,17 @@ impl Node {
 
     /// Notes that a load balancer is being told that this node is the primary.
     pub fn tell_balancer(&self) {
-        *self.balanced_until.lock() = clock::now() + BALANCER_MEMORY;
+        self.balancers.tell();
     }
 
     /// Whether a load balancer may still send it the primary's clients.
     pub fn is_balancers_primary(&self) -> bool {
-        clock::now() < *self.balanced_until.lock()
+        self.balancers.remember()
+    }
+
+    /// Waits until none may, so that the next process need not. Call it after [`Self::stop`].
+    pub fn outlast_balancers(&self) {
+        self.balancers.outlast();
     }
 
     /// What each backup that is in touch is known to have. It does no I/O.

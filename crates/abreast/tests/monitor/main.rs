@@ -130,3 +130,16 @@ fn a_primary_that_is_stopped_cannot_be_restarted_while_a_balancer_may_take_it_fo
     assert!(cluster.terminate(primary).success());
     assert!(began.elapsed().as_millis() >= 1500);
 }
+
+#[test]
+fn a_primary_that_was_killed_opens_no_port_while_a_balancer_may_take_it_for_the_primary() {
+    let mut cluster = Cluster::start(3);
+    let (primary, began) = (cluster.primary(), std::time::Instant::now());
+    assert_eq!(request(&cluster, primary, "GET /primary").0, 200);
+    cluster.kill(primary);
+    cluster.start_node(primary);
+    wait_until("it listens", || TcpStream::connect(cluster.ports.client(primary)).is_ok());
+    assert!(began.elapsed().as_millis() >= 1500);
+    cluster.wait_ready();
+    assert!(!cluster.node_dir(primary).join("balanced").exists());
+}

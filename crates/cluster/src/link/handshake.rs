@@ -148,7 +148,13 @@ impl Identity {
         let socket = Socket::of(&stream)?;
         socket.give_up_after(purpose.patience())?;
         let (tls, badge) = (self.tls.as_ref(), self.badge());
-        let transport = timeout(limit, Transport::call(stream, address, tls, &badge)).await??;
+        let transport = match timeout(limit, Transport::call(stream, address, tls, &badge)).await? {
+            Err(error) if !is_incompatible(&error) => {
+                let refusal = timeout(limit, ask_version(address)).await.ok().and_then(Result::ok);
+                return Err(refusal.filter(is_incompatible).unwrap_or(error));
+            }
+            transport => transport?,
+        };
         let secret = self.secret.bound_to(&transport.binding);
         let mut link = Link::new(&socket, transport);
         link.sender.put(&VERSION);
@@ -198,6 +204,15 @@ impl Identity {
         let proof = secret.prove("called", &hello, challenge).into();
         Ok(Call { from, purpose, proof, admitted: caller.guest.admit()?, heard: caller.heard })
     }
+}
+
+/// A build of protocol 7 or lower hangs up on a TLS greeting in silence, unless it uses TLS too. But
+/// it refuses a plain call of another version in words. Returns those. The call tells nothing else.
+async fn ask_version(address: &str) -> io::Result<io::Error> {
+    let stream = TcpStream::connect(address).await?;
+    let mut link = Link::new(&Socket::of(&stream)?, Transport::plain(stream));
+    link.sender.send(&0_u32).await?;
+    Ok(refused(link.receiver.receive::<Answer<u128>>().await?.err().unwrap_or_default()))
 }
 
 /// A member's call, which awaits this end's proof.

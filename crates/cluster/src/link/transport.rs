@@ -71,7 +71,7 @@ impl Transport {
         Ok(Self::encrypted(binding(stream.get_ref().1)?, stream))
     }
 
-    fn plain(stream: TcpStream) -> Self {
+    pub(super) fn plain(stream: TcpStream) -> Self {
         let (reading, writing) = stream.into_split();
         Self { reading: Box::new(reading), writing: Box::new(writing), binding: [0; 32] }
     }

@@ -62,6 +62,28 @@ async fn under_tls_a_go_between_is_found_out_though_its_certificate_is_good() {
     assert!(overheard.len() > 3 * HEADER_SIZE + 32, "it got as far as the proof");
 }
 
+/// The first hangs up on all that it cannot read, as builds of protocol 6 do. The second is a proxy.
+#[tokio::test]
+async fn an_earlier_build_without_tls_is_told_from_a_node_that_is_gone() {
+    let caller = Identity { tls: Some(certified()), ..identity(1, "a", "secret") };
+    for is_running in [true, false] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let mut link = Link::new(&Socket::of(&stream).unwrap(), Transport::plain(stream));
+                if is_running && link.receiver.receive::<u32>().await.is_ok() {
+                    let refusal = Err::<(), _>("only peer protocol 6 is spoken here");
+                    link.sender.send(&refusal).await.unwrap();
+                }
+            }
+        });
+        let patience = Duration::from_secs(60);
+        let call = caller.call("b".parse().unwrap(), &address, Purpose::Control, patience).await;
+        assert_eq!(is_incompatible(&call.err().unwrap()), is_running);
+    }
+}
+
 #[tokio::test]
 async fn an_overheard_handshake_is_of_no_use_whole_or_altered() {
     let (believed, overheard) = relayed(None).await;
