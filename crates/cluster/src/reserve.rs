@@ -96,7 +96,7 @@ impl Reserve {
         })
     }
 
-    fn held(&self) -> u64 {
+    pub(crate) fn held(&self) -> u64 {
         self.vfs.size(&self.dir.join(FILE)).unwrap_or(0)
     }
 
@@ -118,6 +118,10 @@ impl Reserve {
 
     fn free(&self, quota: &Quota) -> io::Result<u64> {
         Ok(self.vfs.free_bytes(&self.dir)?.saturating_sub(quota.hidden))
+    }
+
+    pub(crate) fn has_quota(&self) -> bool {
+        self.quota.lock().hidden > 0
     }
 
     /// For a write that is not [retried](Self::retry) here, and has found no room.

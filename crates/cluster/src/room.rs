@@ -28,6 +28,8 @@ pub(crate) const UNLIMITED: u64 = u64::MAX;
 pub(crate) struct Room {
     /// What is free and not [claimed](Shared::claimed_bytes), or in this node's own reserve.
     available: u64,
+    /// The part of that which is in the reserve, where nothing else can take it.
+    held: u64,
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
     /// What a node with no store [keeps free](keep_for_copy). It stops writes, but not deletions.
@@ -41,10 +43,13 @@ pub(crate) struct Room {
     segment: u64,
     /// See [`Vfs::disk_id`](abreast_vfs::Vfs::disk_id).
     disk: Option<u64>,
+    /// A quota keeps some of the disk from this node, which its neighbours may be able to use.
+    has_quota: bool,
     /// How many other members are running on this disk, and the log that they have `kept`. They give
     /// that up as it fills, too.
     neighbours: u64,
     kept_by_neighbours: u64,
+    least_held_by_neighbours: Option<u64>,
 }
 
 impl Room {
@@ -68,6 +73,7 @@ impl Room {
             spare_files,
             segment,
             disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
+            has_quota: shared.reserve.has_quota(),
             ..Self::default()
         };
         let mut room = room.among(shared.driver.lock().reachable_rooms());
@@ -81,6 +87,7 @@ impl Room {
             let plan = room.plan(is_at_work, store.is_wipe_held_up());
             shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
+        room.held = pretended.unwrap_or_else(|| shared.reserve.held());
         room.for_copy = keep_for_copy(shared, room).unwrap_or(0);
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
@@ -91,11 +98,25 @@ impl Room {
 
     /// Takes account of those `others` that are on the same disk.
     fn among(mut self, others: impl Iterator<Item = Self>) -> Self {
-        for other in others.filter(|other| other.disk.is_some() && other.disk == self.disk) {
-            self.neighbours += 1;
-            self.kept_by_neighbours += other.kept;
+        for other in others {
+            if self.is_beside(other) {
+                self.neighbours += 1;
+                self.kept_by_neighbours += other.kept;
+                let least = self.least_held_by_neighbours.get_or_insert(other.held);
+                *least = other.held.min(*least);
+            }
         }
         self
+    }
+
+    fn is_beside(self, other: Self) -> bool {
+        other.disk.is_some() && other.disk == self.disk
+    }
+
+    /// Whether `other` has room that this node lacks. On the same disk it can only seem to, until it
+    /// measures again.
+    pub(crate) fn is_tighter_than(self, other: Self) -> bool {
+        self.is_short() && other.is_ample() && (self.has_quota || !self.is_beside(other))
     }
 
     /// What is available, or would be given up.
@@ -181,13 +202,19 @@ impl Room {
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
     /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
     /// still go on. Then only `FLUSHALL` does, which counts as no bytes. The very last is for elections.
+    ///
+    /// Whatever filled the disk may have taken its free bytes by the time that a deletion is logged.
+    /// So the share is no larger than that of the smallest reserve there.
     pub(crate) fn allowance(self) -> u64 {
         let reserved = self.for_deletions();
+        let held = self.least_held_by_neighbours.map_or(self.held, |least| least.min(self.held));
         match self.available {
             _ if !self.is_short() => UNLIMITED,
             left if left < reserved / 16 => 0,
             left if left < reserved / 4 => 1,
-            left => (left.saturating_sub(self.owed + reserved / 2) / 4).max(reserved / 256),
+            left => {
+                (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 256)
+            }
         }
     }
 
@@ -259,9 +286,9 @@ mod tests {
     use crate::reserve::Reserve;
 
     /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
-    /// reserved for deletions.
+    /// reserved for deletions. Nothing else can take its room.
     fn room(available: u64) -> Room {
-        Room { available, owed: 60_000, segment: 1024, ..Room::default() }
+        Room { available, held: available, owed: 60_000, segment: 1024, ..Room::default() }
     }
 
     #[test]
@@ -269,6 +296,18 @@ mod tests {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
         assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
         assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn deletions_that_are_let_in_fit_every_reserve_if_the_free_bytes_are_taken() {
+        for (held, owed) in [(128, 0), (256, 0), (512, 0), (256, 1000), (1512, 1000)] {
+            for free in 0..=4096 {
+                let room = Room { held, owed, ..room(held + free) };
+                assert!((2..=held / 4).contains(&room.allowance()), "{room:?}");
+            }
+        }
+        let with = |held| Room { held, disk: Some(1), ..room(68_000) };
+        assert_eq!(with(60_512).among([with(256), with(1000)].into_iter()).allowance(), 64);
     }
 
     #[test]
@@ -302,6 +341,14 @@ mod tests {
             }
             assert!(kept.iter().all(|bytes| *bytes > 500), "{kept:?}");
         }
+    }
+
+    #[test]
+    fn a_member_on_the_same_disk_is_no_way_out_of_a_shortage_but_for_a_quota() {
+        let on = |disk, available| Room { disk: Some(disk), ..room(available) };
+        assert!(on(1, 1000).is_tighter_than(on(2, 100_000)));
+        assert!(!on(1, 1000).is_tighter_than(on(1, 100_000)));
+        assert!(Room { has_quota: true, ..on(1, 1000) }.is_tighter_than(on(1, 100_000)));
     }
 
     #[test]

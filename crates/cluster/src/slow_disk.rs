@@ -68,10 +68,10 @@ fn any_successor(shared: &Shared) -> Option<Name> {
 
 /// If this primary is short of room, a backup that has some. It needs another, to save writes on.
 fn roomier_primary(shared: &Shared) -> Option<Name> {
-    if !shared.room.lock().is_short() {
-        return None;
-    }
-    let roomy: Vec<_> = successors(&shared.driver.lock())?.collect();
+    let own = *shared.room.lock();
+    let driver = shared.driver.lock();
+    let is_roomier = |name: &Name| own.is_tighter_than(driver.peers.remarks(*name).room);
+    let roomy: Vec<_> = successors(&driver)?.filter(is_roomier).collect();
     (roomy.len() >= 2).then(|| roomy[0])
 }
 
