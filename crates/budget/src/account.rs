@@ -156,10 +156,15 @@ impl Account {
     /// Lets the next client have its turn, unless this one has yet to [end a wait](Self::end_wait),
     /// or needs the reserve for its `pinned` bytes: those that it may have to draw more to free.
     pub fn pass_turn(&mut self, pinned: usize) {
-        let is_waiting = |ticket| self.budget.queue.lock().waiter(ticket).since.is_some();
-        if !self.needs_reserve_for(pinned) && !self.holding.ticket.is_some_and(is_waiting) {
+        if !self.needs_reserve_for(pinned) && self.keeps_turn() {
             self.leave_queue();
         }
+    }
+
+    /// Whether it has a place in the queue, and waits for nothing there.
+    pub(crate) fn keeps_turn(&self) -> bool {
+        let is_served = |ticket| self.budget.queue.lock().waiter(ticket).since.is_none();
+        self.holding.ticket.is_some_and(is_served)
     }
 
     /// Gives up its place in the queue, if it has one. It keeps what it has drawn.

@@ -13,6 +13,11 @@
 //! overdue are evicted one at a time, the largest first. Each client judges itself, so no thread
 //! touches another's connection.
 //!
+//! A client that the node has kept waiting may take as long again to resume: if the kernel dropped
+//! its packets meanwhile, TCP has backed off for that long. So that time is *excused*, and is not
+//! counted while it is in nobody's way. And one that stalls with the turn, but keeps little or is
+//! excused, at first only *loses the turn*, since that may be all that the others need.
+//!
 //! A deep pipeline can use its turn for any length of time without ever keeping the node waiting.
 //! So a turn also ends in eviction if it has held up others for twenty seconds.
 
@@ -33,6 +38,10 @@ const LONGEST_TURN: Duration = Duration::from_secs(10);
 const LONGEST_IDLENESS: Duration = Duration::from_secs(30);
 /// How long any turn may hold up others. They would be refused soon after.
 const LONGEST_HOLDUP: Duration = Duration::from_secs(20);
+/// A holder keeps little if the reserve has room for this many like it.
+const LITTLE_SHARE: usize = 16;
+/// TCP backs off for no longer.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(120);
 /// A holder is stalled until it has sent or read one part in this many of what it keeps.
 const PROGRESS_SHARE: usize = 32;
 /// A client that is being held to its fair share hovers around it, so it is allowed this multiple.
@@ -48,6 +57,7 @@ pub(crate) struct Overdue {
     /// What each keeps, and a number that tells equals apart.
     holders: BTreeSet<(usize, u64)>,
     last_number: u64,
+    /// Or loss of a turn.
     last_eviction: Option<Instant>,
 }
 
@@ -64,6 +74,8 @@ pub enum Verdict {
     Small,
     /// It may stay, and must be reviewed again by this time.
     StayUntil(Instant),
+    /// The same, but it must [leave the queue](Account::leave_queue).
+    LosesTurn(Instant),
     /// It must free what it keeps. For what it cannot free at once, its time begins again.
     Evicted,
 }
@@ -76,6 +88,10 @@ pub struct Tenure {
     excess: Option<Excess>,
     /// Its entry among the [`Overdue`].
     listed: Option<(usize, u64)>,
+    /// The last review, if that found it waiting for memory.
+    seen_waiting: Option<Instant>,
+    /// Until when its silence may be due to those waits.
+    excused_until: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -90,7 +106,7 @@ struct Excess {
 impl Tenure {
     /// For a client that keeps nothing yet.
     pub fn new(budget: &'static Budget) -> Self {
-        Self { budget, excess: None, listed: None }
+        Self { budget, excess: None, listed: None, seen_waiting: None, excused_until: None }
     }
 
     /// Notes that the client has sent or read `bytes`.
@@ -109,11 +125,12 @@ impl Tenure {
         kept: usize,
         now: impl FnOnce() -> Instant,
     ) -> Verdict {
-        if kept <= FREE_BYTES && !account.is_queued() {
+        if kept <= FREE_BYTES && !account.is_queued() && self.seen_waiting.is_none() {
             self.clear();
             return Verdict::Small;
         }
         let now = now();
+        self.excuse_waits(account, now);
         let verdict = if account.has_held_up_for(now) >= LONGEST_HOLDUP {
             Verdict::Evicted
         } else if kept <= FREE_BYTES {
@@ -121,10 +138,19 @@ impl Tenure {
         } else {
             self.review_large(account, kept, now)
         };
-        if !matches!(verdict, Verdict::StayUntil(_)) {
+        if matches!(verdict, Verdict::Small | Verdict::Evicted) {
             self.clear();
         }
         verdict
+    }
+
+    /// Waits add up, since the kernel's buffer may hold several requests and stay full throughout.
+    fn excuse_waits(&mut self, account: &Account, now: Instant) {
+        if let Some(since) = self.seen_waiting {
+            let until = self.excused_until.unwrap_or(since).max(since) + 2 * (now - since);
+            self.excused_until = Some(until.min(now + LONGEST_EXCUSE));
+        }
+        self.seen_waiting = account.waits_in_order().then_some(now);
     }
 
     fn review_large(&mut self, account: &Account, kept: usize, now: Instant) -> Verdict {
@@ -144,13 +170,17 @@ impl Tenure {
         };
         let has_stalled =
             stalled_for >= LONGEST_STALL || stalled_for >= PATIENCE && follows_eviction();
-        let is_overdue = if occupies_reserve && account.stops_the_queue() {
+        let is_in_the_way = occupies_reserve && account.stops_the_queue();
+        let is_overdue = if is_in_the_way {
             has_stalled || now >= excess.since + LONGEST_TURN
         } else {
             excess.since = now;
             let queue_stands = || self.budget.queue.lock().stands_for(now) >= PATIENCE;
-            stalled_for >= LONGEST_IDLENESS || stalled_for >= LONGEST_TURN && queue_stands()
+            let idle_for = self.excused_until.map_or(stalled_for, |end| stalled_for.min(now - end));
+            idle_for >= LONGEST_IDLENESS || idle_for >= LONGEST_TURN && queue_stands()
         };
+        let is_no_hog = kept <= self.budget.request_limit() / LITTLE_SHARE
+            || self.excused_until.is_some_and(|end| excess.last_progress < end);
         if !is_overdue {
             self.unlist();
             return stay;
@@ -171,6 +201,10 @@ impl Tenure {
             return Verdict::StayUntil(now + EVICTION_GAP);
         }
         overdue.last_eviction = Some(now);
+        drop(overdue);
+        if is_in_the_way && has_stalled && is_no_hog && account.keeps_turn() {
+            return Verdict::LosesTurn(now + EVICTION_GAP);
+        }
         Verdict::Evicted
     }
 

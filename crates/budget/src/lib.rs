@@ -16,7 +16,8 @@
 //! not go to the back: it *returns* to the front, and is the one to give way if there is no room.
 //!
 //! So 200 clients that each send 4 MB at once fill the shared pool, and then take turns at the
-//! reserve. None is refused. One that stops halfway through its turn is evicted.
+//! reserve. None is refused. One that stops halfway through its turn loses the turn, and is evicted
+//! if it keeps much, or its memory is needed too.
 //!
 //! The first [`FREE_BYTES`] of an account, and of a request, are not drawn. So a small request
 //! touches no shared memory and never waits.

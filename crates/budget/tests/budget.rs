@@ -283,3 +283,58 @@ fn a_refusal_comes_before_the_allocation_and_lasts_until_the_request_ends() {
     account.set(0);
     assert_eq!(BUDGET.used(), 0);
 }
+
+/// A client that has the turn and `bytes` of the reserve, with two behind it that need `wanted`.
+fn in_turn(budget: &'static Budget, bytes: usize, wanted: usize) -> (Reviewed, [Account; 2]) {
+    let (mut account, answer) = ask(budget, bytes);
+    assert_eq!(answer, Ok(()));
+    account.end_wait();
+    (Reviewed(account, Tenure::new(budget)), [(); 2].map(|()| ask(budget, wanted).0))
+}
+
+impl Reviewed {
+    /// The first tenth of a second at which it is evicted. It gives up its turn when it is told to.
+    fn evicted_at(&mut self, start: Instant, millis: std::ops::Range<u64>) -> Option<u64> {
+        millis.step_by(100).find(|&millis| {
+            let now = || start + Duration::from_millis(millis);
+            let verdict = self.1.review(&self.0, self.0.drawn(), now);
+            if let Verdict::LosesTurn(_) = verdict {
+                self.0.leave_queue();
+            }
+            verdict == Verdict::Evicted
+        })
+    }
+}
+
+#[test]
+fn a_small_client_that_stalls_in_its_turn_loses_only_that_if_there_is_room_for_the_next() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let _shared = [7, 4, 2].map(|n| holder(&BUDGET, n * MIB));
+    let ((mut stalled, [mut next, _last]), start) =
+        (in_turn(&BUDGET, 2 * MIB, 10 * MIB), Instant::now());
+    assert!(stalled.evicted_at(start, 0..3000).is_none() && next.must_wait());
+    assert!(stalled.evicted_at(start, 3000..9000).is_none() && !next.must_wait());
+    assert_eq!([next.try_set(10 * MIB), stalled.0.try_set(20 * MIB)], [Ok(()); 2]);
+}
+
+#[test]
+fn a_client_that_stalls_in_its_turn_is_evicted_if_it_is_large_or_the_next_needs_its_memory() {
+    for (bytes, wanted, millis) in [(10 * MIB, 10 * MIB, 3000), (2 * MIB, 47 * MIB, 3100)] {
+        let budget = Box::leak(Box::new(Budget::new(64 * MIB)));
+        let _shared = [7, 4, 2].map(|n| holder(budget, n * MIB));
+        let (mut stalled, _others) = in_turn(budget, bytes, wanted);
+        assert_eq!(stalled.evicted_at(Instant::now(), 0..9000), Some(millis));
+    }
+}
+
+#[test]
+fn a_client_in_nobodys_way_may_stall_for_longer_by_as_long_as_it_has_waited() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    let ((first, [second, _last]), start) = (in_turn(&BUDGET, 10 * MIB, 10 * MIB), Instant::now());
+    let mut second = Reviewed(second, Tenure::new(&BUDGET));
+    assert_eq!(second.evicted_at(start, 0..8000), None);
+    drop(first);
+    assert!(!second.0.must_wait() && second.0.try_set(10 * MIB).is_ok());
+    second.0.end_wait();
+    assert_eq!(second.evicted_at(start, 8000..60_000), Some(8000 + 8000 + 10_000));
+}

@@ -309,7 +309,10 @@ async fn skip(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
 }
 
 fn next_review(verdict: Verdict) -> Option<Instant> {
-    if let Verdict::StayUntil(review) = verdict { Some(review) } else { None }
+    match verdict {
+        Verdict::StayUntil(review) | Verdict::LosesTurn(review) => Some(review),
+        Verdict::Small | Verdict::Evicted => None,
+    }
 }
 
 /// When a connection whose primary has stepped down fails, unless its client takes a reply first.
@@ -374,7 +377,9 @@ fn review(tenure: &mut Tenure, state: &mut State, pause: &mut Pause) -> io::Resu
     let State { input, session } = state;
     let kept = session.kept(pause, input);
     let verdict = tenure.review(&session.account, kept, Instant::now);
-    if verdict == Verdict::Evicted {
+    if let Verdict::LosesTurn(_) = verdict {
+        session.account.leave_queue();
+    } else if verdict == Verdict::Evicted {
         let address = session.client.entry.address;
         tracing::warn!(%address, kept, "evicting a client, whose memory others are waiting for");
         // An errand's reply is still owed, and the error would be taken for it.
