@@ -13,11 +13,15 @@ use common::{Client, eventually, start};
 const KEYS: usize = 20;
 
 fn evict_what_was_written(store: &Store, client: &mut Client) {
+    evict(store, client, 20 * KEYS);
+}
+
+fn evict(store: &Store, client: &mut Client, objects: usize) {
     let (written, padding) = (store.readable().position, "x".repeat(30_000));
     let mut pads = 0..;
     eventually(|| {
         client.ask(&[&format!("SET pad{} {padding}", pads.next().unwrap())]);
-        store.checkpointed().position >= written && store.stats().evictions > 20 * KEYS as u64
+        store.checkpointed().position >= written && store.stats().evictions > objects as u64
     });
 }
 
@@ -101,7 +105,7 @@ fn a_parked_request_does_not_look_up_a_great_many_watched_keys() {
     client.ask_until(&format!("MSET {} v", keys.join(" v ")), "+OK");
     assert_eq!(client.ask(&[&format!("WATCH {}", keys[..WATCHED].join(" "))]), "+OK");
     let store = nodes[0].service().unwrap().store.clone();
-    evict_what_was_written(&store, &mut client);
+    evict(&store, &mut client, keys.len());
 
     let fills = store.stats().fills;
     for key in &keys[WATCHED..] {
