@@ -2,13 +2,15 @@
 """A write runs with no locks, but is installed under those of all its keys. An MSET of very many keys has every shard,
 so reads of unrelated keys on the primary may have to wait. A shard that a GET asks for is installed first.
   wide: the read is an MGET of 100 keys, and the MSET has four million.
+  widest: the same with an MGET of 10,000 keys, which needs nearly every shard.
 Should: "nothing slow holds up other clients" (ARCHITECTURE.md).
-usage: large_record_holds_its_locks.py ABREAST [wide]   (exit 1: a read waited over 0.25 s, and five times as long as any PING)"""
+usage: large_record_holds_its_locks.py ABREAST [wide | widest]   (exit 1: a read waited over 0.25 s, and five times as long as any PING)"""
 
 from cluster import *
 import multiprocessing, traceback
 
-READ, KEYS = (["MGET", *range(100)], 4_000_000) if "wide" in sys.argv else (["GET", "unrelated"], 1_000_000)
+WIDTH = 10_000 if "widest" in sys.argv else 100 if "wide" in sys.argv else 0
+READ, KEYS = (["MGET", *range(WIDTH)], 4_000_000) if WIDTH else (["GET", "unrelated"], 1_000_000)
 
 
 def keep_asking(command, worst):

@@ -164,7 +164,11 @@ pub(crate) fn execute<J: Job>(
         }
         match attempt {
             Ok(outcome) => return outcome,
-            Err(Interrupted::Locked) => return Outcome::Locked,
+            Err(Interrupted::Locked) => {
+                // Otherwise each of its attempts would get only one shard further.
+                store.ask_for(&job.scope(store));
+                return Outcome::Locked;
+            }
             Err(_) => {}
         }
     }

@@ -213,10 +213,14 @@ impl Compact {
         };
         assert!((0..SHARDS).all(|index| of_shard(index).next().is_none() || locks.holds(index)));
         locks.release_one_by_one(|index, shard| {
+            let mut writes = 0;
             for ((_, bytes), state) in of_shard(index) {
                 let (key, state) = (Key::new(&self.secret, bytes), State::decode(state));
-                let install = |shard: &mut Shard| {
-                    self.each_of(bytes, state, |write| apply(shard, key, position, write, context));
+                let mut install = |shard: &mut Shard| {
+                    self.each_of(bytes, state, |write| {
+                        apply(shard, key, position, write, context);
+                        writes += 1;
+                    });
                 };
                 if state.header() == Some(None) && !state.has(WAS_PUT) {
                     shard.delete_installed(key, install);
@@ -224,6 +228,7 @@ impl Compact {
                     install(shard);
                 }
             }
+            writes
         });
     }
 }
