@@ -128,7 +128,11 @@ pub fn reserve<T>(vector: &mut Vec<T>, additional: usize) -> Result<usize, OverB
 #[inline(never)]
 fn grow<T>(vector: &mut Vec<T>, additional: usize) -> Result<usize, OverBudget> {
     let old = vector.capacity();
-    let new = vector.len().saturating_add(additional).max(old + old / 2).max(8);
+    // Half as much again, beside the old, would leave the rest of the request too little.
+    let most =
+        TRACKER.with(|tracker| tracker.budget.get()).map_or(usize::MAX, Budget::request_limit);
+    let step = if old * size_of::<T>() > most / 6 { old / 8 } else { old / 2 };
+    let new = vector.len().saturating_add(additional).max(old + step).max(8);
     // The old allocation is still there while its contents move to the new one.
     admit(new.saturating_mul(size_of::<T>()))?;
     vector.reserve_exact(new - vector.len());

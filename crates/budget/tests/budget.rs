@@ -284,6 +284,21 @@ fn a_refusal_comes_before_the_allocation_and_lasts_until_the_request_ends() {
     assert_eq!(BUDGET.used(), 0);
 }
 
+#[test]
+fn a_reply_grows_to_nearly_half_of_what_a_request_may_use_from_any_start() {
+    static BUDGET: Budget = Budget::new(64 * MIB);
+    for start in (8..12).map(|n| n * MIB / 8) {
+        let mut reply = Vec::<u8>::new();
+        Account::new(&BUDGET).track(BUDGET.request_limit(), || {
+            reserve(&mut reply, start).unwrap();
+            while reply.len() < 22 * MIB {
+                reserve(&mut reply, 1 << 10).unwrap();
+                reply.extend([0; 1 << 10]);
+            }
+        });
+    }
+}
+
 /// A client that has the turn and `bytes` of the reserve, with two behind it that need `wanted`.
 fn in_turn(budget: &'static Budget, bytes: usize, wanted: usize) -> (Reviewed, [Account; 2]) {
     let (mut account, answer) = ask(budget, bytes);

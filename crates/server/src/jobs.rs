@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::ops::Range;
 
 use abreast_commands::{Access, Command, stored_key};
@@ -206,14 +207,52 @@ impl Job for Watch<'_> {
 const UNPACKED_BYTES: usize = 1 << 20;
 /// They are kept in pieces of this size, unless one is larger.
 const PIECE_BYTES: usize = 64 << 10;
+/// After this many commands, such pieces are compressed. Millions of commands repeat their names
+/// and keys, as their record does not.
+const UNCOMPRESSED_COMMANDS: usize = 1 << 20;
+/// A piece counts as if it had shrunk no more than this many times, so that a block has an end.
+const BEST_RATIO: usize = 16;
+
+#[derive(Debug)]
+struct Piece {
+    bytes: Vec<u8>,
+    /// How many those stand for, if they are compressed.
+    plain_len: Option<usize>,
+}
+
+impl Piece {
+    fn size(&self) -> usize {
+        self.bytes.capacity().max(self.plain_len.unwrap_or(0) / BEST_RATIO)
+    }
+
+    /// Frees the room that it does not need, now that it is full.
+    fn close(&mut self, may_compress: bool) {
+        if may_compress && self.bytes.len() <= PIECE_BYTES {
+            let mut compressed = Vec::new();
+            abreast_log::pack(&self.bytes, &mut compressed);
+            if compressed.len() < self.bytes.len() {
+                (self.plain_len, self.bytes) = (Some(self.bytes.len()), compressed.to_vec());
+            }
+        }
+        self.bytes.shrink_to_fit();
+    }
+
+    fn read<'a>(&'a self, plain: &'a mut Vec<u8>) -> &'a [u8] {
+        let Some(len) = self.plain_len else { return &self.bytes };
+        plain.resize(len, 0);
+        abreast_log::unpack(&self.bytes, plain).expect("it was compressed here");
+        plain
+    }
+}
 
 /// The later commands of a long block, in about the bytes of their arguments. Each is its number of
 /// arguments, the length of the rest, and each argument after its length.
 #[derive(Debug, Default)]
 struct Packed {
-    pieces: Vec<Vec<u8>>,
+    /// The last is not compressed.
+    pieces: Vec<Piece>,
     count: usize,
-    /// The capacity of the pieces.
+    /// The size of the pieces.
     bytes: usize,
     /// The most arguments that have to be listed to run one.
     most_listed: usize,
@@ -229,7 +268,7 @@ impl Packed {
     /// The capacity of the new piece that an entry needs, or zero.
     fn piece_for(&self, len: usize) -> usize {
         match self.pieces.last() {
-            Some(last) if len <= last.capacity() - last.len() => 0,
+            Some(last) if len <= last.bytes.capacity() - last.bytes.len() => 0,
             _ => len.max(PIECE_BYTES),
         }
     }
@@ -251,30 +290,31 @@ impl Packed {
         let (args_len, len) = Self::lengths(request);
         if let capacity @ 1.. = self.piece_for(len) {
             if let Some(full) = self.pieces.last_mut() {
-                self.bytes -= full.capacity() - full.len();
-                full.shrink_to_fit();
+                self.bytes -= full.size();
+                full.close(self.count > UNCOMPRESSED_COMMANDS);
+                self.bytes += full.size();
             }
-            self.pieces.push(Vec::with_capacity(capacity));
+            self.pieces.push(Piece { bytes: Vec::with_capacity(capacity), plain_len: None });
             self.bytes += capacity;
         }
-        let piece = self.pieces.last_mut().expect("one has room");
+        let piece = &mut self.pieces.last_mut().expect("one has room").bytes;
         varint::put(piece, request.count() as u64);
         varint::put(piece, args_len as u64);
         request.args().for_each(|arg| varint::put_bytes(piece, arg));
         (self.count, self.most_listed) = (self.count + 1, self.listed_with(request));
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
-        self.pieces.iter().flat_map(|piece| {
-            let mut rest = &piece[..];
-            std::iter::from_fn(move || {
-                let (unlisted, bytes) =
-                    (varint::take(&mut rest)? as usize, varint::take_bytes(&mut rest)?);
+    fn try_each<E>(&self, mut visit: impl FnMut(Request<'_>) -> Result<(), E>) -> Result<(), E> {
+        let mut plain = Vec::new();
+        for piece in &self.pieces {
+            let mut rest = piece.read(&mut plain);
+            while let Some(count) = varint::take(&mut rest) {
+                let bytes = varint::take_bytes(&mut rest).expect("a piece has whole commands");
                 let command = varint::take_bytes(&mut &*bytes).and_then(Command::find);
-                let request = Request { command, bytes, places: &[], unlisted };
-                Some((command.expect("it was found when it was queued"), request))
-            })
-        })
+                visit(Request { command, bytes, places: &[], unlisted: count as usize })?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -349,16 +389,39 @@ impl Queue {
         trim(&mut self.commands, keep_bytes / 2);
     }
 
+    /// All the requests of a block that is not [long](UNPACKED_BYTES).
     pub(crate) fn requests(&self) -> impl Iterator<Item = Request<'_>> {
-        self.iter().map(|(_, request)| request)
+        self.unpacked().map(|(_, request)| request)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
-        let first = self.commands.iter().map(|(command, bytes, places)| {
+    fn unpacked(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
+        self.commands.iter().map(|(command, bytes, places)| {
             let (bytes, places) = (&self.bytes[bytes.clone()], &self.places[places.clone()]);
             (*command, Request { command: Some(command), bytes, places, unlisted: 0 })
+        })
+    }
+
+    #[inline]
+    fn try_each<E>(
+        &self,
+        mut visit: impl FnMut(&'static Command, Request<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.unpacked().try_for_each(|(command, request)| visit(command, request))?;
+        self.packed.try_each(|request| {
+            visit(request.command.expect("it was found when it was queued"), request)
+        })
+    }
+
+    #[inline]
+    fn each(&self, mut visit: impl FnMut(&'static Command, Request<'_>)) {
+        let Ok(()) = self.try_each(|command, request| {
+            visit(command, request);
+            Ok::<_, Infallible>(())
         });
-        first.chain(self.packed.iter())
+    }
+
+    fn all(&self, is_so: impl Fn(&Command) -> bool) -> bool {
+        self.try_each(|command, _| is_so(command).then_some(()).ok_or(())).is_ok()
     }
 }
 
@@ -380,37 +443,33 @@ impl Job for Block<'_> {
     }
 
     fn only_deletes(&self) -> bool {
-        self.queue
-            .iter()
-            .all(|(command, _)| command.only_deletes || command.access != Access::Write)
+        self.queue.all(|command| command.only_deletes || command.access != Access::Write)
     }
 
     fn economize(&self) -> bool {
-        self.queue.iter().any(|(command, _)| command.may_rewrite())
-            && !self.queue.is_frugal.replace(true)
+        !self.queue.all(|command| !command.may_rewrite()) && !self.queue.is_frugal.replace(true)
     }
 
     fn only_wipes(&self) -> bool {
-        self.queue.iter().all(|(command, _)| wipes(command) || command.access != Access::Write)
+        self.queue.all(|command| wipes(command) || command.access != Access::Write)
     }
 
     fn scope(&self, store: &Store) -> Scope {
         let mut scope = store.scope();
         self.watched.keys.keys().for_each(|key| scope.add(&stored_key(key)));
-        for (command, request) in self.queue.iter() {
+        self.queue.each(|command, request| {
             if command.needs_whole_keyspace() {
                 scope.add_everything();
             }
             command.stored_keys_streamed(request.args(), |key| scope.add(key));
-        }
+        });
         scope
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
         self.watched.keys.keys().for_each(|key| visit(&stored_key(key)));
-        for (command, request) in self.queue.iter() {
-            command.stored_keys_streamed(request.args(), &mut *visit);
-        }
+        self.queue
+            .each(|command, request| command.stored_keys_streamed(request.args(), &mut *visit));
     }
 
     fn run(
@@ -462,7 +521,7 @@ impl Block<'_> {
     ) -> Result<(), Interrupted> {
         let mut reply = Reply::new(&mut early.bytes, self.client.protocol);
         early.places.resize(self.queue.commands.len(), None);
-        let commands = self.queue.iter().zip(&mut early.places);
+        let commands = self.queue.unpacked().zip(&mut early.places);
         for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
             request.with_args(|args| {
@@ -497,15 +556,14 @@ impl Block<'_> {
             }
         }
         reply.array(self.queue.count());
-        let mut draft = self.client.draft();
-        for (nth, (command, request)) in self.queue.iter().enumerate() {
-            if let Some(Some(place)) = early.places.get(nth) {
+        let (mut draft, mut places) = (self.client.draft(), early.places.iter());
+        self.queue.try_each(|command, request| {
+            if let Some(Some(place)) = places.next() {
                 reply.encoded(&early.bytes[place.clone()]);
-                continue;
+                return Ok(());
             }
             if request.is_streamed() {
-                command.run_streamed(view, request.args(), reply)?;
-                continue;
+                return command.run_streamed(view, request.args(), reply);
             }
             request.with_args(|args| match command.access {
                 Access::Server if command.name == "role" => {
@@ -522,8 +580,37 @@ impl Block<'_> {
                     Ok(abreast_budget::step()?)
                 }
                 Access::Read | Access::Write => command.run(view, args, reply),
-            })?;
-        }
+            })
+        })?;
         Ok(changed(draft))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn millions_of_commands_take_little_memory_and_come_back_as_they_were() {
+        const COUNT: usize = 3 * UNCOMPRESSED_COMMANDS;
+        let command = Command::find(b"RPUSH").unwrap();
+        let value = |nth: usize| match nth % 500_000 {
+            0 => vec![b'v'; 2 * PIECE_BYTES],
+            _ => vec![(nth / 1000) as u8; nth % 3],
+        };
+        let mut queue = Queue::default();
+        for nth in 0..COUNT {
+            let bytes = &[b"RPUSHalbum:1:photos", &value(nth)[..]].concat();
+            let places = &[0..5, 5..19, 19..bytes.len()];
+            queue.push(command, &Request { command: Some(command), bytes, places, unlisted: 0 });
+        }
+        assert!((COUNT * 8..COUNT * 10).contains(&queue.size()), "{}", queue.size());
+        let mut nth = 0;
+        queue.each(|found, request| {
+            assert_eq!(found.name, "rpush");
+            assert!(request.args().eq([&b"RPUSH"[..], b"album:1:photos", &value(nth)]));
+            nth += 1;
+        });
+        assert_eq!([nth, queue.count()], [COUNT; 2]);
     }
 }
