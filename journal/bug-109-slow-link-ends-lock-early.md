@@ -33,4 +33,4 @@ The shortest of 291 locks of 1.5 s lasted 1.41 s, which is within the promise.
 
 ## What remains
 
-If a wall clock is behind as well, the lag goes unseen as before.
+If a wall clock is behind as well, the lag goes unseen: [B165](bug-165-slow-link-and-late-clock.md).

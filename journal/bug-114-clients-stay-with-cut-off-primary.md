@@ -29,7 +29,8 @@ While all backups and the coordinator are down, the primary's clients reconnect 
 
 ## What remains
 
-By reading: node-redis stays with a Sentinel that has lost its link to the primary alone, and gets errors meanwhile, as on Redis. For redis-py's `slave_for` see [B127](bug-127-redis-py-stays-on-stale-backup.md).
+Nothing. It was feared that node-redis would stay with a Sentinel that has lost its link to the primary alone, but the fix for B134 covers that.
+With only that link cut, the Sentinel gave the error, and node-redis had one failed write and went on, in two runs of two. For redis-py's `slave_for` see [B127](bug-127-redis-py-stays-on-stale-backup.md).
 
 ## Attack
 

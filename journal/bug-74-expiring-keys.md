@@ -25,6 +25,7 @@ Such a write waits for at least half as long again as it ran, with its keys rese
 A write whose runs keep taking far longer than the one before still misses. It has eight in all, and then gets `TRYAGAIN`, having written nothing.
 That was looked at again, and not filed, since no script could show it. From its second run the write's keys are reserved, so its work stays the same. Its six aims allow 1.5 to 4 times the last run,
 so to miss them all the same work would have to become some 300 times slower, step by step, on a primary that keeps its lease.
+A third reader agreed. It can also miss if its thread loses its core for over 50 ms at the end of all six runs. That breaks no promise: the answer is true, and the next try starts afresh.
 
 ## Attack
 An independent review had three clients send blocks of `MGET` over 8,000 keys, `PERSIST` and up to seconds of other work, with a deadline in every millisecond, beside steady writers and a reader on each of three nodes.

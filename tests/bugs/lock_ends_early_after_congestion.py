@@ -3,14 +3,28 @@
 Every reading of a peer's clock is that late, so its cluster clock lags by as much, and it sets deadlines by that clock.
 When the congestion ends, the clock steps forward, and a lock of 2 s has a second holder after 1.65 s. All clocks are right.
 Should: no key goes more than 250 ms early, across failovers too.
-usage: lock_ends_early_after_congestion.py ABREAST [control]   (exit 1: the bug shows)
-With `control` the congestion does not end."""
+usage: lock_ends_early_after_congestion.py ABREAST [control | behind [moved]]   (exit 1: the bug shows)
+With `control` the congestion does not end. With `behind` that node's wall clock is 0.35 s behind too, which needs gcc.
+With `moved` the role then moves on."""
 
 from cluster import *
 import queue
 
 BASE, FAR, TTL = 23870, 2, 2.0
 delay = 0.0
+LATE_CLOCK = r"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) {
+        long nanos = time->tv_sec * 1000000000L + time->tv_nsec - 350000000L;
+        time->tv_sec = nanos / 1000000000L, time->tv_nsec = nanos % 1000000000L;
+    }
+    return result;
+}
+"""
 
 
 def carry(source, target, is_delayed):
@@ -51,7 +65,11 @@ class Proxied(Cluster):
     def start(s, i):
         options = ["--name", f"n{i}", "--dir", f"{s.dir}/n{i}", "--coordinator", s.url, "--memory", s.memory, "--threads", "2"]
         options += ["--listen", f"127.0.0.1:{BASE + i}", "--peer-listen", f"127.0.0.1:{BASE + (20 if i == FAR else 10 + i)}"]
-        s.p[i] = subprocess.Popen([s.bin, "node", *options], stderr=open(f"{s.dir}/n{i}.log", "ab"))
+        env = dict(os.environ)
+        if i == FAR and "behind" in sys.argv:
+            env["LD_PRELOAD"] = f"{s.dir}/clock.so"
+            subprocess.run(["gcc", "-shared", "-fPIC", "-o", env["LD_PRELOAD"], "-xc", "-"], input=LATE_CLOCK.encode(), check=True)
+        s.p[i] = subprocess.Popen([s.bin, "node", *options], env=env, stderr=open(f"{s.dir}/n{i}.log", "ab"))
 
 
 def main():
@@ -73,7 +91,11 @@ def main():
     else:
         print(f"no deadline is set meanwhile: {reply}")
         return 0 if str(reply).startswith("TRYAGAIN") else 2
-    delay *= bool(sys.argv[2:])
+    delay *= "control" in sys.argv
+    if "moved" in sys.argv:
+        if cl.cli("switchover", 0, "--to", "n0")[0] != 0:
+            return 2
+        client = cl.conn(0)
     while client("SET", "lock", "second", "NX") != "OK":
         time.sleep(0.005)
     lasted = time.monotonic() - sent

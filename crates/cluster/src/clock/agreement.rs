@@ -35,6 +35,8 @@
 //! Behind a slow link every reading is late. So the latest time also takes in this node's wall clock,
 //! as far as the round trip to each peer leaves room for it. The clock then slews there, and no
 //! deadline is set while it may lag. It does not step, since that wall clock may be the wrong one.
+//! If a wall clock is behind too, the lag shows only when the link clears. So a primary that has been
+//! setting deadlines slews, and does not step, for as much more as its readings may have been late.
 //!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
@@ -43,7 +45,7 @@
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
 //!   by that much, and an outage of both can count that much too little.
 //! - A step can take [`MAX_LAG`] off a time to live. It can take as much more as the readings were
-//!   late, if a wall clock is behind too.
+//!   late, if a wall clock is behind too and the role moves before the clock has caught up.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
@@ -181,6 +183,8 @@ pub(crate) struct Agreement {
     overshoot: Micros,
     /// It has slewed for this much of that time, and so does not for as long again.
     overslewed: Micros,
+    /// How late the readings can have been while it set deadlines, less what it can have slewed since.
+    hidden_lag: Micros,
 }
 
 impl Agreement {
@@ -201,6 +205,7 @@ impl Agreement {
             copy_delay: 0,
             overshoot: Micros::MIN,
             overslewed: 0,
+            hidden_lag: 0,
         }
     }
 
@@ -323,6 +328,12 @@ impl Agreement {
         } else {
             ClockAccuracy::TimeOfDay
         };
+        // A jump lengthens round trips too, from when it is counted until well after it is taken back.
+        let has_jumped = self.time > self.limit() || self.overslewed > 0;
+        if self.log.is_primary && self.accuracy >= ClockAccuracy::Durations && !has_jumped {
+            let delays = self.heard.keys().map(|name| self.witnesses.round_trip(*name));
+            self.hidden_lag = delays.fold(self.hidden_lag, Micros::max).min(MAX_DELAY);
+        }
     }
 
     /// How far this clock is ahead of a majority of the wall clocks, if that is worth reporting.
@@ -401,9 +412,10 @@ impl Agreement {
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.
     fn steer(&mut self, range: TimeRange, slew: Micros) {
-        if !self.log.is_primary || range.latest > self.time + MAX_LAG {
+        if !self.log.is_primary || range.latest > self.time + MAX_LAG + self.hidden_lag {
             self.time = self.time.max(range.earliest);
         }
+        self.hidden_lag = (self.hidden_lag - slew).max(0);
         // A slow network makes every peer seem behind, so a small lead may be no lead at all.
         let own = self.holdover.time + self.log.offset;
         let is_near = (0..MAX_DELAY).contains(&(own - range.latest));

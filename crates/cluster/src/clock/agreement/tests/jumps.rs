@@ -204,6 +204,23 @@ fn a_primary_behind_a_slow_link_ends_no_key_early_when_it_clears() {
 }
 
 #[test]
+fn nor_does_it_if_a_wall_clock_is_behind_too() {
+    for (size, delay) in (2..=4).flat_map(|size| [250, 350, 450].map(|delay| (size, delay))) {
+        for (wrong, behind) in [(0, delay), (1, delay), (1, 1500), (0, DAY / MILLISECOND)] {
+            let mut nodes = Stamped::new(size);
+            nodes.world.errors[wrong].wall -= behind * MILLISECOND;
+            (nodes.is_idle, nodes.delays[1]) = (true, delay * MILLISECOND);
+            nodes.run(8 * SECOND);
+            nodes.world.primary = Some(1);
+            nodes.run(2 * SECOND);
+            nodes.delays[1] = 0;
+            nodes.run(8 * SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
 fn a_slow_link_does_not_let_a_wrong_wall_clock_end_keys_early() {
     for (size, slow) in (3..=4).flat_map(|size| [(size, 0..1), (size, 1..size)]) {
         let mut nodes = Stamped::new(size);
