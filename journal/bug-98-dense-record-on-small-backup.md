@@ -18,6 +18,9 @@ One record still takes a node of 64 MiB to 393. These were worked through, and n
 - Writing the record straight to the engine. That would do, but every cached header and page of its keys must be dropped in step with the engine's commit, and a mistake there is a wrong answer.
 - Refusing such a record, which is B75 again.
 
+Later a prototype gave a new key's version no links at all, which is 25 bytes less. That took the script's backup from 392 MiB to 244, but one of 7.3 million shorter keys only from 467 to 276, still past the bound.
+It also could not be overwritten: it would first have to move to gain links, and no version after the checkpoint may move. That was the best case, with a byte for the position and nothing for collections' members, so it was dropped.
+
 The fix for B75 was kept, since the excess is bounded and brief, needs a node of under 200 MiB, and gives no wrong answer.
 
 ## Test
