@@ -12,7 +12,7 @@ use abreast_log::Position;
 use abreast_replay::Hook;
 use abreast_store::{ExportedFile, Pace};
 use abreast_view::{HEADER, View};
-use parking_lot::RwLock;
+use parking_lot::{Condvar, Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
@@ -44,6 +44,37 @@ pub(crate) struct Cluster {
     /// What each node takes its disk to have free.
     free_bytes: [Arc<AtomicU64>; 5],
     dir: TempDir,
+}
+
+/// A test's leave to run clusters, which lasts as long as its thread.
+///
+/// All nodes share this process's lock on its address space. With a cluster for each core, starting a
+/// thread can wait seconds for it, and a call to a peer or the coordinator rightly times out.
+struct Turn;
+
+static TURNS: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() {
+        thread_local!(static TURN: Turn = Turn::take());
+        TURN.with(|_| ());
+    }
+
+    fn take() -> Self {
+        let limit = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(3).max(2);
+        let mut turns = TURNS.lock();
+        TURN_ENDED.wait_while(&mut turns, |turns| *turns >= limit);
+        *turns += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS.lock() -= 1;
+        TURN_ENDED.notify_one();
+    }
 }
 
 /// Limits so small that rare paths are common.
@@ -116,6 +147,7 @@ impl Cluster {
 
     /// With a `link_rate`, each connection carries at most so many bytes a second.
     pub(crate) fn start_with(tuning: Tuning, link_rate: Option<u32>) -> Self {
+        Turn::wait();
         drop(tracing_subscriber::fmt().with_test_writer().with_thread_names(true).try_init());
         // A loopback address of its own, so that no other test takes the port of a stopped node.
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
