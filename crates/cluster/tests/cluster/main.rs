@@ -334,7 +334,10 @@ fn a_wrong_backup_that_is_elected_is_found_out_by_the_log() {
 
 #[test]
 fn a_digest_that_nobody_could_compare_yet_outlasts_a_restart() {
-    let mut cluster = Cluster::start_with(Tuning { scrub_bytes: 0, ..unsuspecting() }, None);
+    let mut tuning = Tuning { scrub_bytes: 0, ..unsuspecting() };
+    // It also spaces requests for a copy, and the primary refuses one that comes during its audit.
+    tuning.timing.poll = Timing::default().poll;
+    let mut cluster = Cluster::start_with(tuning, None);
     let ((primary, service), backup) = (cluster.primary(), cluster.backup());
     (0..4).filter(|index| ![primary, backup].contains(index)).for_each(|it| cluster.kill(it));
     // None of the primary's checkpoints gets past the shard that this holds.

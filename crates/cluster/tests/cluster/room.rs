@@ -8,9 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_cluster::{Options, Storage, Timing, Tuning, Unavailable};
+use abreast_cluster::{Options, Service, Storage, Timing, Tuning, Unavailable};
 use abreast_engine::Lsm;
-use abreast_store::Pace;
+use abreast_store::{Pace, Transaction};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::SimDisk;
 use abreast_view::View;
@@ -22,6 +22,13 @@ const SHORT: u64 = 2 << 20;
 
 fn wait_for_trouble(cluster: &Cluster, asked: usize, words: &str) {
     eventually(|| cluster.node(asked).status().troubles.into_iter().find(|t| t.contains(words)));
+}
+
+/// Takes the shard of `key`.
+fn lock<'a>(service: &'a Service, key: &[u8], pace: Pace) -> Option<Transaction<'a>> {
+    let mut scope = service.store.scope();
+    scope.add(key);
+    service.store.begin(service.sequencer.as_ref().unwrap(), scope, 0, pace).ok()
 }
 
 #[test]
@@ -48,16 +55,22 @@ fn the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed() {
     let mut cluster = Cluster::start_with(tuning, None);
     let (service, value) = (cluster.primary().1, noise(1, 4000));
     eventually(|| (service.store.stats().checkpoints_due == 0).then_some(()));
-    let write = |key: u32| put(&service, &key.to_be_bytes(), &value);
-    assert!(cluster.is_saved(&service, (0..2000).filter_map(write).max().unwrap()));
-    // No checkpoint gets past the shard that this holds.
-    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
-    scope.add(b"held");
-    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    // No checkpoint gets past the shard that this holds, not even one that the writes bring about.
+    let holder = lock(&service, b"held", Pace::Patient).unwrap();
+    let keys = (0_u32..).map(u32::to_be_bytes);
+    let keys = keys.filter(|key| lock(&service, key, Pace::Quick).is_some()).take(2000);
+    let written = keys.filter_map(|key| put(&service, &key, &value)).max();
+    assert!(cluster.is_saved(&service, written.unwrap()));
     (0..4).for_each(|index| cluster.set_free_bytes(index, 7 << 20));
     eventually(|| (service.may_write() == Err(Unavailable::Full)).then_some(()));
     drop(holder);
     cluster.write(100);
+    // A backup that was behind with its checkpoints was out of room too, and may have asked for a copy.
+    let is_calm = |index| {
+        let status = cluster.node(index).status();
+        status.troubles.is_empty() && status.members.iter().all(|member| !member.rebuilding)
+    };
+    eventually(|| (0..4).all(is_calm).then_some(()));
     cluster.check();
 }
 
@@ -171,14 +184,9 @@ fn an_outdated_copy_is_kept_while_the_primarys_next_checkpoint_is_late() {
     cluster.check();
     let ((primary, service), backup) = (cluster.primary(), cluster.backup());
     // No checkpoint gets past the shard that this holds. The backup's go on, and it trims its log.
-    let lock = |key: &[u8], pace| {
-        let mut scope = service.store.scope();
-        scope.add(key);
-        service.store.begin(service.sequencer.as_ref().unwrap(), scope, 0, pace).ok()
-    };
-    let holder = lock(b"held", Pace::Patient).unwrap();
-    let key =
-        eventually(|| [b"tick", b"tock"].into_iter().find(|it| lock(*it, Pace::Quick).is_some()));
+    let holder = lock(&service, b"held", Pace::Patient).unwrap();
+    let is_free = |key: &&[u8; 4]| lock(&service, *key, Pace::Quick).is_some();
+    let key = eventually(|| [b"tick", b"tock"].into_iter().find(is_free));
     let store = Arc::clone(&cluster.node(backup).service().unwrap().store);
     let written = (0..100).filter_map(|seed| put(&service, key, &noise(seed, 64 << 10))).max();
     eventually(|| {

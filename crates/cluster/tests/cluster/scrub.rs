@@ -109,7 +109,12 @@ fn copy_primary_to(cluster: &Cluster, index: usize) {
 }
 
 fn fail_to_verify(cluster: &Cluster) {
-    assert!(!cluster.runtime.block_on(cluster.node(0).verify()).unwrap().passed());
+    fail_to_verify_on(cluster, 0);
+}
+
+/// Only the node that is asked is sure to have heard every digest when this returns.
+fn fail_to_verify_on(cluster: &Cluster, index: usize) {
+    assert!(!cluster.runtime.block_on(cluster.node(index).verify()).unwrap().passed());
 }
 
 #[test]
@@ -183,7 +188,7 @@ fn when_the_primary_is_the_wrong_one_an_operator_can_rebuild_it() {
     plant(&mut cluster, 1);
     (2..4).for_each(|index| copy_primary_to(&cluster, index));
     switch_to(&cluster, 1);
-    fail_to_verify(&cluster);
+    fail_to_verify_on(&cluster, 1);
     await_suspects(&cluster, &[0, 2, 3]);
     cluster.runtime.block_on(cluster.node(1).rebuild(name(1))).unwrap();
     cluster.write(100);
@@ -199,7 +204,7 @@ fn a_rebuild_of_the_primary_does_not_choose_among_backups_that_differ() {
     plant_bits(&mut cluster, 0, 2);
     copy_primary_to(&cluster, 3);
     switch_to(&cluster, 1);
-    fail_to_verify(&cluster);
+    fail_to_verify_on(&cluster, 1);
     await_suspects(&cluster, &[0, 2, 3]);
     cluster.runtime.block_on(cluster.node(1).rebuild(name(1))).unwrap_err();
 
