@@ -53,7 +53,7 @@ pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 pub use node::Node;
 pub use status::{
-    Ailment, Footing, MemberStatus, Reach, Report, Role, Status, StoreHealth, Trouble,
+    Ailment, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth, Trouble,
 };
 pub use timing::{Time, Timing};
 #[cfg(feature = "weakenings")]

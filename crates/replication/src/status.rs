@@ -74,6 +74,20 @@ pub enum Ailment {
     /// It leads or has lately led, and no follower got anything from it.
     #[error("its log has not been reaching the others: see whether it can open connections")]
     Streams,
+    /// It leads or has lately led, and its followers' [`Reception`] was bad.
+    #[error("its packets to or from the others have been getting lost: see to its network")]
+    Packets,
+}
+
+/// How a backup's link to its leader compares with its links to the other backups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reception {
+    /// It is not much worse.
+    Even,
+    /// It keeps standing still, and they do not.
+    Patchy,
+    /// And the backup has been going stale while another was fresh.
+    Neglected,
 }
 
 /// Whether a node's round trips are quick enough for a lease, to the nodes that could back one.
@@ -115,6 +129,8 @@ pub struct Report {
     pub steady: bool,
     /// Whether its links would let it hold a lease.
     pub reach: Reach,
+    /// Whether its leader seems to lose packets.
+    pub reception: Reception,
     /// Its leader has had more for it for seconds, and nothing has come.
     pub starved: bool,
     /// The coordinator answered its last request, and has not lately kept refusing its swaps.

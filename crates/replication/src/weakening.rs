@@ -95,6 +95,8 @@ pub enum Weakening {
     KeepSlowBackup,
     /// Keep a backup with a slow link out of the sync set for one that gets no log.
     PreferStarved,
+    /// The same for one that gets the log, however slowly.
+    PreferTrailing,
     /// Time an election as if every link were quick.
     IgnoreDelays,
     /// On a value that was made anew, cut a backup's tail if no other disk has it.
@@ -108,7 +110,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 47] = [
+    pub const ALL: [Self; 48] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -152,6 +154,7 @@ impl Weakening {
         Self::MatchByNumbers,
         Self::KeepSlowBackup,
         Self::PreferStarved,
+        Self::PreferTrailing,
         Self::IgnoreDelays,
         Self::CutReceived,
         Self::IgnoreStuckPromise,

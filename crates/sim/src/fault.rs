@@ -67,6 +67,11 @@ pub enum Fault {
     Heal,
     /// From now on, what is sent to the machine takes so much longer, and then what it sends.
     SlowLink(usize, Duration, Duration),
+    /// From now on, so many in a hundred of the packets that are sent to the machine are lost, and then
+    /// of those that it sends.
+    LosePackets(usize, u32, u32),
+    /// From now on each record takes this long to reach the machine, after the one before it.
+    Trickle(usize, Duration),
     /// Whether the coordinator is down.
     CoordinatorDown(bool),
     /// Whether it answers reads and refuses changes, as etcd does at its quota.
@@ -205,6 +210,8 @@ impl World {
             Fault::HideCoordinator(set) => self.network.coordinator_hidden |= set,
             Fault::Heal => (self.network.cuts, self.network.coordinator_hidden) = (Vec::new(), 0),
             Fault::SlowLink(machine, to, from) => self.machines[machine].delays = (to, from),
+            Fault::LosePackets(machine, to, from) => self.machines[machine].losses = (to, from),
+            Fault::Trickle(machine, pause) => self.machines[machine].trickle = pause,
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
             Fault::DelaySwaps(delay) => self.coordinator.delay = delay,
             Fault::CoordinatorFull(full) => self.coordinator.full = full,

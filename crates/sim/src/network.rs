@@ -1,7 +1,7 @@
 //! Control messages, which are lost, repeated and reordered; and streams, which keep their order
 //! and wait out a partition, as TCP does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use abreast_log::Position;
@@ -22,7 +22,12 @@ pub(crate) struct Network {
     /// The machines that cannot reach the coordinator.
     pub(crate) coordinator_hidden: u32,
     streams: Vec<Stream>,
+    /// Until when each connection waits for a lost packet to be sent again.
+    backoffs: BTreeMap<Connection, Duration>,
 }
+
+/// The machines at its ends, and which stream it carries, if any.
+type Connection = (usize, usize, Option<usize>);
 
 #[derive(Debug)]
 struct Stream {
@@ -55,6 +60,21 @@ impl World {
         self.machines[from].delays.1 + self.machines[to].delays.0
     }
 
+    /// How long a packet that is sent now waits for its own loss or an earlier one's to be made good.
+    /// TCP tries again after 0.2 s, and waits twice as long each time.
+    fn backoff(&mut self, connection @ (from, to, _): Connection) -> Duration {
+        let percent = self.machines[from].losses.1.max(self.machines[to].losses.0);
+        if percent == 0 {
+            return Duration::ZERO;
+        }
+        let until = self.network.backoffs.entry(connection).or_default();
+        if *until <= self.now {
+            let tries = (0..6).take_while(|_| self.rng.random_ratio(percent, 100)).count();
+            *until = self.now + ms(200) * ((1 << tries) - 1);
+        }
+        *until - self.now
+    }
+
     /// Every process of that name gets it, since old connections outlive a change of address.
     pub(crate) fn send(&mut self, from: usize, to: Name, envelope: Envelope) {
         let chance = if self.schedule.is_some() { self.settings.unreliability } else { 0.0 };
@@ -72,6 +92,7 @@ impl World {
             for &delay in delays {
                 let step = Step::Input(Input::Message(envelope.clone()));
                 let delay = self.up_to(delay) + self.delay(from, machine);
+                let delay = delay + self.backoff((from, machine, None));
                 self.after(delay, self.for_process(machine, step));
             }
         }
@@ -131,8 +152,10 @@ impl World {
     /// Puts whatever is new in the machine's log on its streams.
     pub(crate) fn ship(&mut self, from: usize) {
         for index in 0..self.network.streams.len() {
-            let Stream { to: (to, _), opens, .. } = self.network.streams[index];
-            let due = self.now.max(opens) + self.delay(from, to);
+            let Stream { to: (to, _), from: sender, sent, opens, .. } = self.network.streams[index];
+            let is_open = sent.is_some() && sender.0 == from;
+            let backoff = if is_open { self.backoff((from, to, Some(index))) } else { ms(0) };
+            let due = self.now.max(opens) + self.delay(from, to) + backoff;
             let (stream, machine) = (&mut self.network.streams[index], &self.machines[from]);
             let Some(sent) = stream.sent.filter(|_| stream.from == (from, machine.run)) else {
                 continue;
@@ -179,9 +202,11 @@ impl World {
         }
         let in_flight = &mut self.network.streams[index].in_flight;
         let due = in_flight.iter().take(8).take_while(|(due, _)| *due <= self.now).count();
-        let count = self.rng.random_range(1..=8).min(due);
+        let trickle = self.machines[to].trickle;
+        let count = self.rng.random_range(1..=if trickle.is_zero() { 8 } else { 1 }).min(due);
         let arrived: Vec<Step> = in_flight.drain(..count).map(|(_, step)| step).collect();
-        if !in_flight.is_empty() {
+        if let Some((due, _)) = in_flight.front_mut() {
+            *due = (self.now + trickle).max(*due);
             self.within(self.settings.network, Event::Stream(index));
         }
         arrived.into_iter().for_each(|step| self.step(to, run, step));

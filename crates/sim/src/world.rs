@@ -47,6 +47,10 @@ pub(crate) struct Machine {
     pub(crate) defect: Option<Defect>,
     /// What its link adds on the way in, and on the way out.
     pub(crate) delays: (Duration, Duration),
+    /// The percentages of packets that it loses, likewise.
+    pub(crate) losses: (u32, u32),
+    /// The time between two records that reach it, if that is limited.
+    pub(crate) trickle: Duration,
     /// The highest position that a client has seen here.
     pub(crate) shown: Position,
 }
@@ -193,6 +197,8 @@ impl World {
             copies_held_until: Duration::ZERO,
             defect: None,
             delays: Default::default(),
+            losses: Default::default(),
+            trickle: Duration::ZERO,
             shown: Position::ZERO,
         });
         let machine = self.machines.len() - 1;

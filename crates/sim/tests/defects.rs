@@ -537,3 +537,102 @@ fn a_busy_machine_changes_nothing() {
         });
     }
 }
+
+#[test]
+fn a_backup_behind_a_slow_link_saves_writes_if_the_log_only_trickles_to_the_others() {
+    for members in [3, 4] {
+        needs((Weakening::PreferTrailing, Promise::Recovers), members, |world| {
+            world.inject(SlowLink(1, ms(0), ms(500)));
+            world.run_for(ms(6000))?;
+            let is_in = |world: &World| world.config().sync_set.contains(&name_of(1));
+            expect(!is_in(world), "it never left")?;
+            inject(world, (2..members).map(|it| Trickle(it, ms(400))));
+            world.run_for(ms(4000))?;
+            let own = |world: &World| world.status(0).unwrap().members[0].report.unwrap();
+            for _ in 0..20 {
+                let logged = own(world).durable.position;
+                world.run_for(ms(1000))?;
+                expect(own(world).committed >= logged, "writes go at the pace of the trickle")?;
+            }
+            world.inject(Trickle(2, ms(0)));
+            world.run_for(ms(15_000))?;
+            expect(!is_in(world), "it has stayed, though it is not needed")
+        });
+    }
+}
+
+#[test]
+fn a_primary_that_loses_packets_gives_way() {
+    for (members, hidden) in [(3, 1), (4, 0), (5, 0)] {
+        for (to, from) in [(0, 25), (25, 0)] {
+            needs(GIVING_WAY, members, |world| {
+                inject(world, [HideCoordinator(hidden), LosePackets(0, to, from)]);
+                world.run_until(|world| world.primary().is_some_and(|it| it != 0))?;
+                world.run_for(ms(2000))?;
+                let epoch = world.config().epoch;
+                world.run_for(ms(20_000))?;
+                expect(world.config().epoch == epoch, "the role has moved again")
+            });
+        }
+    }
+}
+
+#[test]
+fn lost_packets_move_no_role_unless_they_are_the_primarys_alone() {
+    let scenes = [(3, 0..3), (4, 0..4), (3, 1..2), (3, 1..3), (4, 1..3), (4, 1..4), (2, 0..1)];
+    for (members, lossy) in scenes {
+        for (to, from) in [(0, 5), (10, 0), (0, 15), (0, 25)] {
+            story(members, |world| {
+                inject(world, lossy.clone().map(|it| LosePackets(it, to, from)));
+                for _ in 0..300 {
+                    world.run_for(ms(200))?;
+                    let is_blamed =
+                        |it| says(world, it, &Trouble::Ailing(name_of(it), Ailment::Packets));
+                    // If all backups fall silent at once there is an election, as after any stall.
+                    let is_first = world.config().epoch == Epoch(1);
+                    let scene = format!("{members} {lossy:?} {to} {from}");
+                    expect(!(is_first && is_blamed(0)), &scene)?;
+                }
+                Ok(())
+            });
+        }
+    }
+}
+
+/// As when it is the role's own traffic that overfills a link.
+#[test]
+fn the_role_does_not_go_round_if_every_primary_loses_packets() {
+    story(4, |world| {
+        world.inject(LosePackets(0, 0, 15));
+        world.run_until(|world| world.primary().is_some_and(|it| it != 0))?;
+        let second = world.primary().unwrap();
+        world.run_for(ms(2000))?;
+        // By chance, its stalls may have passed for silence first.
+        if !says(world, second, &Trouble::Ailing(name_of(0), Ailment::Packets)) {
+            return Ok(());
+        }
+        inject(world, [LosePackets(0, 0, 0), LosePackets(second, 0, 15)]);
+        for _ in 0..12_000 {
+            world.run_for(ms(10))?;
+            let own = world.status(second).unwrap().members[second].report.unwrap();
+            expect(own.successor.is_none(), "it gives way too")?;
+        }
+        Ok(())
+    });
+}
+
+/// It stands still for 0.3 to 0.7 s in every second, so its links are patchy too.
+#[test]
+fn a_busy_primary_is_not_taken_for_one_that_loses_packets() {
+    story(4, |world| {
+        for _ in 0..60 {
+            let stall = 300 + world.counts.events % 400;
+            world.inject(Pause(0));
+            world.run_for(ms(stall))?;
+            world.inject(Resume(0));
+            world.run_for(ms(1000 - stall))?;
+            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Ailment::Packets)));
+        }
+        Ok(())
+    });
+}

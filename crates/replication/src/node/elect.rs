@@ -59,7 +59,8 @@ pub(super) fn is_fit(report: &Report) -> bool {
 }
 
 fn can_ship(report: &Report) -> bool {
-    report.ailment != Some(Ailment::Streams) && report.reach != Reach::Far
+    !matches!(report.ailment, Some(Ailment::Streams | Ailment::Packets))
+        && report.reach != Reach::Far
 }
 
 impl Node {

@@ -179,6 +179,7 @@ impl Node {
             self.stop_feed(index);
             self.stop_copy_feed(index);
             self.peers[index].counts = false;
+            self.peers[index].pace = Default::default();
         }
     }
 

@@ -136,6 +136,7 @@ impl Node {
         if !self.is_in_office() {
             return self.take_office(first);
         }
+        self.judge_paces();
         self.decide_who_counts();
         self.advance_lease(opened);
         self.advance_commit();

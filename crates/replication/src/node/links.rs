@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::Node;
 use super::peers::Peer;
 use super::progress::FORGIVENESS;
+use super::reception::faded;
 use crate::message::Echo;
 use crate::weakening::Weakening;
 use crate::{Name, Reach, Time, Timing};
@@ -30,6 +31,8 @@ pub(super) struct Link {
     late: Duration,
     /// The bucket has been full, and is not yet half empty.
     is_slow: bool,
+    /// For how long of late no echo came, as of the last one.
+    stalls: Duration,
 }
 
 /// The size of the bucket.
@@ -57,6 +60,7 @@ impl Link {
             let sum = self.late.saturating_sub((now - at - late) / FORGIVENESS);
             self.late = (sum + late.min(timing.lease)).min(limit(timing));
         }
+        self.stalls = self.stalls(now, timing);
         self.is_slow = self.late >= limit(timing) / if self.is_slow { 2 } else { 1 };
         self.round_trip = now.saturating_sub(sent + held);
         (self.returned, self.returned_at) = (Some(sent), now);
@@ -70,6 +74,12 @@ impl Link {
 
     pub(super) fn is_in_time(&self, now: Time, timing: &Timing) -> bool {
         now < self.in_time_until(timing)
+    }
+
+    /// For how long of late it has stood still. As for a slow link, one stall counts for little.
+    pub(super) fn stalls(&self, now: Time, timing: &Timing) -> Duration {
+        let gap = self.returned.map_or(Duration::ZERO, |_| now - self.returned_at);
+        faded(self.stalls, gap) + gap.saturating_sub(timing.heartbeat * 3).min(timing.lease)
     }
 
     fn delay(&self, timing: &Timing) -> Duration {

@@ -36,6 +36,7 @@ mod loss;
 mod operate;
 mod peers;
 mod progress;
+mod reception;
 mod search;
 mod sync_set;
 

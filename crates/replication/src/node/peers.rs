@@ -7,6 +7,7 @@ use super::feed::Feed;
 use super::links::Link;
 use super::log::Work;
 use super::search::Searched;
+use super::sync_set::Pace;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
 use crate::weakening::Weakening;
@@ -37,6 +38,7 @@ pub(super) struct Peer {
     pub(super) needs: Position,
     /// On a primary: its confirmations count, for commit and for the lease.
     pub(super) counts: bool,
+    pub(super) pace: Pace,
     pub(super) searched: Searched,
 }
 
@@ -57,6 +59,7 @@ impl Peer {
             pinged: Time::ZERO,
             needs: Position::MAX,
             counts: false,
+            pace: Pace::default(),
             searched: Searched::NotYet,
         }
     }
@@ -226,6 +229,7 @@ impl Node {
             ailment: self.ailment(),
             steady: self.is_steady(),
             reach: self.reach(),
+            reception: self.reception(),
             starved: self.is_starved(),
             coordinated: !self.coordinator.failing && !self.are_swaps_refused(),
             successor: self.progress.successor,
@@ -248,8 +252,10 @@ impl Node {
     pub(super) fn announce(&mut self) {
         let report = self.report();
         let is_news = |last: Report| {
-            let Report { durable, committed, watermark, readable, lag, reach, .. } = report;
-            report != Report { durable, committed, watermark, readable, lag, reach, ..last }
+            let Report { durable, committed, watermark, readable, lag, reach, reception, .. } =
+                report;
+            report
+                != Report { durable, committed, watermark, readable, lag, reach, reception, ..last }
         };
         if self.reported.is_some_and(|(last, due)| self.now < due && !is_news(last)) {
             return;

@@ -15,6 +15,7 @@ use abreast_log::Position;
 use super::elect::is_fit;
 use super::log::Work;
 use super::peers::Peer;
+use super::reception::Losses;
 use super::{Node, State};
 use crate::weakening::Weakening;
 use crate::{Ailment, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
@@ -49,6 +50,7 @@ pub(super) struct Progress {
     outdone: Option<Time>,
     /// Since when its links have been too slow for a lease.
     far: Option<Time>,
+    pub(super) losses: Losses,
     /// See [`Report::successor`].
     pub(super) successor: Option<Incarnation>,
     /// The first record of an epoch that it has given up, which it is about to cut.
@@ -69,7 +71,7 @@ impl Node {
         if self.progress.muted.is_some_and(|(at, _)| self.is_within(STREAM_MEMORY, at)) {
             Some(Ailment::Streams)
         } else if self.progress.lost < self.lost_time_limit() || !self.is_held_up() {
-            None
+            self.loses_packets().then_some(Ailment::Packets)
         } else if self.progress.store == StorePace::Blocking {
             Some(Ailment::Store)
         } else {
@@ -98,10 +100,14 @@ impl Node {
             (self.progress.yields, self.progress.yielded_at) = (self.progress.yields + 1, self.now);
         }
         (self.progress.starved, self.progress.retracting) = (Duration::ZERO, None);
+        self.progress.losses.neglect = Duration::ZERO;
     }
 
     pub(super) fn advance_progress(&mut self) {
-        self.count_lost_time();
+        // A process that was not running has not been waiting.
+        let step = (self.now - self.progress.counted).min(self.timing.heartbeat * 4);
+        self.count_lost_time(step);
+        self.judge_losses(step);
         let since = self.progress.far.unwrap_or(self.now);
         self.progress.far = (self.reach() == Reach::Far).then_some(since);
         if self.leader().is_some() {
@@ -118,9 +124,7 @@ impl Node {
         }
     }
 
-    fn count_lost_time(&mut self) {
-        // A process that was not running has not been waiting.
-        let step = (self.now - self.progress.counted).min(self.timing.heartbeat * 4);
+    fn count_lost_time(&mut self, step: Duration) {
         let lost = match self.is_held_up() {
             true => (self.progress.lost + step).min(self.lost_time_limit() + self.timing.disk),
             false => self.progress.lost.saturating_sub(step / FORGIVENESS),
@@ -207,7 +211,8 @@ impl Node {
             return Some(better);
         }
         let is_stopped = self.is_stalled() || self.ailment() == Some(Ailment::Streams);
-        if !self.is_in_office() || !is_stopped && self.ailment().is_none() {
+        let is_curable = |it| it != Ailment::Packets || !self.has_moved_for_losses();
+        if !self.is_in_office() || !is_stopped && !self.ailment().is_some_and(is_curable) {
             return None;
         }
         let does_better = |it: &Report| (is_stopped || it.steady) && it.reach != Reach::Far;

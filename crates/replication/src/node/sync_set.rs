@@ -7,12 +7,38 @@
 
 use std::collections::BTreeSet;
 
+use abreast_log::Position;
+
 use super::Node;
 use super::peers::Peer;
 use crate::weakening::Weakening;
-use crate::{Name, Report};
+use crate::{Name, Report, Time};
+
+/// How a backup keeps up with those whose links are not quick.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// What one of those had confirmed and this one has not, and when that was.
+    goal: Option<(Position, Time)>,
+    /// It has been a second behind too lately to be preferred before this.
+    trails_until: Time,
+}
 
 impl Node {
+    /// A quick link is of no use if the log only trickles over it, or onto the disk behind it.
+    pub(super) fn judge_paces(&mut self) {
+        let distant = self.peers.iter().filter(|peer| !peer.link.is_quick(&self.timing));
+        let ahead = distant.map(Peer::confirmed).max().unwrap_or_default();
+        for index in 0..self.peers.len() {
+            let peer = &self.peers[index];
+            let is_behind = |(goal, _): &_| peer.confirmed() < *goal && self.is_sound(peer);
+            let goal = peer.pace.goal.into_iter().chain([(ahead, self.now)]).find(is_behind);
+            if goal.is_some_and(|(_, since)| !self.is_within(self.timing.disk / 2, since)) {
+                self.peers[index].pace.trails_until = self.now + self.timing.patience;
+            }
+            self.peers[index].pace.goal = goal;
+        }
+    }
+
     /// Whether the peer belongs in the sync set. One behind a slow link backs no lease and would
     /// hold up an election. But if no other's is quick, the fault may be this node's own.
     pub(super) fn is_healthy(&self, peer: &Peer) -> bool {
@@ -26,10 +52,14 @@ impl Node {
             && (peer.link.is_in_time(self.now, &self.timing) || !self.is_outrun(peer))
     }
 
-    /// Whether another sound backup has a quick link, and gets the log.
+    /// Whether another sound backup has a quick link, and saves the log no later.
     fn is_outrun(&self, peer: &Peer) -> bool {
+        let keeps_pace = |other: &Peer| {
+            self.now >= other.pace.trails_until || self.is_weakened(Weakening::PreferTrailing)
+        };
         let is_fed = |other: &Peer| {
-            other.report.is_some_and(|it| !it.starved) || self.is_weakened(Weakening::PreferStarved)
+            other.report.is_some_and(|it| !it.starved) && keeps_pace(other)
+                || self.is_weakened(Weakening::PreferStarved)
         };
         let does_better = |other: &Peer| {
             other.name != peer.name

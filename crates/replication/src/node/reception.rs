@@ -1,0 +1,109 @@
+//! Tells a leader that loses packets from one that is busy.
+//!
+//! TCP backs off on each connection by itself, so now one backup gets nothing for seconds, and now
+//! another. One is enough for the lease and for commit, so the leader does not notice. The backups do:
+//!
+//! - A backup's link to the leader is *patchy* if it has stood still far more than any of its links to
+//!   other backups. That clears the backup itself, and the network as a whole.
+//! - It is *neglected* if it has been going stale with nothing to do, while another backup was fresh.
+//!   That clears the leader's process, whose stalls would hold up all backups alike.
+//!
+//! If most are patchy and one of them is neglected, the leader has an [`Ailment`]. None of this bears
+//! on which writes are safe.
+
+use std::time::Duration;
+
+use super::Node;
+use super::log::Work;
+use super::peers::Peer;
+use crate::{Ailment, Reception, Time};
+
+/// Stalls are summed over about this long.
+const WINDOW: Duration = Duration::from_secs(20);
+/// A patchy link has stood still for so many times as long as any other.
+const CONTRAST: u32 = 4;
+/// How long a former leader remembers that its packets were lost.
+const MEMORY: Duration = Duration::from_secs(60);
+/// If the next leader loses packets within this long, it may be the role's traffic that does it.
+const PAUSE: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub(super) struct Losses {
+    /// For how long of late this node has been neglected in this epoch.
+    pub(super) neglect: Duration,
+    /// When its backups last showed that its packets are lost.
+    own: Option<Time>,
+    /// When another node last reported that of itself, and no longer led.
+    others: Option<Time>,
+}
+
+/// What is left of a `sum` of stalls after `elapsed`.
+pub(super) fn faded(sum: Duration, elapsed: Duration) -> Duration {
+    sum.mul_f64(1.0 - elapsed.min(WINDOW).div_duration_f64(WINDOW))
+}
+
+impl Node {
+    /// The peers other than the leader that may still be running.
+    fn fellows(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| {
+            Some(peer.name) != self.config.leader
+                && peer.report.is_some()
+                && self.is_within(self.timing.patience, peer.heard)
+        })
+    }
+
+    pub(super) fn reception(&self) -> Reception {
+        let stalls = |peer: &Peer| peer.link.stalls(self.now, &self.timing);
+        let leader = self.config.leader.and_then(|name| self.peer(name));
+        let is_patchy = leader.map(stalls).is_some_and(|leader| {
+            leader >= self.timing.lease * 2
+                && self.fellows().map(stalls).max().is_some_and(|worst| leader >= worst * CONTRAST)
+        });
+        match (is_patchy, self.progress.losses.neglect >= self.timing.lease / 2) {
+            (false, _) => Reception::Even,
+            (true, false) => Reception::Patchy,
+            (true, true) => Reception::Neglected,
+        }
+    }
+
+    fn is_neglected(&self) -> bool {
+        let is_fresh = |peer: &Peer| {
+            peer.link.is_in_time(self.now, &self.timing)
+                && peer.report.and_then(|it| it.lag).is_some_and(|lag| lag < self.timing.lease)
+        };
+        self.leader().is_none()
+            && self.lag().is_some_and(|lag| lag > self.timing.lease * 2)
+            && self.log.work == Work::Idle
+            && self.log.durable == self.log.end().position
+            && self.log.readable >= self.log.committed
+            && self.fellows().any(is_fresh)
+    }
+
+    /// `step` has passed since the last call.
+    pub(super) fn judge_losses(&mut self, step: Duration) {
+        let added = if self.is_neglected() { step } else { Duration::ZERO };
+        let reports = || self.fellows().filter_map(|peer| peer.report);
+        let count = |least| {
+            reports().filter(|it| it.epoch == self.config.epoch && it.reception >= least).count()
+        };
+        let is_leader = self.leader().is_some();
+        let is_lossy = is_leader
+            && count(Reception::Neglected) > 0
+            && count(Reception::Patchy) > (reports().count() / 2).max(1);
+        let has_moved = reports().any(|it| it.ailment == Some(Ailment::Packets));
+        let (now, limit) = (self.now, if is_leader { self.timing.disk } else { MEMORY });
+        let losses = &mut self.progress.losses;
+        losses.neglect = faded(losses.neglect, step) + added;
+        losses.own = is_lossy.then_some(now).or(losses.own).filter(|at| now < *at + limit);
+        losses.others = has_moved.then_some(now).or(losses.others).filter(|at| now < *at + PAUSE);
+    }
+
+    pub(super) fn loses_packets(&self) -> bool {
+        self.progress.losses.own.is_some()
+    }
+
+    /// Whether the role has lately left another node for its lost packets.
+    pub(super) fn has_moved_for_losses(&self) -> bool {
+        self.progress.losses.others.is_some()
+    }
+}
