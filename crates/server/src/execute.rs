@@ -197,7 +197,8 @@ pub(crate) fn read<J: Job>(
     clock: ClockTrust,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&now_ms));
+    let count_from_ms = || now_ms().max(clock.count_from_ms());
+    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&count_from_ms));
     // A slow read is judged by when it began.
     let began_ms = (pace == Pace::Patient).then(now_ms);
     let mut effect = match job.run(&mut snapshot, reply) {
@@ -214,7 +215,7 @@ pub(crate) fn read<J: Job>(
             let limits = Limits { full: None, clock };
             return transact(job, store, sequencer, now_ms, pace, limits, reply);
         }
-        snapshot = store.snapshot(pace).with_clock(&now_ms);
+        snapshot = store.snapshot(pace).with_clock(&count_from_ms);
         effect = job.run(&mut snapshot, reply)?;
     }
     if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
@@ -302,6 +303,7 @@ pub(crate) fn transact<J: Job>(
         reply.rewind(start);
         let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
         let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
+        transaction.count_from(limits.clock.count_from_ms());
         let effect = match job.run_in_stages(&mut transaction, reply) {
             Err(Interrupted::WouldBlock) => {
                 return Ok(Outcome::WouldBlock(transaction.into_misses()));
@@ -389,5 +391,45 @@ mod tests {
         let outcome =
             read(&mget, &store, Some(&sequencer), || then + 2, Pace::Patient, clock, reply);
         assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
+    }
+
+    #[test]
+    fn times_to_live_count_from_the_time_that_a_slow_link_keeps_from_the_log() {
+        for pace in [Pace::Quick, Pace::Patient] {
+            let dir = tempfile::tempdir().unwrap();
+            let store =
+                Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+            let (sequencer, then) = (Sequencer::new(store.readable(), Epoch(1)), 1_000_000);
+            let ask = |request: &str, now_ms: u64, clock| {
+                let args = Vec::from_iter(request.split(' ').map(str::as_bytes));
+                let (job, mut out) = (single(&args), Vec::new());
+                let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+                let outcome = match job.writes() {
+                    true => transact(
+                        &job,
+                        &store,
+                        &sequencer,
+                        || now_ms,
+                        pace,
+                        Limits { full: None, clock },
+                        reply,
+                    ),
+                    false => read(&job, &store, None, || now_ms, pace, clock, reply),
+                };
+                sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+                assert!(store.readable().time_ms <= now_ms);
+                match outcome.unwrap() {
+                    Outcome::ClockHeld => "held".to_owned(),
+                    _ => String::from_utf8(out).unwrap().trim_end().to_owned(),
+                }
+            };
+            let held = |now_ms| ClockTrust::held_back_from(now_ms + 300);
+            assert_eq!(ask("SET k v PX 1000", then, held(then)), "+OK");
+            assert_eq!(ask("PTTL k", then, held(then)), ":1000");
+            assert_eq!(ask("PEXPIRETIME k", then, held(then)), ":1001300");
+            assert_eq!(ask("GET k", then + 1000, held(then + 1000)), "held");
+            assert_eq!(ask("PEXPIRE k 0", then, held(then)), ":1");
+            assert_eq!(ask("EXISTS k", then, held(then)), ":0");
+        }
     }
 }

@@ -104,9 +104,15 @@ pub trait View {
     /// What members are hashed with. It is the same on every node, and never changes.
     fn hash_secret(&self) -> &HashSecret;
 
-    /// The time that times to live count from, in milliseconds. It is no earlier than the log's time,
-    /// and stands still for the life of the view.
+    /// A time that has come, in milliseconds. It is no earlier than the log's time, and stands still
+    /// for the life of the view.
     fn now_ms(&self) -> u64;
+
+    /// The time that times to live count from. It is later than that while it is not known which of
+    /// the two is right, so that no key ends early.
+    fn count_from_ms(&self) -> u64 {
+        self.now_ms()
+    }
 
     /// What to add to a time since 1970 to get the log's time. It is usually 0.
     fn clock_offset_ms(&self) -> u64;

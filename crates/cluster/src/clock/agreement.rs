@@ -48,6 +48,8 @@
 //!   late, if a wall clock is behind too and the role moves before the clock has caught up.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
+//! - For some seconds after a link has slowed, the log's time may be held back by [`MAX_DELAY`]. A key
+//!   that is set then lasts that much longer if it was a jump after all, and one that is due then waits.
 //! - A lead that the clock has when all nodes stop is taken off the outage, so keys last longer.
 
 use std::collections::HashMap;
@@ -78,7 +80,7 @@ pub(crate) const MAX_SKEW: Micros = 2 * SECOND;
 /// and for the delay of the readings that a new primary starts from.
 const MAX_LAG: Micros = 100 * MILLISECOND;
 /// Peers that seem behind by up to this may only be far away.
-const MAX_DELAY: Micros = 500 * MILLISECOND;
+pub(super) const MAX_DELAY: Micros = 500 * MILLISECOND;
 /// How much the delay of a message usually varies.
 pub(super) const JITTER: Micros = 10 * MILLISECOND;
 /// A clock that is 5% slow misses one part in this many of what it counts. Slewing is as fast.
@@ -218,6 +220,12 @@ impl Agreement {
     /// the peers have yet to bear that out.
     pub(crate) fn limit(&self) -> Micros {
         self.time + self.witnesses.unproven().map_or(MAX_STRIDE, |it| MAX_UNPROVEN - it)
+    }
+
+    /// While [`Self::time`] is past the limit and not past this, it is only a slow link that holds the
+    /// log back, for all that can be told. Times to live may then count from that time.
+    pub(crate) fn excused_limit(&self) -> Micros {
+        self.time + self.witnesses.unexcused().map_or(MAX_STRIDE, |it| MAX_UNPROVEN - it)
     }
 
     /// Which deadlines can be kept if they are set now.

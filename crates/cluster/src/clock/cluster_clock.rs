@@ -23,6 +23,8 @@ pub struct ClusterClock {
     origin: AtomicI64,
     /// The log's time stops here unless there is another update. See [`Agreement::limit`].
     limit: AtomicI64,
+    /// See [`Agreement::excused_limit`].
+    excused_limit: AtomicI64,
     /// A [`ClockAccuracy`].
     accuracy: AtomicU8,
     /// The latest that the true time can be before the next update.
@@ -37,8 +39,9 @@ pub struct ClusterClock {
 pub struct ClockTrust {
     accuracy: ClockAccuracy,
     /// A deadline up to this may have passed though the clock has not reached it. It is 0 unless
-    /// the accuracy is unknown.
+    /// the accuracy is unknown, or the clock is held.
     doubtful_until_ms: u64,
+    count_from_ms: u64,
     is_held: bool,
     delay_ms: u64,
 }
@@ -47,6 +50,22 @@ impl ClockTrust {
     /// For tests: the trust in a clock that may be behind, as far as `doubtful_until_ms`.
     pub fn doubtful_until(doubtful_until_ms: u64) -> Self {
         Self { accuracy: ClockAccuracy::Unknown, doubtful_until_ms, ..Self::default() }
+    }
+
+    /// For tests: the trust in a clock that a slow link holds back from `time_ms`.
+    pub fn held_back_from(time_ms: u64) -> Self {
+        Self { accuracy: ClockAccuracy::TimeOfDay, ..Self::default() }.before(time_ms)
+    }
+
+    fn before(self, time_ms: u64) -> Self {
+        let doubtful_until_ms = self.doubtful_until_ms.max(time_ms);
+        Self { doubtful_until_ms, count_from_ms: time_ms, is_held: true, ..self }
+    }
+
+    /// Times to live must count from no earlier than this, which the clock may not have reached.
+    #[inline]
+    pub fn count_from_ms(self) -> u64 {
+        self.count_from_ms
     }
 
     /// How far a backup's clock may be behind the primary's, for the delay of their link.
@@ -73,9 +92,10 @@ impl ClusterClock {
     /// For a node whose log ends at `end`.
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
-        let (origin, limit, accuracy, latest, copy_delay) = Default::default();
+        let (origin, limit, excused_limit, accuracy, latest, copy_delay) = Default::default();
         let pauses = PauseWatch::new();
-        let clock = Self { agreement, origin, limit, accuracy, latest, copy_delay, pauses };
+        let clock =
+            Self { agreement, origin, limit, excused_limit, accuracy, latest, copy_delay, pauses };
         clock.change(Agreement::update);
         clock
     }
@@ -105,6 +125,9 @@ impl ClusterClock {
         if estimate <= limit {
             return self.trust_in_estimate();
         }
+        if estimate <= self.excused_limit.load(Ordering::Acquire) {
+            return self.trust_in_estimate().before((estimate / MILLISECOND) as u64);
+        }
         let latest = estimate.max(self.latest.load(Ordering::Acquire));
         ClockTrust { is_held: true, ..ClockTrust::doubtful_until((latest / MILLISECOND) as u64) }
     }
@@ -117,7 +140,7 @@ impl ClusterClock {
         let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
         let [doubtful_until_ms, delay_ms] =
             [latest, self.copy_delay.load(Ordering::Acquire)].map(|it| (it / MILLISECOND) as u64);
-        ClockTrust { accuracy, doubtful_until_ms, is_held: false, delay_ms }
+        ClockTrust { accuracy, doubtful_until_ms, count_from_ms: 0, is_held: false, delay_ms }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -183,6 +206,7 @@ impl ClusterClock {
         let outcome = change(&mut agreement, local);
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
         self.limit.store(agreement.limit(), Ordering::Release);
+        self.excused_limit.store(agreement.excused_limit(), Ordering::Release);
         self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
         self.copy_delay.store(agreement.copy_delay(), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);

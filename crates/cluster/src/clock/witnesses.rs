@@ -7,18 +7,26 @@
 //! After a jump, messages prove too little, but so would late ones. So each also echoes the
 //! receiver's clock, which shows how late it can be. What that does not explain is *refuted*, and is
 //! taken back once two peers say so, or the only one that is left.
+//!
+//! What a link that stays slow does explain is *excused*. It may be a jump all the same, if it is the
+//! way out that is slow, so the log is not given it. But a time to live may count from it, which can
+//! only make a key last longer.
 
 use std::collections::HashMap;
 
 use abreast_replication::Name;
 use serde::{Deserialize, Serialize};
 
-use super::agreement::{DRIFT_DIVISOR, JITTER, LocalClocks, MAX_SILENCE, MILLISECOND, Micros};
+use super::agreement::{
+    DRIFT_DIVISOR, JITTER, LocalClocks, MAX_DELAY, MAX_SILENCE, MILLISECOND, Micros,
+};
 
 /// Three heartbeats. A jump can end a key this much early, until it has been taken back.
 pub(super) const MAX_UNPROVEN: Micros = 150 * MILLISECOND;
 /// A silence is measured by the clock in question, so it must also outlast this many other messages.
 const MAX_MISSED: u32 = 20;
+/// A round trip of over this is slow. After a jump they seem so for a heartbeat or two.
+const SLOW: Micros = MAX_UNPROVEN / 3;
 
 /// What a node says of its clocks to one peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,6 +48,10 @@ struct Witness {
     refuted: Option<Micros>,
     /// The longest that the last message can have been on its way, or 0 if it had no echo.
     round_trip: Micros,
+    /// Since when every round trip has been [`SLOW`], by the peer's clock.
+    slow_since: Option<Micros>,
+    /// How much of `unproven` is excused.
+    excused: Micros,
     /// How many messages have come from others since.
     missed: u32,
 }
@@ -51,6 +63,11 @@ impl Witnesses {
     /// None until a peer has been heard.
     pub(super) fn unproven(&self) -> Option<Micros> {
         self.0.values().map(|witness| witness.unproven).min()
+    }
+
+    /// The same, less what is excused.
+    pub(super) fn unexcused(&self) -> Option<Micros> {
+        self.0.values().map(|witness| witness.unproven - witness.excused).min()
     }
 
     pub(super) fn round_trip(&self, to: Name) -> Micros {
@@ -84,8 +101,20 @@ impl Witnesses {
         let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
         self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
         let round_trip = stamp.echo.map_or(0, |echo| (now - echo).max(0));
-        let witness =
-            Witness { last: stamp, heard_at: now, unproven, refuted, round_trip, missed: 0 };
+        let since = self.0.get(&from).and_then(|witness| witness.slow_since);
+        let slow_since = (round_trip > SLOW).then(|| since.unwrap_or(stamp.monotonic));
+        let stays_slow = slow_since.is_some_and(|since| stamp.monotonic - since > MAX_UNPROVEN);
+        let excused = if stays_slow { unproven.min(round_trip).min(MAX_DELAY) } else { 0 };
+        let witness = Witness {
+            last: stamp,
+            heard_at: now,
+            unproven,
+            refuted,
+            round_trip,
+            slow_since,
+            excused,
+            missed: 0,
+        };
         self.0.insert(from, witness);
 
         let is_present = |it: &&Witness| now - it.heard_at < MAX_SILENCE || it.missed < MAX_MISSED;
@@ -102,6 +131,7 @@ impl Witnesses {
         };
         for witness in self.0.values_mut() {
             witness.unproven = (witness.unproven - refuted).max(0);
+            witness.excused = witness.excused.min(witness.unproven);
             witness.refuted = witness.refuted.map(|it| (it - refuted).max(0));
         }
         taken_back

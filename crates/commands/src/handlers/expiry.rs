@@ -36,8 +36,12 @@ impl Clock {
             false => ClockAccuracy::TimeOfDay,
         });
         let offset = view.clock_offset_ms();
-        let origin = self.origin_ms(view) - offset as i64;
-        (Some(integer(time)?).filter(|&time| time >= min))
+        let time = integer(time)?;
+        // No time to live at all is over at once, whichever time is right.
+        let origin =
+            if self.from_now && time <= 0 { view.now_ms() as i64 } else { self.origin_ms(view) };
+        let origin = origin - offset as i64;
+        (Some(time).filter(|&time| time >= min))
             .and_then(|time| time.checked_mul(self.unit_ms)?.checked_add(origin))
             .map(|time_of_day| offset.saturating_add_signed(time_of_day))
             .ok_or_else(|| {
@@ -46,7 +50,7 @@ impl Clock {
     }
 
     fn origin_ms(self, view: &dyn View) -> i64 {
-        (if self.from_now { view.now_ms() } else { view.clock_offset_ms() }) as i64
+        (if self.from_now { view.count_from_ms() } else { view.clock_offset_ms() }) as i64
     }
 
     fn set(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {

@@ -61,6 +61,7 @@ pub(super) fn transact<J: Job>(
         }
         let late_reservation;
         let mut transaction = store.rehearse(sequencer, now_ms(), Pace::Patient)?;
+        transaction.count_from(limits.clock.count_from_ms());
         if let Some(reservation) = &reservation {
             transaction.rely_on(reservation);
         }

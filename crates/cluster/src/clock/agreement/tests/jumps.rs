@@ -81,7 +81,7 @@ impl Stamped {
     /// Whether the primary would set a deadline, and not wait or refuse.
     fn sets_deadlines(&self) -> bool {
         let clock = self.world.node(self.world.primary.unwrap());
-        clock.time() <= clock.limit() && clock.accuracy() >= ClockAccuracy::Durations
+        clock.time() <= clock.excused_limit() && clock.accuracy() >= ClockAccuracy::Durations
     }
 
     /// Checks every time to live so far against the time that the primary logs.
@@ -90,7 +90,7 @@ impl Stamped {
             return;
         }
         let (clock, now) = (self.world.node(node), self.world.now);
-        let time = clock.time().min(clock.limit());
+        let (time, counts_from) = (clock.time().min(clock.limit()), clock.time());
         if !self.is_idle {
             self.world.log.time = self.world.log.time.max(time);
         }
@@ -100,7 +100,7 @@ impl Stamped {
             assert!(early <= MAX_UNPROVEN + JITTER, "a key ends {early} early");
         }
         if self.sets_deadlines() {
-            self.leads.push((now, time - now));
+            self.leads.push((now, counts_from - now));
         }
     }
 }
@@ -241,5 +241,51 @@ fn a_backup_knows_how_far_its_copy_of_the_clock_may_lag() {
         let backup = nodes.world.node(1);
         let margin = backup.time() + backup.copy_delay() - nodes.world.now;
         assert!((0..=2 * TICK).contains(&margin), "{margin} with a delay of {delay}");
+    }
+}
+
+#[test]
+fn a_way_in_that_slows_holds_deadlines_up_only_for_a_moment() {
+    let delays = [120, 200, 350, 450].map(|delay| delay * MILLISECOND);
+    for (size, delay) in (2..=4).flat_map(|size| delays.map(|delay| (size, delay))) {
+        for slow_for in [SECOND / 2, 2 * SECOND, 8 * SECOND] {
+            let mut nodes = Stamped::new(size);
+            nodes.delays[0] = delay;
+            nodes.run(delay + 5 * STEP);
+            for _ in 0..slow_for / TICK {
+                nodes.run(TICK);
+                assert!(nodes.sets_deadlines(), "{size} nodes, a delay of {delay}");
+            }
+            nodes.delays[0] = 0;
+            nodes.run(SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+/// The two give the same stamps.
+#[test]
+fn a_jump_while_the_way_out_slows_ends_no_key_early() {
+    for (size, delay) in (2..=4).flat_map(|size| [200, 450].map(|ms| (size, ms * MILLISECOND))) {
+        for slow_for in [SECOND / 5, SECOND, 3 * SECOND] {
+            let mut nodes = Stamped::new(size);
+            nodes.delays[1..].fill(delay);
+            nodes.run(SECOND / 2);
+            nodes.jump(0, delay, false);
+            nodes.run(slow_for);
+            nodes.delays.fill(0);
+            nodes.run(2 * SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
+fn a_jump_on_quick_links_is_never_excused() {
+    let mut nodes = Stamped::new(3);
+    nodes.jump(0, 420 * MILLISECOND, false);
+    for _ in 0..100 {
+        nodes.run(TICK);
+        assert_eq!(nodes.world.node(0).excused_limit(), nodes.world.node(0).limit());
     }
 }
