@@ -35,7 +35,7 @@ A tester who did not write the fix put the primary of four real nodes behind a l
 | 0.39, 0.42 and 0.45 s; 0.6 s with TLS; three kinds of jitter, of up to 0.6 s | one election, and writes stop for 1 to 2 s |
 | 10 to 100 kB a second, which the writes overfill | one election, and writes stop for 0.9 s |
 | 2 to 5% of packets lost | it stays, and all reads are served |
-| 10 to 30% lost | it nearly always stays, and backups may refuse reads: [B143](bug-143-lossy-primary-stays.md), open |
+| 10 to 30% lost | it nearly always stays, and backups may refuse reads: [B143](bug-143-lossy-primary-stays.md), since mended |
 
 The role stayed at the lowest priority on a machine with three times as much work as cores. It stayed too when every process was stopped at random for up to 0.5 s, even for two thirds of the time.
 With stops of up to 0.7 s, for two fifths of the time, it moved once in three of ten runs of 45 s, and in none of four before the fix. Chance can make one node's links look worse than the rest.

@@ -17,4 +17,4 @@ The two cases cannot be told apart until then. So B113's fix was undone.
 `tests/bugs/slow_way_out_hides_jump.py`, with `clearing` and `later`. Both fail on 9efa409.
 
 ## Cost
-B113 is open again.
+B113 was open again, until it was mended in a way that gives the log no such time.

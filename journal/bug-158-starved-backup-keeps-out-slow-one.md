@@ -14,7 +14,7 @@ No write was committed in 30 s, although the slow backup had them all. With B144
 
 **Cost.** While the slow backup is in the sync set, an election needs it.
 
-**What remains.** A backup whose log still trickles in is not starved, so writes go at its pace: [B159](bug-159-trickling-backup-keeps-out-slow-one.md).
+**What it left.** A backup whose log still trickles in is not starved, so writes went at its pace: [B159](bug-159-trickling-backup-keeps-out-slow-one.md).
 
 ## Attack
 

@@ -1,4 +1,4 @@
-# B159 (open): a backup whose log only trickles in keeps a slow one out of the sync set
+# B159: a backup whose log only trickles in keeps a slow one out of the sync set
 
 **Found by** an attack on the fix for [B158](bug-158-starved-backup-keeps-out-slow-one.md), of which it is the rest.
 
@@ -8,5 +8,9 @@ In a run with writes of 20 kB, none was saved in 20 s, and none was lost. `statu
 
 **Cause,** by reading. Any progress on the log's stream resets the time for which a backup has been starved (`on_progress` in `replication/src/node/follow.rs`). So it still outruns the slow one (`is_outrun` in `sync_set.rs`), and only it counts for commit.
 
-**Not mended, and no fix was tried,** since it was found at the very end. A backup might outrun another only if it has not been behind that one's durable position for seconds on end.
-Until then, stop the backup whose `DURABLE` lags in `status`.
+**Fix.** The primary notes how far the backups without a quick link have confirmed. A sound backup that has not got as far a second later outruns nobody, then and for 10 s more (`judge_paces` in `sync_set.rs`).
+That goes by what is saved, so it covers a slow disk behind a quick link too. The 10 s keep the slow backup from leaving after each write. The rules for commit and quorum are unchanged.
+
+**Tests.** The simulator has `Fault::Trickle`. `a_backup_behind_a_slow_link_saves_writes_if_the_log_only_trickles_to_the_others` in `defects.rs` catches `PreferTrailing`, which is the old rule. The script passes.
+
+**Cost.** While the slow backup is in the sync set, an election needs it. The first write after a lull waits a second longer than the slow link takes.
