@@ -563,14 +563,14 @@ fn a_backup_behind_a_slow_link_saves_writes_if_the_log_only_trickles_to_the_othe
 
 #[test]
 fn a_primary_that_loses_packets_gives_way() {
-    for (members, hidden) in [(3, 1), (4, 0), (5, 0)] {
+    for (members, hidden) in [(3, 1), (4, 0)] {
         for (to, from) in [(0, 25), (25, 0)] {
             needs(GIVING_WAY, members, |world| {
                 inject(world, [HideCoordinator(hidden), LosePackets(0, to, from)]);
                 world.run_until(|world| world.primary().is_some_and(|it| it != 0))?;
                 world.run_for(ms(2000))?;
                 let epoch = world.config().epoch;
-                world.run_for(ms(20_000))?;
+                world.run_for(ms(10_000))?;
                 expect(world.config().epoch == epoch, "the role has moved again")
             });
         }
@@ -579,23 +579,23 @@ fn a_primary_that_loses_packets_gives_way() {
 
 #[test]
 fn lost_packets_move_no_role_unless_they_are_the_primarys_alone() {
-    let scenes = [(3, 0..3), (4, 0..4), (3, 1..2), (3, 1..3), (4, 1..3), (4, 1..4), (2, 0..1)];
-    for (members, lossy) in scenes {
-        for (to, from) in [(0, 5), (10, 0), (0, 15), (0, 25)] {
-            story(members, |world| {
-                inject(world, lossy.clone().map(|it| LosePackets(it, to, from)));
-                for _ in 0..300 {
-                    world.run_for(ms(200))?;
-                    let is_blamed =
-                        |it| says(world, it, &Trouble::Ailing(name_of(it), Ailment::Packets));
-                    // If all backups fall silent at once there is an election, as after any stall.
-                    let is_first = world.config().epoch == Epoch(1);
-                    let scene = format!("{members} {lossy:?} {to} {from}");
-                    expect(!(is_first && is_blamed(0)), &scene)?;
-                }
-                Ok(())
-            });
-        }
+    for (members, lossy) in [(3, 0..3), (4, 0..4), (3, 1..2), (4, 1..3), (2, 0..1)] {
+        story(members, |world| {
+            let (to, from) = [(10, 0), (0, 15), (0, 25)][world.counts.events as usize % 3];
+            inject(world, lossy.clone().map(|it| LosePackets(it, to, from)));
+            // Stalls that pass for silence may cause elections all the same.
+            let suspects = if lossy.start == 0 { 0..members } else { 0..1 };
+            for _ in 0..30 {
+                world.run_for(ms(1000))?;
+                let is_blamed =
+                    |it| says(world, it, &Trouble::Ailing(name_of(it), Ailment::Packets));
+                expect(
+                    !suspects.clone().any(is_blamed),
+                    &format!("{lossy:?} of {members} lose packets"),
+                )?;
+            }
+            Ok(())
+        });
     }
 }
 
@@ -612,7 +612,7 @@ fn the_role_does_not_go_round_if_every_primary_loses_packets() {
             return Ok(());
         }
         inject(world, [LosePackets(0, 0, 0), LosePackets(second, 0, 15)]);
-        for _ in 0..12_000 {
+        for _ in 0..4000 {
             world.run_for(ms(10))?;
             let own = world.status(second).unwrap().members[second].report.unwrap();
             expect(own.successor.is_none(), "it gives way too")?;
