@@ -21,6 +21,7 @@ The kernel's count of retransmissions was not used. It does not say whether anyb
 Three stories show that the primary is not blamed if the loss is everywhere or at backups, or if it is only busy, and that the role does not go round.
 On real nodes and a very busy machine, with a quarter lost, the role moved in all of 24 runs: after 3 to 6 s in 23, and after 13 s in one. No read was refused afterwards.
 In one run each it moved after 27 s at 10%, and stayed for 40 s at 5% and at 15%. None of those three had a read refused.
-In seven runs of 90 s with 15 to 25% lost by every node, or by one or two backups, no primary was blamed. Where every node lost that much there were elections all the same, since stalls of 0.9 s pass for silence.
+In seven runs of 90 s with 15 to 25% lost by every node, or by one or two backups, no primary was blamed. Where every node lost that much there were elections all the same, since stalls of 0.9 s pass for silence, as there are without the fix.
+Chance can still make one node's links look worse: in 160 simulated runs of two minutes with loss everywhere, a primary was blamed in one. The pause of ten minutes bounds that.
 
 **Cost.** One failover, and a byte in each report. With two nodes there is nothing to compare, and no better place for the role. A second lossy primary within ten minutes needs a `switchover`.
