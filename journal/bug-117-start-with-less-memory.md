@@ -32,4 +32,4 @@ A tester found no wrong answer and no false alarm. One node or all three went fr
 elected, backed up and restored. One emptied node was sent an unmarked checkpoint, and divided the rest itself. Three equal nodes of 64 MiB took no extra checkpoint over huge or dense records.
 
 A value in that stretch was also made wrong in the primary's memory. With one backup shrunk, the audit found it and the primary was rebuilt. **With both shrunk, nobody has a digest to compare with the primary's either,**
-so the cost is not only the small node's. `verify` found the value, the primary stopped serving, and it took `trust` to rebuild it. A full disk during the replay was not tried.
+so the cost is not only the small node's. `verify` found the value, the primary stopped serving, and it took `trust` to rebuild it. That breaks no promise: a divergence is found by a checkpoint's digests *or* the scrub, and the guarantees name this case. A full disk during the replay was [B164](bug-164-shrunk-node-on-full-disk.md).

@@ -30,21 +30,31 @@ A last group that fails its checksum looks like a torn write, so no loss is note
 
 The first idea for the last group was to note as a loss any sound batch that follows the log's end. It was dropped: a reused file can have a tail that was cut in just that place, and only the salt tells the two apart.
 
+## Second fix
+
+That left a last group which neither disk had noted as committed (`unnoted`, and `sudden`, where nothing at all shows it), headers in a row (`neighbours`), and several kinds of damage to one batch.
+
+- **A bad last group is always looked for.** The start links its segment into `log.damaged/`, and notes it in `loss.json` as torn. That is no loss: the node counts as any that has restarted.
+  But an election among restarted nodes waits for its search, as for a damaged log's. The search wants whatever follows in the last primary's epoch, since none of that has been given up.
+  It asks only the sync set, and first only for what lies beyond the best log there, so an ordinary torn write restores nothing from another node. The note goes once there is a primary.
+  A log whose end could not be read wants the same. A group that has lost its first sector is known by any later header in it. One that begins an epoch is found by that epoch's primary, whose first record has a group to itself.
+- **Headers in a row.** A node sends each damaged stretch whole, with its offset. The searcher divides its own and the others' by the size of each batch that it has seen or joined (`Finds::join`).
+- **One batch.** Three or more copies are joined too, by a vote on each byte. So are a byte with a different bit wrong in each copy, and garbage that ends where the other's begins. A small batch may have sixteen parts.
+
+Taking the watermark for `seen.json`'s note was thought through and dropped. It misses `sudden`, and two lagging backups with torn writes would count as two lost disks.
+
 ## What remains
 
-- Both last groups are damaged in their batches, or in more than three bytes of the checksum, and neither disk has noted them as committed, which takes up to a second.
-  Two torn writes look the same. The watermark or a third node may know better, but a search by that needs a change to replication, which was not tried.
-  So it is if the group begins an epoch, or if its first sector is gone in both logs.
-- A byte is wrong in both copies, or they have garbage in turns at more than eight places, or garbage in one ends just where it begins in the other.
-- One stretch of damage takes the headers of several batches, and the other copy of a later one of those is damaged too. Nothing says where the first copy begins.
-  Four flipped bits are enough: one in each copy of two headers in a row.
-- Only two copies are joined at a time.
+- Two copies, with no third, have garbage in turns at more than 8 to 16 places, by the batch's size (`riddled`). Garbage that meets is joined only up to 128 bytes to 32 KiB in the same way. Sectors that read as zeros have no limit.
+  One checksum covers the batch, so each turn doubles the tries, and no search can do much better. Only a checksum for each sector would, which is a new format for logs, links and archives. That was not tried.
+  The cluster stops and says so, unless it is the last group.
 
 ## Test
 
-- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers` and `torn` fail without the fix. `unnoted` and `neighbours` are expected to fail.
+- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers`, `torn`, `unnoted`, `sudden` and `neighbours` fail without the fix. `riddled` is expected to fail.
 - `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
 - `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
+- For the second fix: `a_last_group_that_passes_for_torn_…` in `crash_tests::folder`, the two stories with `Loss::Torn` in `sim/tests/last_copies.rs`, and every pattern of four damaged headers in two logs in `log/tests/remains.rs`.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
 ## Attack
@@ -59,10 +69,15 @@ By a tester who wrote none of it, on two and three real nodes:
   By reading, only an accepted loss lets a cut or a copy take a log back behind what `seen.json` names.
 - Damaged last groups came back if only one disk had noted them, after a clean stop, and after kills during the search. Two of them among three nodes need `accept-loss`, which loses nothing. 37dc8b3 stopped there too.
 - In eight rounds every log had three batches damaged, and in seven of those the restoration was torn. Seven came back whole. One stopped a batch after the first damage, which led to `neighbours`.
-  That is no new fault, since 37dc8b3 loses more there. No fix was tried: the node that has joined one header would have to divide both nodes' damaged bytes anew.
+  That is no new fault, since 37dc8b3 loses more there.
 - The log's crash tests passed with 20 seeds, the folder's with 12, and the archive's with 100. Runs of the first two with 300 and 100 were stopped for time, with no failure.
+
+Of the second fix, by its author: 21 power cuts of three nodes under load, each followed by a flipped bit in most logs' last groups, lost nothing and needed no operator.
+A few took 8 to 15 s to elect, since a node that starts again ends the others' searches, which then paused. They now go on as soon as it is back.
 
 ## Cost
 
-A new message in a search (protocol 8). No file changes its format. A join hashes a batch up to 258 times, and holds four copies of it.
+A new message in a search (protocol 8). No file changes its format. A join that fails hashes up to about 1 GiB for each two copies, or a batch of over 1 MiB about 800 times. A search keeps up to 16 MiB of other nodes' damaged bytes.
+After a power cut that tore a write, the first election waits for one search, in which each node of the sync set reads its last segments. If part of that write is sound and no other log has it, the node starts once more.
+If the search keeps failing, that election needs an operator. `loss.json` has a new value for this, and the segment's link holds its room until there is a primary.
 A node whose last group is damaged may now report a loss, where it used to be silent.

@@ -14,13 +14,17 @@ A record also counts if its node had it from another, since it has then been on 
 That leaves out only a primary's own tail, which is the usual one that never committed. A primary cannot be all that is left of such a history: with no election of its own
 it is in the snapshot's sync set, so nobody is elected without it.
 
+If that backup's log was also damaged before the histories part, it ended there, and still nothing was said, though the write itself was sound in `log.damaged/`.
+Logs are now compared by what they had before the damage, which `loss.json` has. The cluster stops, and the search then restores the log.
+
 ## Test
 `tests/bugs/remade_value_cuts_short_history.py`, and `they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history` in `crates/sim/tests/losses.rs`, which fails on every seed with `Weakening::CutReceived`.
 `the_tail_of_a_primary_that_was_cut_off_…` holds the other side.
+The script's mode `damaged` and `they_stop_it_though_that_backups_log_is_damaged_before_they_part` (`Weakening::ForgetDamagedEnd`) show the damaged log.
 
 ## What remains
 - If the value is not made anew, the backup still gives the write up: see [B85](bug-85-unaware-nodes.md#attack).
-- If that backup's log is also damaged before the histories part, nothing is said. Both copies are then gone, and etcd's value, as in [B86](bug-86-old-disks-after-remade-value.md).
+- If nothing can be read of that backup's log, both copies are gone and so is etcd's value: that is [B86](bug-86-old-disks-after-remade-value.md).
 
 ## Cost
 After the recipe an operator must also step in for a backup that went down with a tail that never committed, or for such a primary if an earlier build last ran its folder.
@@ -30,4 +34,4 @@ With or without it, three others ended in a panic. That is the simulator's doing
 ## Attack
 The one node that was left had taken over just before the power cut, so the write was in its own tail. The cluster stopped and named a position before it, in 6 runs of 6.
 The recipe was also followed 18 times on etcd, under load and after kills, pauses and switchovers. It lost nothing, and never stopped without need.
-With that backup's log damaged, nothing is said, as described above.
+With that backup's log damaged, nothing was said, which is mended as described above.

@@ -27,6 +27,9 @@ A few refused reads, if the role comes back within 1.5 s.
 
 Nothing was found by reading, or in one more run of the script on a busy machine, with 8,060 reads. HAProxy itself was not tried again.
 
-## What remains
+## Without a balancer
 
-By reading: a client that connects to a node between its being named to lead and its promotion, with no balancer involved, still gets a backup's reads until then.
+The Sentinels name a leader too, if its promotion takes over 0.9 s, and `get-master-addr-by-name` has no flag to warn of that. A client that went there got a backup's reads.
+Now every connection that is made between a node's being named and its promotion gets `TRYAGAIN` until then, balancer or not. `tests/bugs/named_leader_serves_masters_readers.py` slows the syncs to show it, and failed in three runs of three without this.
+
+The cost falls on a backup's readers who connect at just that time, usually for some milliseconds. Connections that were open are served throughout. With no primary, a node gathers its status for each call.

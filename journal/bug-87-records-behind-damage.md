@@ -46,7 +46,7 @@ A truncated segment and lasting bad sectors were restored too: in 52 s, with one
 
 A second tester attacked those two mends on real nodes. A call back that was half a second late, or a reset connection, still ended the search for good: [B150](bug-150-failed-search-counts-as-done.md), mended.
 The hour is a real cost. A third node, outside the sync set, whose reads hung, held up a search that did not need it for all of the 150 s that it was watched. `status` did not name it, and offered `accept-loss`.
-In a second run that node was killed, and every write was back within a second. That is [B157](bug-157-hung-node-holds-up-search.md), which is open.
+In a second run that node was killed, and every write was back within a second. That is [B157](bug-157-hung-node-holds-up-search.md), since mended.
 
 ## What remains
 - A record with no sound copy still costs all that follow it, since they may depend on it.

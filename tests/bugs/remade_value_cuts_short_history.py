@@ -3,10 +3,12 @@
 n0's disk is lost, etcd is restored, and n0 and n1 elect a primary (B85). The operator follows "etcd has lost its data".
 n2 has every write on a sound disk, but had not yet noted them as committed, so they are cut with no trouble in `status`.
 Should: the cluster loses nothing, or it stops and says that there are two histories, and names a position before those writes.
-usage: remade_value_cuts_short_history.py ABREAST [restored] [control]   (exit 1: the bug shows)
+usage: remade_value_cuts_short_history.py ABREAST [restored|damaged] [control]   (exit 1: the bug shows)
 With `restored` the value is not made anew, and n2 just comes back: it knows no better either (B85).
+With `damaged` n2's log also has a flipped bit from before the histories part.
 With `control` the power cut comes 2 s later."""
 
+import glob
 import re
 
 from rewind import *
@@ -17,6 +19,7 @@ def shows():
     assert cl.ready() == 0
     stop(cl, 2)
     wait_for_sync_set(cl, 0, 1)
+    save(cl, mark := os.urandom(1000), "picture")
     time.sleep(1.5)
     stop(cl, 1)
     copy(cl, "coord", "snapshot")
@@ -28,6 +31,10 @@ def shows():
     time.sleep(2 if "control" in sys.argv else 0)
     stop(cl, 2, 0)
     print("saved at", position, "and n2 has noted", json.load(open(f"{cl.dir}/n2/seen.json"))["seen"]["committed"])
+    for path in glob.glob(f"{cl.dir}/n2/log/*.log") if "damaged" in sys.argv else []:
+        with open(path, "r+b") as log:
+            if (at := log.read().find(mark[:64])) >= 0:
+                os.pwrite(log.fileno(), bytes([mark[0] ^ 1]), at)
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
     start(cl, 0, 1)

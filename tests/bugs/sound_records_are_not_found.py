@@ -5,16 +5,19 @@ last: each log has a flipped bit in the header of its last group, which then pas
 headers: as `batch`, but n0's bit is in the batch's header.
 torn: each log has a flipped bit in the records of its last group, in different places. Both look like torn writes.
 unnoted: the same, and neither disk has noted yet that the group was committed.
+sudden: the same, and the coordinator's watermark is as old, so nothing shows that it was.
+riddled: the two copies of a batch have garbage in turns, at forty places.
 neighbours: two batches in a row have a flipped bit in their headers, in each log at another byte.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 late: as mute, and n1 takes half a second more to call back.
 reset: as mute, but n0 can call. The connections of its search are reset for a second or two.
 resets: as reset, but for 20 s, which is past the fifth try.
 endless: as reset, but for good. Here the cluster should wait for the operator, and then go on from the older disk.
+stuck: as mute, but n0 can call, and n1's reads hang. Here `status` should name n1, and so it should in `endless`.
 hung: the logs of n1 and n2 have holes in turns. n0 is outside the sync set, has nothing that they lack, and its reads hang.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
-Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last seven need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|neighbours|mute|late|reset|resets|endless|hung|slow [control]   (exit 1: the bug shows)"""
+Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last eight need cc.
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|sudden|riddled|neighbours|mute|late|reset|resets|endless|stuck|hung|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -98,7 +101,7 @@ def headers():
     start(cl, 0, 1)
 
 
-def torn(is_noted=True):
+def torn(is_noted=True, before_start=lambda: None):
     if not is_noted:
         save(cl, "old")
         time.sleep(2.5)
@@ -111,6 +114,23 @@ def torn(is_noted=True):
         if not is_noted:
             with open(f"{cl.dir}/n{i}/seen.json", "wb") as seen:
                 seen.write(notes[i])
+    before_start()
+    start(cl, 0, 1)
+
+
+def sudden():
+    save(cl, "old")
+    time.sleep(2.5)
+    copy(cl, "coord", "old-coord")
+    torn(is_noted=False, before_start=lambda: copy(cl, "old-coord", "coord"))
+
+
+def riddled():
+    save(cl, marks[0]), save(cl, "newer"), save(cl, "new")
+    stop(cl, 0, 1)
+    for i in range(2 - is_control):
+        for turn in range(i, 40, 2):
+            flip(i, marks[0], lambda at: at + 100 + 20 * turn)
     start(cl, 0, 1)
 
 
@@ -173,6 +193,19 @@ def endless():
     start_with(RESET.replace("+ 1)", "+ 9999)"), 0)
 
 
+def stuck():
+    hole_and_old_disk()
+    start_with(HUNG, 1)
+    cl.start(0)
+
+
+def is_named():
+    end = time.time() + 20
+    while "fails or is slow on n1" not in cl.cli("status", 1)[1] and time.time() < end:
+        time.sleep(0.2)
+    return time.time() < end
+
+
 def hung():
     cl.cli("switchover", 0, "--to", "n1")
     stop(cl, 0)
@@ -196,10 +229,12 @@ def slow():
 
 def shows():
     cl.ready()
-    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, neighbours, mute, late, reset, resets, endless, hung, slow)}
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, sudden, riddled, neighbours, mute, late, reset, resets, endless, stuck, hung, slow)}
     {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
+    if "stuck" in sys.argv:
+        return not is_named()
     if "endless" in sys.argv:
-        if served(cl, 20) is not None:
+        if served(cl, 20) is not None or not is_named():
             return True
         print(cl.cli("status", 1)[1], cl.cli("accept-loss", 1, "--yes")[1], sep="\n")
         return served(cl) != b"old"

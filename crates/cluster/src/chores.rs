@@ -40,6 +40,10 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
             *shared.snag.lock() = None;
         }
     }
+    // It has no use now, and takes room that a backup may need in order to catch up.
+    if status.primary.is_some() && shared.folder.has_torn_write()? {
+        shared.folder.forget_loss()?;
+    }
     trim(shared, &status, held)
 }
 

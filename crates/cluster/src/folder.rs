@@ -399,8 +399,13 @@ impl Folder {
         Ok(aside)
     }
 
+    /// A last write that passes for torn is on record in the same way, but does not count.
     pub(crate) fn has_loss(&self) -> io::Result<bool> {
-        Ok(self.has(DAMAGED_LOG)? || self.has(LOSS)?)
+        Ok((self.has(DAMAGED_LOG)? || self.has(LOSS)?) && !self.has_torn_write()?)
+    }
+
+    pub(crate) fn has_torn_write(&self) -> io::Result<bool> {
+        Ok(self.has(LOSS)? && self.loss()?.as_ref().is_some_and(Loss::is_torn))
     }
 
     /// What the loss is of. None if there is none, or that is not known.
@@ -417,6 +422,11 @@ impl Folder {
     }
 
     pub(crate) fn forget_loss(&self) -> io::Result<()> {
+        // A torn write is nothing to look into.
+        if self.has(DAMAGED_LOG)? && self.has_torn_write()? {
+            self.vfs.remove_dir_all(&self.damaged_log())?;
+            self.vfs.sync_dir(&self.dir)?;
+        }
         self.keep_damaged_log()?;
         if self.has(LOSS)? {
             self.vfs.remove_file(&self.dir.join(LOSS))?;

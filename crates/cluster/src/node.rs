@@ -20,6 +20,7 @@ use crate::recovery::{Recovered, Recovery, judge_of};
 use crate::replayer::Replayer;
 use crate::requests::{self, Request};
 use crate::reserve::Reserve;
+use crate::restoring::Loss;
 use crate::room::Room;
 use crate::shared::Shared;
 use crate::tail::Tail;
@@ -77,6 +78,7 @@ impl Node {
             Ok((store, checkpoint))
         })?;
         outlets.begin_digests(&folder, name, &store)?;
+        let loss = folder.loss()?;
         let start = Start {
             name,
             client_address: options.client_address.clone(),
@@ -84,7 +86,8 @@ impl Node {
             proven: proven && is_judged,
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
-            had: folder.loss()?.map(|loss| loss.end()),
+            had: loss.as_ref().map(Loss::had).unwrap_or_default(),
+            torn: loss.as_ref().is_some_and(Loss::is_torn),
             store: folder.health()?,
             seen,
             epoch_id: EpochId(rand::random()),

@@ -171,9 +171,13 @@ impl Recovery<'_> {
         // A restoration appends such records again, and a crash can tear that.
         let is_restoring = self.folder.loss()?.is_some_and(|loss| loss.is_due());
         let synced = self.synced().filter(|_| !is_restoring);
-        let mut aside = None;
+        let on_torn = |segment: &Path, end: Mark| match is_restoring {
+            true => Ok(()),
+            false => Loss::note_torn(self.folder, self.config, segment, end),
+        };
+        let (mut aside, size) = (None, self.segment_bytes);
         loop {
-            let opened = Writer::salvage_knowing(vfs, &log, self.segment_bytes, checkpoint, synced);
+            let opened = Writer::salvage_knowing(vfs, &log, size, checkpoint, synced, &on_torn);
             let Err(error @ DiskError::Damaged { path, offset }) = &opened else { return opened };
             tracing::error!("{error}");
             let aside = match &aside {

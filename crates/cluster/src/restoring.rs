@@ -6,14 +6,20 @@
 //!
 //! So replication has no part in this, and sees only a disk that comes back with more of the log that
 //! it once had. If that is all of it, the disk has lost nothing, and counts as after any restart.
+//!
+//! A bad last group is usually a torn write, which nobody was told of. But it may have been confirmed,
+//! and damaged in both logs since. So it is looked for too, though the disk does not count as damaged.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, DiskError, Finds, Mark, Outline, Position, Writer};
-use abreast_replication::{Config, Footing, Input, LogId, Name, StoreHealth};
+use abreast_log::{Batch, DiskError, Epoch, Finds, Mark, Outline, Position, Remnant, Writer};
+use abreast_replication::{Config, Footing, Incarnation, Input, Name, Stamp, StoreHealth};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::callback::{self, Flow};
@@ -33,6 +39,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Before it sends a batch it reads all of its log, and each MiB of bad sectors there takes two
 /// minutes. To give up may cost writes, and the link breaks anyway if the node is gone.
 const READING_PATIENCE: Duration = Duration::from_secs(3600);
+/// After so long without a word from any node, a search goes on with what it has, or says whom it waits for.
+const SILENCE: Duration = Duration::from_secs(3);
 /// So many fit into a message. With more, the last takes in the rest.
 const MAX_GAPS: usize = 4096;
 
@@ -52,6 +60,8 @@ enum Extent {
     /// The end of the log could not be read. It is among the files that were set aside.
     Unread,
     Unknown,
+    /// Nothing is known to be lost. The outline ends before a last group that passes for torn.
+    Torn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +98,27 @@ impl Loss {
         Ok(loss)
     }
 
+    /// Puts on record that `segment` has a bad last group after `end`, if that may have been confirmed.
+    pub(crate) fn note_torn(
+        folder: &Folder,
+        config: &Config,
+        segment: &Path,
+        end: Mark,
+    ) -> io::Result<()> {
+        if open_epoch(config) != Some(end.epoch) || folder.has_loss()? {
+            return Ok(());
+        }
+        folder.forget_loss()?;
+        let loss = Self { outline: Outline::of([end]), extent: Extent::Torn, due: None };
+        let aside = folder.note_loss(&loss)?;
+        folder.vfs().hard_link(segment, &aside.join(segment.file_name().expect("it is a file")))?;
+        folder.vfs().sync_dir(&aside)
+    }
+
+    pub(crate) fn is_torn(&self) -> bool {
+        self.extent == Extent::Torn
+    }
+
     /// Adds what the files that were set aside show now.
     fn look_again(&mut self, folder: &Folder, after: Position) -> io::Result<()> {
         if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
@@ -105,19 +136,23 @@ impl Loss {
     /// The records to bring back: none of a fork, or in whose place a later primary has written.
     fn wanted(&self, config: &Config) -> Outline {
         let mut outline = self.outline.clone();
+        if let Some(epoch) = open_epoch(config).filter(|_| self.extent != Extent::All) {
+            outline.leave_open(epoch);
+        }
         outline.end_before(|epoch, id| config.epoch_ids.get(&epoch).is_some_and(|own| *own != id));
         outline.limit(|epoch| config.limit_of(epoch));
         outline
     }
 
-    /// The last record that the log is known to have had.
-    pub(crate) fn end(&self) -> LogId {
-        let (epoch, position) = self.outline.end();
-        LogId { epoch, position }
+    /// See [`Start::had`](abreast_replication::Start::had).
+    pub(crate) fn had(&self) -> Vec<Stamp> {
+        self.outline.ends().filter(|_| !self.is_torn()).map(Stamp::from).collect()
     }
 
     fn is_undone_by(&self, end: Mark) -> bool {
-        self.extent == Extent::All && self.outline.holds(end) && self.end() == end.into()
+        self.extent == Extent::All
+            && self.outline.holds(end)
+            && self.outline.end() == (end.epoch, end.position)
     }
 
     /// Has the next start append what it can, as a search does once it has found something.
@@ -172,6 +207,13 @@ impl Loss {
     }
 }
 
+/// The epoch of the last primary, unless a loss has been accepted since. None of its records has been
+/// given up, so a log that ends in it may go on with any that follow.
+fn open_epoch(config: &Config) -> Option<Epoch> {
+    let epoch = config.floor.epoch;
+    (epoch > Epoch(0) && config.loss_since(epoch).is_none()).then_some(epoch)
+}
+
 /// A node's first answer to a search.
 #[derive(Debug, Serialize, Deserialize)]
 struct Offer {
@@ -184,8 +226,11 @@ struct Offer {
 /// What a node sends besides sound batches, once it has been told the gaps.
 #[derive(Debug, Serialize, Deserialize)]
 enum Note {
-    /// The next frame may be a damaged copy of the batch after this position.
-    Damaged(Position),
+    /// The next frame has the bytes of a [`Remnant`].
+    Damaged {
+        span: (Position, Position),
+        offset: usize,
+    },
     End,
 }
 
@@ -201,7 +246,7 @@ enum Outcome {
 
 /// Ends the node, which then starts again, once it has found more of its log.
 pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
-    let (mut rest_until, mut failures) = (None, 0);
+    let (mut rest_until, mut failures, mut is_settled) = (None, 0, true);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(due) = shared.driver.lock().machine.search() else { continue };
@@ -209,16 +254,21 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
         if !due.is_awaited && rest_until.is_some_and(|until| began < until) {
             continue;
         }
+        // A torn write has no sector that may yet be read.
+        if !due.is_awaited && is_settled && shared.folder.has_torn_write().unwrap_or(false) {
+            rest_until = Some(began + PAUSE);
+            continue;
+        }
         let peers: Vec<Name> = due.peers.iter().map(|(name, _)| *name).collect();
         let outcome = search(shared, &peers).await.unwrap_or_else(|error| {
             tracing::warn!("the search for the rest of the log has failed: {error}");
             Outcome::Failed
         });
+        is_settled = outcome == Outcome::Nothing;
         match outcome {
             Outcome::Found => return shared.fail(Error::LogIsBack),
             Outcome::Failed if due.is_awaited && failures + 1 < TRIES => {
-                failures += 1;
-                tokio::time::sleep(PAUSE).await;
+                failures += u32::from(pause_unless_restarted(shared, &due.peers).await);
                 continue;
             }
             Outcome::Failed | Outcome::Nothing => failures = 0,
@@ -229,70 +279,59 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
     }
 }
 
+/// A node that has found its own log starts again, and so ends the others' searches. That is no failure of theirs.
+/// Says whether it paused in full.
+async fn pause_unless_restarted(shared: &Shared, processes: &[(Name, Incarnation)]) -> bool {
+    let until = clock::now() + PAUSE;
+    let is_same =
+        |&(name, process): &(Name, Incarnation)| process_of(shared, name) == Some(process);
+    while clock::now() < until && processes.iter().all(is_same) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    processes.iter().all(is_same)
+}
+
+fn process_of(shared: &Shared, name: Name) -> Option<Incarnation> {
+    shared.driver.lock().machine.config().member(name)?.incarnation
+}
+
 async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
     let (folder, end) = (&shared.folder, shared.tail.log.history().end);
     let Some(mut loss) = folder.loss()? else { return Ok(Outcome::Nothing) };
     loss.look_again(folder, end.position)?;
 
-    let (mut links, mut offers) = (Vec::new(), Vec::new());
-    for name in peers {
-        let contact = shared.driver.lock().peers.contact(*name);
-        let ask = async {
-            let (mut link, loan) = callback::connect(shared, &contact, Flow::Search).await?;
-            link.sender.send(&end.position).await?;
-            let offer: Offer = timeout(PATIENCE, link.receiver.receive()).await??;
-            io::Result::Ok(((link, loan), offer))
-        };
-        match ask.await {
-            Ok((link, offer)) => {
-                links.push(link);
-                offers.push(offer);
+    let mut peers = peers.to_vec();
+    if loss.is_torn() {
+        // What was confirmed is in the sync set, and needs no search as far as a log there reaches.
+        let mut members = shared.driver.lock().machine.status().members;
+        members.retain(|member| member.in_sync_set && member.reachable);
+        peers.retain(|name| members.iter().any(|member| member.name == *name));
+        let ends = members.iter().filter_map(|member| member.report).map(|report| report.durable);
+        let best = ends.max().unwrap_or_default();
+        if best.epoch > end.epoch {
+            return Ok(Outcome::Nothing);
+        }
+        if best > end.into() {
+            let beyond = Round::run(shared, &peers, &mut loss, best.position).await?;
+            if !beyond.has_found_more() {
+                return Ok(beyond.in_vain());
             }
-            Err(error) => tracing::warn!(peer = %name, "it cannot be asked for log: {error}"),
         }
     }
-    // What one shows may be what links this log to another's.
-    let outlines: Vec<_> = offers.iter().flat_map(|offer| &offer.outlines).collect();
-    for _ in &outlines {
-        outlines.iter().for_each(|outline| loss.outline.learn(outline));
-    }
-
-    let wanted = loss.wanted(shared.driver.lock().machine.config());
-    let mut in_vain = if offers.len() < peers.len() { Outcome::Failed } else { Outcome::Nothing };
+    let round = Round::run(shared, &peers, &mut loss, end.position).await?;
+    let Round { wanted, finds, .. } = &round;
     if !wanted.holds(end) {
-        return Ok(in_vain);
+        return Ok(round.in_vain());
     }
-    let last = wanted.end().1;
-    let look = || match end.position < last {
-        true => Finds::search(&**folder.vfs(), &folder.old_logs()?, &wanted, end.position),
-        false => Ok(Finds::default()),
-    };
-    let mut finds = look()?;
-    for (link, _loan) in links {
-        let gaps = finds.gaps(end.position, last);
-        if gaps.is_empty() {
-            break;
-        }
-        match fetch(shared, link, (&wanted, &finds), gaps).await {
-            Ok(false) => continue,
-            Ok(true) => {}
-            Err(error) => {
-                tracing::warn!("not all of the missing log has come: {error}");
-                in_vain = Outcome::Failed;
-            }
-        }
-        finds = look()?;
-    }
-
     let reach = finds.reach(end.position);
-    let ends = offers.iter().filter_map(|offer| offer.end);
+    let ends = round.offers.iter().filter_map(|offer| offer.end);
     let ends = ends.filter(|it| wanted.holds(*it) && it.position > reach);
     let start =
         ends.filter(|it| finds.reach(it.position) > it.position).max_by_key(|it| it.position);
     loss.due = match start {
         _ if reach > end.position || loss.is_undone_by(end) => Some(Restoration::Extend),
         Some(start) => Some(Restoration::From(start)),
-        None => return Ok(in_vain),
+        None => return Ok(round.in_vain()),
     };
     // A node that has caught up forgets its loss under this lock.
     let _swapping = shared.swapping.lock();
@@ -303,42 +342,203 @@ async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
     Ok(if is_needed { Outcome::Found } else { Outcome::Nothing })
 }
 
-/// Sets aside what the peer has of the `gaps`, or can mend of our `own`, and says whether there was any.
-async fn fetch(
+/// The records that are wanted, and the gaps among those that have been found.
+type Order = (Outline, Vec<(Position, Position)>);
+
+/// What comes from a node that is asked.
+enum Answer {
+    /// It then waits to be told what to send.
+    Offer(Offer, oneshot::Sender<Order>),
+    Batch(Batch),
+    Remnant(Remnant),
+    End(io::Result<()>),
+}
+
+/// One look for the records `after` a position. All nodes are asked at once, so none holds up another.
+struct Round<'a> {
+    shared: &'a Arc<Shared>,
+    after: Position,
+    wanted: Outline,
+    finds: Finds,
+    offers: Vec<Offer>,
+    /// The nodes that have more to send.
+    pending: Vec<Name>,
+    /// One that could not be searched.
+    failed: Option<Name>,
+    /// What has been found and is yet to be set aside, and its size.
+    unsaved: (Vec<Batch>, usize),
+}
+
+impl<'a> Round<'a> {
+    /// Sets aside what the `peers` have of the `loss`, or can mend of it.
+    async fn run(
+        shared: &'a Arc<Shared>,
+        peers: &[Name],
+        loss: &mut Loss,
+        after: Position,
+    ) -> io::Result<Self> {
+        let folder = &shared.folder;
+        loop {
+            let wanted = loss.wanted(shared.driver.lock().machine.config());
+            let finds = match after < wanted.end().1 {
+                true => Finds::search(&**folder.vfs(), &folder.old_logs()?, &wanted, after)?,
+                false => Finds::default(),
+            };
+            let (pending, (offers, failed, unsaved)) = (peers.to_vec(), Default::default());
+            let mut round = Self { shared, after, wanted, finds, offers, pending, failed, unsaved };
+            let is_final = round.gather(loss).await?;
+            round.save()?;
+            if is_final {
+                shared.handle(Input::SearchHeldUp(round.failed));
+                return Ok(round);
+            }
+        }
+    }
+
+    /// False if an offer has shown that more is wanted. Then all must be asked again.
+    async fn gather(&mut self, loss: &mut Loss) -> io::Result<bool> {
+        let (mut askers, (sender, mut answers)) = (JoinSet::new(), mpsc::channel(1));
+        for &peer in &self.pending {
+            let (shared, sender, after) = (Arc::clone(self.shared), sender.clone(), self.after);
+            askers.spawn(async move {
+                let outcome = tokio::select! {
+                    outcome = ask(&shared, peer, after, &sender) => outcome,
+                    () = restart_of(&shared, peer) => Err(io::Error::other("it has started again")),
+                };
+                _ = sender.send((peer, Answer::End(outcome))).await;
+            });
+        }
+        let mut reach = self.after;
+        while !self.pending.is_empty() {
+            reach = self.finds.reach(reach);
+            if reach >= self.wanted.end().1 {
+                break;
+            }
+            let Ok(Some((peer, answer))) = timeout(SILENCE, answers.recv()).await else {
+                // The next start searches for the rest, if that is still needed.
+                if self.has_found_more() {
+                    break;
+                }
+                self.note_silence();
+                continue;
+            };
+            match answer {
+                Answer::Offer(offer, order) => {
+                    self.offers.push(offer);
+                    if self.learn(loss) {
+                        return Ok(false);
+                    }
+                    _ = order.send((self.wanted.clone(), self.gaps()));
+                }
+                Answer::Batch(batch) => {
+                    if self.wanted.holds(batch.end()) && self.finds.note(&batch) {
+                        self.keep(batch)?;
+                    }
+                }
+                Answer::Remnant(remnant) => {
+                    let joined = self.finds.join(&self.wanted, remnant)?;
+                    joined.into_iter().try_for_each(|batch| self.keep(batch))?;
+                }
+                Answer::End(outcome) => {
+                    self.pending.retain(|name| *name != peer);
+                    if let Err(error) = outcome {
+                        tracing::warn!(%peer, "it could not be searched for log: {error}");
+                        self.failed = Some(peer);
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Adds what the offers show of the log, and says whether more is wanted now.
+    fn learn(&mut self, loss: &mut Loss) -> bool {
+        // What one shows may be what links this log to another's.
+        let outlines: Vec<_> = self.offers.iter().flat_map(|offer| &offer.outlines).collect();
+        for _ in &outlines {
+            outlines.iter().for_each(|outline| loss.outline.learn(outline));
+        }
+        let wanted = loss.wanted(self.shared.driver.lock().machine.config());
+        let is_more = wanted.ends().any(|end| end.position > self.after && !self.wanted.holds(end));
+        self.wanted = wanted;
+        is_more
+    }
+
+    /// Waits no longer for nodes that are gone, or for any once the search is needless.
+    fn note_silence(&mut self) {
+        let due = self.shared.driver.lock().machine.search();
+        let is_due =
+            |peer: &Name| due.iter().flat_map(|it| &it.peers).any(|(name, _)| name == peer);
+        self.failed = self.pending.extract_if(.., |peer| !is_due(peer)).last().or(self.failed);
+        self.shared.handle(Input::SearchHeldUp(self.pending.first().copied()));
+    }
+
+    fn gaps(&self) -> Vec<(Position, Position)> {
+        let mut gaps = self.finds.gaps(self.after, self.wanted.end().1);
+        if let Some(&(_, end)) = gaps.last() {
+            gaps.truncate(MAX_GAPS);
+            gaps.last_mut().expect("there is a gap").1 = end;
+        }
+        gaps
+    }
+
+    fn has_found_more(&self) -> bool {
+        self.finds.reach(self.after) > self.after
+    }
+
+    fn in_vain(&self) -> Outcome {
+        if self.failed.is_some() { Outcome::Failed } else { Outcome::Nothing }
+    }
+
+    fn keep(&mut self, batch: Batch) -> io::Result<()> {
+        self.unsaved.1 += batch.bytes().len();
+        self.unsaved.0.push(batch);
+        if self.unsaved.1 >= 8 * GROUP_BYTES { self.save() } else { Ok(()) }
+    }
+
+    fn save(&mut self) -> io::Result<()> {
+        let (Shared { folder, options, swapping, .. }, (batches, _)) =
+            (&**self.shared, std::mem::take(&mut self.unsaved));
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let _swapping = swapping.lock();
+        folder.add_to_damaged_log(&options.storage.vfs, &batches)
+    }
+}
+
+async fn restart_of(shared: &Shared, peer: Name) {
+    let process = process_of(shared, peer);
+    while process_of(shared, peer) == process {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Passes on what `peer` has of the records `after` a position.
+async fn ask(
     shared: &Shared,
-    mut link: Link,
-    (wanted, own): (&Outline, &Finds),
-    mut gaps: Vec<(Position, Position)>,
-) -> io::Result<bool> {
-    let last = gaps[gaps.len() - 1].1;
-    gaps.truncate(MAX_GAPS);
-    gaps.last_mut().expect("there is a gap").1 = last;
-    link.sender.send(&(wanted, gaps)).await?;
-    let (mut batches, mut size, mut has_any) = (Vec::new(), 0, false);
+    peer: Name,
+    after: Position,
+    answers: &mpsc::Sender<(Name, Answer)>,
+) -> io::Result<()> {
+    let contact = shared.driver.lock().peers.contact(peer);
+    let (mut link, _loan) = callback::connect(shared, &contact, Flow::Search).await?;
+    link.sender.send(&after).await?;
+    let offer = timeout(PATIENCE, link.receiver.receive()).await??;
+    let (reply, order) = oneshot::channel();
+    _ = answers.send((peer, Answer::Offer(offer, reply))).await;
+    link.sender.send(&order.await.map_err(io::Error::other)?).await?;
     loop {
         let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
-        let note = frame.message()?;
-        let is_last = matches!(note, Some(Note::End));
-        let batch = match note {
-            None => Some(Batch::decode(frame.data()?).map_err(io::Error::other)?),
-            Some(Note::Damaged(before)) => {
-                let copy = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
-                own.join(wanted, before, &copy.data()?)?
+        let answer = match frame.message()? {
+            None => Answer::Batch(Batch::decode(frame.data()?).map_err(io::Error::other)?),
+            Some(Note::Damaged { span, offset }) => {
+                let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
+                Answer::Remnant(Remnant { span, offset, bytes: frame.data()? })
             }
-            Some(Note::End) => None,
+            Some(Note::End) => return Ok(()),
         };
-        if let Some(batch) = batch {
-            (size, has_any) = (size + batch.bytes().len(), true);
-            batches.push(batch);
-        }
-        if size >= 8 * GROUP_BYTES || (is_last && size > 0) {
-            let _swapping = shared.swapping.lock();
-            shared.folder.add_to_damaged_log(&shared.options.storage.vfs, &batches)?;
-            (batches, size) = (Vec::new(), 0);
-        }
-        if is_last {
-            return Ok(has_any);
-        }
+        _ = answers.send((peer, answer)).await;
     }
 }
 
@@ -352,7 +552,7 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
     let end = is_sound.then(|| log.history().end);
     link.sender.send(&Offer { outlines: outlines.into_iter().flatten().collect(), end }).await?;
 
-    let (wanted, gaps): (Outline, Vec<(Position, Position)>) = link.receiver.receive().await?;
+    let (wanted, gaps): Order = link.receiver.receive().await?;
     let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
     let mut within = wanted.clone();
     within.limit(|_| last.1);
@@ -362,9 +562,9 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
         link.sender.put_batches(&[batch?]);
         link.sender.flush().await?;
     }
-    for copy in gaps.iter().flat_map(|gap| finds.read_damaged(*gap)) {
-        let (before, bytes) = copy?;
-        link.sender.send(&Note::Damaged(before)).await?;
+    for remnant in finds.read_damaged(&gaps) {
+        let Remnant { span, offset, bytes } = remnant?;
+        link.sender.send(&Note::Damaged { span, offset }).await?;
         link.sender.send_data(&bytes).await?;
     }
     link.sender.send(&Note::End).await

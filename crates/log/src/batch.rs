@@ -96,6 +96,8 @@ pub struct BatchHeader {
 impl BatchHeader {
     /// The encoded size in bytes.
     pub const SIZE: usize = 88;
+    /// Where the id of its epoch lies in that.
+    pub(crate) const EPOCH_ID_OFFSET: usize = 70;
 
     /// Reads and checks the header at the front of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, BatchError> {

@@ -161,13 +161,76 @@ fn a_group_from_an_earlier_use_of_the_file_is_not_mended() {
     }
 }
 
-/// What the first log finds, once it has joined its damaged batches with the second's.
-fn joined(logs: &[Arc<dyn Vfs>; 2]) -> Vec<Batch> {
-    let ((outline, _), all) = (outline(&logs[0]), (Position::ZERO, Position::MAX));
-    let search = |vfs: &Arc<dyn Vfs>| Finds::search(&**vfs, &[DIR.into()], &outline, all.0);
-    let [ours, theirs] = logs.each_ref().map(|vfs| search(vfs).unwrap());
-    let copies = theirs.read_damaged(all).map(Result::unwrap);
-    copies.filter_map(|(before, copy)| ours.join(&outline, before, &copy).unwrap()).collect()
+/// What the first log finds, once it has joined its damaged batches with the others'.
+fn joined(logs: &[Arc<dyn Vfs>]) -> Vec<Batch> {
+    let (outline, _) = outline(&logs[0]);
+    let search = |vfs: &Arc<dyn Vfs>| {
+        Finds::search(&**vfs, &[DIR.into()], &outline, Position::ZERO).unwrap()
+    };
+    let (mut ours, mut joined) = (search(&logs[0]), Vec::new());
+    for theirs in logs[1..].iter().map(search) {
+        let gaps = ours.gaps(Position::ZERO, outline.end().1);
+        for batch in gaps.iter().flat_map(|gap| theirs.read(&outline, *gap)) {
+            ours.note(&batch.unwrap());
+        }
+        for remnant in theirs.read_damaged(&gaps) {
+            joined.extend(ours.join(&outline, remnant.unwrap()).unwrap());
+        }
+    }
+    joined
+}
+
+fn flip(vfs: &Arc<dyn Vfs>, offset: u64, bits: u8) {
+    overwrite(vfs, 1, offset, &[vfs.read(&segment(1)).unwrap()[offset as usize] ^ bits]);
+}
+
+/// One log has four batches in a group, and the other a group for each.
+#[test]
+fn batches_in_a_row_are_joined_whichever_of_their_headers_are_damaged() {
+    let size = batch(1, 1).bytes().len() as u64;
+    for (struck, first) in (0..1 << 8).flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut logs = [0, 1].map(|seed| SimDisk::new(seed).vfs());
+        let mut writers = logs.each_ref().map(open);
+        writers[0].append(&[1, 2, 3, 4].map(|position| batch(1, position))).unwrap();
+        append(&mut writers[0], 1, 5..=5);
+        append(&mut writers[1], 1, 1..=5);
+        let is_struck = |log: u64, index: u64| struck >> (4 * log + index) & 1 == 1;
+        for index in 0..4 {
+            flip(&logs[0], BLOCK + 32 + index * size + 20, is_struck(0, index).into());
+            flip(&logs[1], BLOCK + 32 + index * BLOCK + 40, is_struck(1, index).into());
+        }
+        logs.swap(0, first);
+        let both = (0..4).filter(|index| is_struck(0, *index) && is_struck(1, *index));
+        let expected: Vec<_> = both.map(|index| batch(1, index + 1)).collect();
+        assert!(joined(&logs) == expected, "{struck:08b} {first}");
+    }
+}
+
+#[test]
+fn copies_are_joined_in_spite_of_damage_that_meets_or_takes_many_turns() {
+    let garbage = |places: &mut dyn Iterator<Item = u64>| places.map(|at| (at, 0xa5)).collect();
+    let turns =
+        |turn: u64, of: usize, count: u64| garbage(&mut (turn..count).step_by(of).map(|it| 3 * it));
+    let cases: [Vec<Vec<(u64, u8)>>; 5] = [
+        vec![vec![(7, 1)], vec![(7, 4)]],
+        vec![garbage(&mut (0..37)), garbage(&mut (37..90))],
+        vec![garbage(&mut (37..90)), garbage(&mut (0..37))],
+        vec![turns(0, 2, 14), turns(1, 2, 14)],
+        // No two of the three would do.
+        vec![turns(0, 3, 33), turns(1, 3, 33), turns(2, 3, 33)],
+    ];
+    for (case, damages) in cases.iter().enumerate() {
+        let damaged = |damage: &Vec<(u64, u8)>| {
+            let vfs = SimDisk::new(0).vfs();
+            append(&mut open(&vfs), 1, 1..=2);
+            damage.iter().for_each(|(at, bits)| flip(&vfs, BLOCK + 32 + 88 + at, *bits));
+            vfs
+        };
+        assert!(
+            joined(&damages.iter().map(damaged).collect::<Vec<_>>()) == [batch(1, 1)],
+            "{case}"
+        );
+    }
 }
 
 /// The batches lie differently in the two.

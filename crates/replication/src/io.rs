@@ -71,9 +71,12 @@ pub struct Start {
     pub checkpoint: Position,
     /// Damage was found, and data that had been synced was dropped. A torn last write is no damage.
     pub damaged: bool,
-    /// Where the log ended before that, if the driver knows which records it had. It looks for them
-    /// when [`Node::search`](crate::Node::search) says so.
-    pub had: Option<LogId>,
+    /// The last record of each epoch that the log had before that, oldest first, if the driver knows.
+    /// It looks for them when [`Node::search`](crate::Node::search) says so.
+    pub had: Vec<Stamp>,
+    /// A bad last write was dropped. It was probably torn, and so is no loss. But it may have been
+    /// confirmed and damaged, so the driver looks for it too.
+    pub torn: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
     /// The last [`Output::Remember`] that reached the disk, or the default.
@@ -162,6 +165,8 @@ pub enum Input {
     Searched(Incarnation),
     /// It could not be searched, though that was tried several times. Go on trying.
     SearchFailed(Incarnation),
+    /// The member on which the search fails or waits at present, if any. Only for the status.
+    SearchHeldUp(Option<Name>),
     /// A sync failed, or the log turned out to be damaged. The node steps down and halts.
     DiskFailed,
 }

@@ -121,6 +121,8 @@ pub struct Report {
     pub searching: Option<LogId>,
     /// It has tried every such node, and failed. So an operator need not wait for it.
     pub search_failed: bool,
+    /// Its search fails on this process, or has long been waiting for it.
+    pub search_held_up_by: Option<Incarnation>,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
     /// What else keeps it from making progress.
@@ -262,6 +264,13 @@ pub enum Trouble {
         /// See [`Trouble::loss_after`].
         after: Position,
     },
+    /// See [`Report::search_held_up_by`].
+    #[error(
+        "a node is looking for the rest of its damaged log, which fails or is slow on {0}. \
+         Bad sectors can take long to read. Otherwise mend that node's disk or network, or stop it \
+         if the saved writes cannot be there"
+    )]
+    SearchHeldUp(Name),
     /// A write needs two nodes.
     #[error("no backup can save a write: start another member, or add one")]
     NoBackup,

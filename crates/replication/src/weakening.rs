@@ -101,6 +101,8 @@ pub enum Weakening {
     IgnoreDelays,
     /// On a value that was made anew, cut a backup's tail if no other disk has it.
     CutReceived,
+    /// On such a value, compare a damaged log only as far as it still goes.
+    ForgetDamagedEnd,
     /// Never count the promise of a node whose disk is stuck.
     IgnoreStuckPromise,
     /// Count it, though its log is better than the one that is elected.
@@ -110,7 +112,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 48] = [
+    pub const ALL: [Self; 49] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -157,6 +159,7 @@ impl Weakening {
         Self::PreferTrailing,
         Self::IgnoreDelays,
         Self::CutReceived,
+        Self::ForgetDamagedEnd,
         Self::IgnoreStuckPromise,
         Self::CountAnyStuckLog,
     ];

@@ -296,7 +296,8 @@ impl PrimaryWatch {
             return true;
         }
         if !self.is_named.load(SeqCst) {
-            return false;
+            // Once questions no longer wait, another node may name it before the next look.
+            return !self.saw_primary_lately() && names_itself(&node.status());
         }
         let (last, stall) = *self.looks.lock();
         last.elapsed() > STALL

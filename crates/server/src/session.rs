@@ -300,14 +300,14 @@ impl Session {
         let Some(service) = self.service.as_ref().filter(|it| it.sequencer.is_none()) else {
             return false;
         };
-        // A node that is about to be promoted serves as a backup until then.
-        self.met_primary = self.met_primary
-            || self.client.may_seek_primary
-                && service.may_read().is_ok()
-                && !sentinel::names_itself(&self.client.server.node.status());
-        // But not the clients of a balancer, which knows it as the primary from an earlier epoch.
+        let node = &self.client.server.node;
+        let would_read = self.client.may_seek_primary && service.may_read().is_ok();
+        // A node that is about to be promoted keeps those clients, and has them try again until then.
+        self.met_primary =
+            self.met_primary || would_read && !sentinel::names_itself(&node.status());
         self.met_primary
-            || self.client.may_seek_primary && self.client.server.node.is_balancers_primary()
+            || would_read
+            || self.client.may_seek_primary && node.is_balancers_primary()
     }
 
     /// Whether the client took this node for the primary, and has found that it no longer is, or

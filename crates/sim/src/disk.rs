@@ -55,6 +55,8 @@ pub(crate) struct Disk {
     pub(crate) damaged: bool,
     /// What the log had before it got holes, until the node has all that again, or is trusted.
     pub(crate) loss: Option<Outline>,
+    /// The log's last write was bad, and is in `aside` unless it was torn. It lasts until the node is trusted.
+    pub(crate) torn: bool,
     /// The sound records of every such log.
     pub(crate) aside: Vec<Record>,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.
@@ -68,8 +70,12 @@ impl Disk {
         self.records.last().map_or(self.start, |record| record.id)
     }
 
-    fn start_stamp(&self) -> Stamp {
+    pub(crate) fn start_stamp(&self) -> Stamp {
         Stamp { id: self.start, epoch_id: self.start_epoch_id }
+    }
+
+    pub(crate) fn end_stamp(&self) -> Stamp {
+        self.records.last().map_or(self.start_stamp(), |record| record.stamp())
     }
 
     fn count_through(&self, position: Position) -> usize {

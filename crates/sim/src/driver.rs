@@ -87,7 +87,7 @@ impl World {
     pub(crate) fn start(&mut self, index: usize) {
         let (clock, floor) = (self.clock(index), self.config().floor);
         let machine = &mut self.machines[index];
-        let had = machine.disk.loss.as_ref().map(Outline::end);
+        let had = machine.disk.loss.iter().flat_map(Outline::ends).map(Into::into).collect();
         let start = Start {
             name: machine.name,
             client_address: String::new(),
@@ -95,7 +95,8 @@ impl World {
             proven: !machine.disk.unproven || machine.disk.end() >= floor,
             checkpoint: machine.disk.checkpoint.id.position,
             damaged: std::mem::take(&mut machine.disk.damaged) || machine.disk.loss.is_some(),
-            had: had.map(|(epoch, position)| LogId { epoch, position }),
+            had,
+            torn: machine.disk.torn,
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
@@ -187,14 +188,15 @@ impl World {
     }
 
     fn see_to_loss(&mut self, machine: usize) {
-        if self.machines[machine].disk.loss.is_none() {
+        if self.machines[machine].disk.loss.is_none() && !self.machines[machine].disk.torn {
             return;
         }
         let process = self.process(machine);
         let status = process.node.status();
         let own = status.members.iter().find(|member| member.name == status.name);
         if own.and_then(|own| own.report).is_some_and(|report| report.trusted) {
-            self.machines[machine].disk.loss = None;
+            let disk = &mut self.machines[machine].disk;
+            (disk.loss, disk.torn) = (None, false);
         } else if let Some(search) = process.node.search().filter(|_| !process.is_searching) {
             process.is_searching = true;
             let delay = ms(300) + self.up_to(ms(1000));

@@ -120,8 +120,12 @@ pub enum Loss {
         /// So many at the end are sound. Damage to the last would pass for a torn write.
         spared: u64,
     },
+    /// The same with one hole, at this position.
+    Hole(Position),
     /// With damage to the last write, of this many records, which passes for a torn one.
     Last(u64),
+    /// The same, but the node sees what is left of it, and those of even (0) or odd (1) positions are sound.
+    Torn(u64, u64),
     /// With its log, and an empty store in the place of a damaged one.
     Store,
     /// Without the record of what its node had seen.
@@ -273,6 +277,8 @@ impl World {
                 let disk = &mut machine.disk;
                 disk.cut(Position(disk.synced.0.saturating_sub(count)).max(disk.start.position));
             }
+            Loss::Hole(position) => machine.disk.punch(&[position]),
+            Loss::Torn(count, parity) => self.tear(index, count, parity),
             Loss::Holes { parity, spared } => self.make_holes(index, parity, spared),
             Loss::Store => {
                 (machine.disk.checkpoint, machine.disk.health) = Default::default();

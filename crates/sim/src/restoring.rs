@@ -1,19 +1,32 @@
 //! Holes in a log, and a driver's search for the records to fill them.
 
 use abreast_log::{Mark, Outline, Position};
-use abreast_replication::{Input, LogId, Search};
+use abreast_replication::{Input, LogId, Search, Stamp};
 use rand::Rng;
 
-use crate::disk::Record;
+use crate::disk::{Disk, Record};
 use crate::world::Event;
 use crate::{Fault, World};
 
-fn mark(LogId { epoch, position }: LogId) -> Mark {
-    Mark { epoch, position, ..Mark::default() }
+fn mark(Stamp { id: LogId { epoch, position }, epoch_id }: Stamp) -> Mark {
+    Mark { epoch, epoch_id, position, ..Mark::default() }
 }
 
-fn outline(ids: impl Iterator<Item = LogId>) -> Outline {
+fn outline(ids: impl Iterator<Item = Stamp>) -> Outline {
     Outline::of(ids.map(mark))
+}
+
+impl Disk {
+    /// Ends the log at the first of the `holes`, and sets aside what is sound.
+    pub(crate) fn punch(&mut self, holes: &[Position]) {
+        let mut sound = self.between(self.start.position, self.synced).to_vec();
+        sound.retain(|record| !holes.contains(&record.id.position));
+        let had = outline(sound.iter().map(|record| record.stamp()).chain([self.start_stamp()]));
+        self.loss = Some(had).filter(|_| !self.damaged && self.loss.is_none());
+        self.damaged = self.loss.is_none();
+        self.aside.extend(sound);
+        self.cut(Position(holes.iter().min().expect("there is one").0 - 1));
+    }
 }
 
 impl World {
@@ -27,17 +40,30 @@ impl World {
             return;
         }
         let holes = [(); 3].map(|()| Position(open[self.rng.random_range(0..open.len())]));
-        let mut sound = disk.between(disk.start.position, end).to_vec();
-        sound.retain(|record| !holes.contains(&record.id.position));
-        let had = outline(sound.iter().map(|record| record.id).chain([disk.start]));
-        disk.loss = Some(had).filter(|_| !disk.damaged && disk.loss.is_none());
-        disk.damaged = disk.loss.is_none();
-        disk.aside.extend(sound);
-        disk.cut(Position(holes.iter().min().expect("there are three").0 - 1));
+        disk.punch(&holes);
+    }
+
+    /// See [`Loss::Torn`](crate::Loss::Torn).
+    pub(crate) fn tear(&mut self, machine: usize, count: u64, parity: u64) {
+        let disk = &mut self.machines[machine].disk;
+        let kept = disk.checkpoint.id.position.max(disk.start.position);
+        let kept = kept.max(Position(disk.synced.0.saturating_sub(count))).min(disk.synced);
+        let last = disk.between(kept, disk.synced).to_vec();
+        disk.aside.extend(last.into_iter().filter(|record| record.id.position.0 % 2 == parity));
+        disk.cut(kept);
+        disk.torn = true;
     }
 
     pub(crate) fn search(&mut self, machine: usize, search: Search) {
-        let Some(mut had) = self.machines[machine].disk.loss.clone() else { return };
+        let (disk, config) = (&self.machines[machine].disk, self.config());
+        let torn = disk.torn.then(|| {
+            let mut had = outline([disk.end_stamp()].into_iter());
+            if config.loss_since(config.floor.epoch).is_none() {
+                had.leave_open(config.floor.epoch);
+            }
+            had
+        });
+        let Some(mut had) = disk.loss.clone().or(torn) else { return };
         if self.now < self.machines[machine].searches_fail_until {
             return search
                 .peers
@@ -50,7 +76,9 @@ impl World {
             if is_asked && peer.process.is_some() && self.network.passes(machine, index) {
                 let disk = &peer.disk;
                 let log = disk.between(disk.start.position, disk.synced);
-                had.learn(&outline(log.iter().map(|record| record.id).chain([disk.start])));
+                had.learn(&outline(
+                    log.iter().map(|record| record.stamp()).chain([disk.start_stamp()]),
+                ));
                 disk.loss.iter().for_each(|theirs| had.learn(theirs));
                 found.extend(log.iter().chain(&disk.aside));
             }
@@ -58,14 +86,15 @@ impl World {
         let (last, config) = (had.end(), self.config());
         had.limit(|epoch| config.limit_of(epoch));
         let end = self.machines[machine].disk.end();
-        found.retain(|record| had.holds(mark(record.id)) && record.id.position > end.position);
+        found.retain(|record| had.holds(mark(record.stamp())) && record.id.position > end.position);
         found.sort_by_key(|record| record.id.position);
         found.dedup_by_key(|record| record.id.position);
         let run = found.into_iter().zip(end.position.0 + 1..);
         let run: Vec<Record> =
             run.map_while(|(it, at)| (it.id.position.0 == at).then_some(it)).collect();
+        let is_prefix = had.holds(mark(self.machines[machine].disk.end_stamp()));
         let process = self.process(machine);
-        if run.is_empty() || !had.holds(mark(end)) || process.node.search().is_none() {
+        if run.is_empty() || !is_prefix || process.node.search().is_none() {
             return search
                 .peers
                 .iter()

@@ -223,3 +223,32 @@ fn a_loss_can_be_accepted_while_the_search_fails() {
         world.run_until_whole().map(drop)
     });
 }
+
+#[test]
+fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
+    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+        world.inject(Kill(2));
+        world.run_for(ms(200))?;
+        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(20, machine as u64))));
+        for machine in 0..3 {
+            world.inject(LoseDisk(machine, Loss::Seen));
+            world.inject(Start(machine));
+        }
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn writes_that_were_really_torn_need_no_operator_and_are_called_no_loss() {
+    story(None, |world| {
+        (0..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));
+        (0..3).for_each(|machine| world.inject(Start(machine)));
+        world.run_until(|world| {
+            let mut troubles = world.status(0).into_iter().flat_map(|status| status.troubles);
+            assert!(!troubles.any(|it| matches!(it, Trouble::DisksLost { .. })));
+            world.primary().is_some()
+        })?;
+        world.run_until_whole().map(drop)
+    });
+}

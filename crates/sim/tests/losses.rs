@@ -665,6 +665,27 @@ fn they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history() {
 }
 
 #[test]
+fn they_stop_it_though_that_backups_log_is_damaged_before_they_part() {
+    let tell = |world: &mut World| {
+        let shared = fork(world, &[], 1)?;
+        each(world, 2..4, |machine| LoseDisk(machine, Loss::Seen));
+        world.inject(LoseDisk(3, Loss::Empty));
+        world.inject(Start(3));
+        world.run_for(ms(4000))?;
+        world.inject(PowerCut(3));
+        world.inject(LoseDisk(2, Loss::Hole(shared)));
+        // The other nodes have that record.
+        world.inject(FailSearches(2, ms(5000)));
+        remake_value_over_fork(world, shared)
+    };
+    for seed in 0..10 {
+        run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        let broken = run_untrimmed(seed, Some(Weakening::ForgetDamagedEnd), tell);
+        assert_eq!(broken.map_err(|it| it.promise), Err(Promise::Saved), "seed {seed}");
+    }
+}
+
+#[test]
 fn the_tail_of_a_primary_that_was_cut_off_does_not_stop_a_value_that_was_made_anew() {
     story(4, None, |world| {
         switch_over(world, 1)?;

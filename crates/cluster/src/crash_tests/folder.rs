@@ -347,7 +347,7 @@ fn a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed() {
         offsets.iter().for_each(|at| spoil(&disk, "log/00000000000000000009.log", *at));
         crash_during_recovery(&disk, &(), |vfs, ()| {
             let Started { folder, writer, .. } = member.start(vfs)?;
-            let had = folder.loss()?.map(|loss| loss.end());
+            let had = folder.loss()?.and_then(|loss| loss.had().pop());
             assert_eq!((writer.end(), had), (mark(9), is_damage.then(|| mark(10).into())));
             Ok(())
         });
@@ -357,6 +357,39 @@ fn a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed() {
             have_found(&member, &disk, copy.as_slice(), None);
             assert_restores(&member, &disk, [0, 10], true);
         }
+    }
+}
+
+#[test]
+fn a_last_group_that_passes_for_torn_is_no_loss_and_can_be_restored_through_any_crash() {
+    // As its segment's second group or its first, in its records or in both of its first headers.
+    for (last, segment, group, is_headless) in [(9, 8, 12_288, true), (10, 10, 4096, false)] {
+        let (mut member, disk) = stopped_at(8);
+        member.config.floor = mark(1).into();
+        let mut writer = member.start(&disk.vfs()).unwrap().writer;
+        (9..last).for_each(|at| writer.append(&[batch(at, Point::Plain)]).unwrap());
+        let small = Batch::new([RecordBuilder::default().record()], mark(last), Point::Plain);
+        let batches = [small, batch(last + 1, Point::Plain)];
+        writer.append(&batches).unwrap();
+        drop(writer);
+        let offsets = if is_headless { [0, 4, 42] } else { [2000; 3] };
+        offsets.iter().for_each(|at| spoil(&disk, &format!("log/{segment:020}.log"), group + at));
+        let copy = &batches[usize::from(!is_headless)..][..1];
+        crash_during_recovery(&disk, &false, |vfs, _| {
+            let Started { folder, writer, .. } = member.start(vfs)?;
+            assert!(!folder.has_loss()? && folder.has_torn_write()?);
+            if writer.end() != mark(last + 1) {
+                folder.add_to_damaged_log(vfs, copy)?;
+                folder.set_loss(&folder.loss()?.unwrap().due_from(None))?;
+            }
+            drop((folder, writer));
+            let node = member.start(vfs)?;
+            assert_eq!((node.writer.end(), node.folder.has_loss()?), (mark(last + 1), false));
+            Ok(())
+        });
+        let folder = member.start(&disk.vfs()).unwrap().folder;
+        folder.forget_loss().unwrap();
+        assert!(!folder.has_torn_write().unwrap() && folder.old_logs().unwrap().len() == 1);
     }
 }
 

@@ -12,6 +12,7 @@ use super::format::{
     GROUP_HEADER_SIZE, SegmentHeader, VERSION, decode_group, decode_group_header,
     decode_mended_group,
 };
+use super::writer::GROUP_SIZE;
 use super::{DiskError, Segment, segment_path, spare_path};
 use crate::{Batch, BatchHeader, Mark, Position};
 
@@ -29,6 +30,8 @@ pub(super) struct Found {
     pub(super) given_up: Option<Mark>,
     /// The log's last group is left out of its segment, since it may not be durable.
     pub(super) last_group: Option<Vec<Batch>>,
+    /// The record after which something is left of a group that passes for a torn write.
+    pub(super) torn: Option<Mark>,
 }
 
 /// Records that were synced, and cannot be read.
@@ -89,8 +92,7 @@ pub(super) fn scan(
             }
             (Ok(segment), Some(end)) => scan_groups(segment, end)?,
             (Ok(mut segment), None) => {
-                let gap;
-                (found.last_group, gap) = scan_last_segment(dir, &mut segment, synced)?;
+                let gap = scan_last_segment(dir, &mut segment, synced, &mut found)?;
                 (segment, gap)
             }
         };
@@ -205,13 +207,14 @@ pub(super) fn scan_groups(mut segment: Segment, end: Mark) -> io::Result<(Segmen
     Ok((segment, Some(gap)))
 }
 
-/// Reads a segment as far as it goes. Adds every group but the last to it, and returns the last,
-/// and the last gap.
+/// Reads a segment as far as it goes. Adds every group but the last to it, and that one to
+/// `found`. Returns the last gap.
 fn scan_last_segment(
     dir: &Path,
     segment: &mut Segment,
     synced: Option<Mark>,
-) -> Result<(Option<Vec<Batch>>, Option<Gap>), DiskError> {
+    found: &mut Found,
+) -> Result<Option<Gap>, DiskError> {
     let (bytes, lost) = segment.file.read_with_losses(0, segment.file.size()? as usize)?;
     let (mut last, mut gap) = (None::<(Vec<Batch>, usize)>, None);
     for (offset, batches, size) in whole_groups(&bytes, segment.salt) {
@@ -236,19 +239,34 @@ fn scan_last_segment(
     let end = mended.last().map_or(end, Batch::end);
     // Only if something is left of the group. A log that has been ended here is not ended again.
     let first = bytes.get(next + GROUP_HEADER_SIZE..).and_then(|it| BatchHeader::decode(it).ok());
-    if synced.is_some_and(|synced| end.falls_short_of(synced))
-        && (begun(next) || first.is_some_and(|first| first.first() == end.position.next()))
-    {
+    let is_left = begun(next) || first.is_some_and(|first| first.first() == end.position.next());
+    if is_left && synced.is_some_and(|synced| end.falls_short_of(synced)) {
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
+    found.torn = (is_left || has_later_batch(&bytes[next.min(bytes.len())..], end)).then_some(end);
     if mended.is_empty() {
-        return Ok((last.map(|(batches, _)| batches), gap));
+        found.last_group = last.map(|(batches, _)| batches);
+        return Ok(gap);
     }
     // As the last group they are copied, and so never read from here again.
     if let Some((batches, size)) = last {
         segment.push_group(&batches, size);
     }
-    Ok((Some(mended), gap))
+    found.last_group = Some(mended);
+    Ok(gap)
+}
+
+/// Whether the header of a later batch of `end`'s epoch lies within a group's reach of the front of `bytes`.
+fn has_later_batch(bytes: &[u8], end: Mark) -> bool {
+    let id = end.epoch_id.0.to_le_bytes();
+    let blocks = bytes.chunks(BLOCK).enumerate().take(GROUP_SIZE / BLOCK + 1);
+    // Most blocks are zeros.
+    let blocks = blocks.filter(|(_, block)| block.contains(&id[0]));
+    blocks.flat_map(|(index, block)| index * BLOCK..index * BLOCK + block.len()).any(|at| {
+        let header =
+            || BatchHeader::decode(&bytes[at.checked_sub(BatchHeader::EPOCH_ID_OFFSET)?..]).ok();
+        bytes[at..].starts_with(&id) && header().is_some_and(|it| end.falls_short_of(it.end))
+    })
 }
 
 /// The batches that follow `end` from `offset` on, in groups that are whole but for their headers,

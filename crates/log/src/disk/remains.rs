@@ -5,7 +5,7 @@
 //! which records a log had. [`Finds`] then takes them from any bytes at all, of any node, by their own
 //! checksums. A tail that was cut is in no later outline, so it is never taken.
 //!
-//! If no copy of a batch is sound, two damaged ones may be [joined](Finds::join) into one that is.
+//! If no copy of a batch is sound, damaged ones may be [joined](Finds::join) into one that is.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,6 +27,8 @@ use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
 
 /// The extension of a file of batches that [`save_finds`] has written.
 pub(super) const FOUND: &str = "found";
+/// How much of other nodes' damaged bytes is kept, to be joined with those that come later.
+const MAX_HELD_BYTES: usize = 16 << 20;
 
 /// Records that one log is known to have had: of each epoch, all that there are through a position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +77,13 @@ impl Outline {
         is_short
     }
 
+    /// Takes in all of `epoch`, if that is the last, for a log whose end could not be read.
+    pub fn leave_open(&mut self, epoch: Epoch) {
+        if let Some(mut last) = self.0.last_entry().filter(|last| *last.key() == epoch) {
+            last.get_mut().1 = Position::MAX;
+        }
+    }
+
     /// Adds what another log shows of this one. They agree on all before an epoch that both have.
     pub fn learn(&mut self, other: &Self) {
         let is_shared = |(epoch, (id, _)): &(&Epoch, &(EpochId, Position))| {
@@ -103,6 +112,17 @@ impl Outline {
     pub fn holds(&self, mark: Mark) -> bool {
         let has = |(id, last): &(EpochId, Position)| *id == mark.epoch_id && mark.position <= *last;
         mark.position == Position::ZERO || self.0.get(&mark.epoch).is_some_and(has)
+    }
+
+    /// The last record of each epoch, oldest first.
+    pub fn ends(&self) -> impl Iterator<Item = Mark> {
+        let ends = self.0.iter();
+        ends.map(|(&epoch, &(epoch_id, position))| Mark {
+            epoch,
+            epoch_id,
+            position,
+            ..Mark::default()
+        })
     }
 
     /// The last record.
@@ -185,14 +205,59 @@ pub struct Finds {
     files: Vec<BlockFile>,
     /// By the position before each.
     places: BTreeMap<Position, Place>,
-    /// Bytes that may be a damaged batch, by the position before it.
-    damaged: BTreeMap<Position, Vec<Stretch>>,
+    /// The last position and the size of each batch whose header has been seen, in the same way.
+    sizes: BTreeMap<Position, (Position, usize)>,
+    /// Bytes that may be damaged batches.
+    damaged: Vec<(Span, Stretch)>,
+    /// The same from other nodes.
+    held: Vec<Remnant>,
+    /// Nothing up to here is wanted.
+    after: Position,
 }
 
 #[derive(Debug)]
 struct Place {
     through: Position,
-    stretch: Stretch,
+    /// None if it has only been [noted](Finds::note).
+    stretch: Option<Stretch>,
+}
+
+/// The position before some records, and their last.
+type Span = (Position, Position);
+
+fn overlap(one: Span, other: Span) -> bool {
+    one.0.max(other.0) < one.1.min(other.1)
+}
+
+/// Bytes of a segment that may be damaged batches. Nothing vouches for them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remnant {
+    /// The position before its first batch, and the last that it can have.
+    pub span: (Position, Position),
+    /// Where it lies in its file.
+    pub offset: usize,
+    /// Zeros at the end are left out.
+    pub bytes: Bytes,
+}
+
+impl Remnant {
+    /// What may follow its first batch. Zeros there are padding, or else a bad sector.
+    fn rests(&self, (through, size): (Position, usize)) -> impl Iterator<Item = Self> {
+        let block = (self.offset + size).next_multiple_of(BLOCK);
+        let group = block - self.offset;
+        let is_padded = self.bytes.get(size..group).is_some_and(|it| it.iter().all(|it| *it == 0));
+        let is_group = self.bytes.get(group + 8..group + 16) == Some(&(block as u64).to_le_bytes());
+        let starts =
+            [(size, !(is_padded && is_group)), (group + GROUP_HEADER_SIZE, is_padded || is_group)];
+        let starts = starts.into_iter().filter(move |(start, is_likely)| {
+            *is_likely && *start < self.bytes.len() && through < self.span.1
+        });
+        starts.map(move |(start, _)| Self {
+            span: (through, self.span.1),
+            offset: self.offset + start,
+            bytes: self.bytes.slice(start..),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -210,7 +275,7 @@ impl Finds {
         outline: &Outline,
         after: Position,
     ) -> io::Result<Self> {
-        let mut finds = Self::default();
+        let mut finds = Self { after, ..Self::default() };
         for dir in dirs {
             let mut paths = unless_gone(segments_from(vfs, dir, after))?.unwrap_or_default();
             paths.retain(|path| first_of(path) <= Some(outline.end().1));
@@ -251,26 +316,41 @@ impl Finds {
             };
             let (before, end) = (Position(header.first().0 - 1), offset + header.encoded_size());
             let skipped = next.filter(|(_, from)| *from < offset);
-            damaged.extend(skipped.map(|(before, from)| (before, stretch(from, offset))));
+            // A header that does not come later is of an earlier use of the file.
+            let span = |last| (last, if before >= last { before } else { Position::MAX });
+            damaged.extend(skipped.map(|(last, from)| (span(last), stretch(from, offset))));
             next = Some((header.end.position, next_batch(&bytes, end)));
             let is_sound = end <= bytes.len() && Batch::decode(bytes.slice(offset..end)).is_ok();
-            if before >= after && outline.holds(header.end) {
+            if outline.holds(header.end) {
                 let (through, stretch) = (header.end.position, stretch(offset, end));
-                match is_sound {
-                    true => _ = self.places.entry(before).or_insert(Place { through, stretch }),
-                    false => damaged.push((before, stretch)),
+                self.sizes.insert(before, (through, header.encoded_size()));
+                if !is_sound {
+                    damaged.push(((before, through), stretch));
+                } else if before >= after {
+                    self.places.entry(before).or_insert(Place { through, stretch: Some(stretch) });
                 }
             }
             offset = if is_sound { end } else { offset + 1 };
         }
-        damaged.extend(next.map(|(before, from)| (before, stretch(from, bytes.len()))));
-        let wanted = after..outline.end().1;
-        damaged.retain(|(before, it)| wanted.contains(before) && it.size > BatchHeader::SIZE);
+        let rest = |(before, from)| ((before, Position::MAX), stretch(from, bytes.len()));
+        damaged.extend(next.map(rest));
+        damaged.retain_mut(|(span, it)| {
+            let last = |bytes: &[u8]| bytes[..it.size].iter().rposition(|byte| *byte != 0);
+            it.size = bytes.get(it.offset..).and_then(last).map_or(0, |last| last + 1);
+            overlap(*span, (after, outline.end().1)) && it.size > 0
+        });
         self.files.extend((self.places.len() > count || !damaged.is_empty()).then_some(file));
-        damaged
-            .into_iter()
-            .for_each(|(before, it)| self.damaged.entry(before).or_default().push(it));
+        self.damaged.extend(damaged);
         Ok(())
+    }
+
+    /// Counts a batch of the outline as found, though it cannot be [read](Self::read). Says whether it is new.
+    pub fn note(&mut self, batch: &Batch) -> bool {
+        let (before, through) = (Position(batch.header().first().0 - 1), batch.end().position);
+        self.sizes.insert(before, (through, batch.bytes().len()));
+        let is_new = !self.places.contains_key(&before);
+        self.places.entry(before).or_insert(Place { through, stretch: None });
+        is_new
     }
 
     /// How far a log that ends at `end` can go on.
@@ -303,37 +383,47 @@ impl Finds {
         places.filter_map(move |(_, &Place { through, stretch })| {
             let is_it =
                 |batch: &Batch| batch.end().position == through && outline.holds(batch.end());
-            self.bytes_of(stretch).map(|it| Batch::decode(it).ok().filter(is_it)).transpose()
+            self.bytes_of(stretch?).map(|it| Batch::decode(it).ok().filter(is_it)).transpose()
         })
     }
 
-    /// What may be damaged copies of the batches that [`read`](Self::read) lacks, each with the
-    /// position before it. Nothing vouches for them.
-    pub fn read_damaged(
-        &self,
-        (after, through): (Position, Position),
-    ) -> impl Iterator<Item = io::Result<(Position, Bytes)>> {
-        let all = self.damaged.range(after..).take_while(move |(before, _)| **before < through);
-        let lacking = all.filter(|(before, _)| !self.places.contains_key(before));
-        lacking.flat_map(move |(before, copies)| {
-            copies.iter().map(move |copy| Ok((*before, self.bytes_of(*copy)?)))
-        })
+    /// What may be damaged copies of the batches in `gaps` that [`read`](Self::read) lacks.
+    pub fn read_damaged(&self, gaps: &[Span]) -> impl Iterator<Item = io::Result<Remnant>> {
+        let is_lacking = |span: Span, gap: &Span| {
+            overlap(span, *gap) && self.reach(span.0.max(gap.0)) < span.1.min(gap.1)
+        };
+        let all = self.damaged.iter();
+        all.filter(move |(span, _)| gaps.iter().any(|gap| is_lacking(*span, gap)))
+            .map(|&(span, it)| Ok(Remnant { span, offset: it.offset, bytes: self.bytes_of(it)? }))
     }
 
-    /// The outline's batch after `before`, if `other` is sound wherever a damaged copy of it here is not.
-    pub fn join(
-        &self,
-        outline: &Outline,
-        before: Position,
-        other: &[u8],
-    ) -> io::Result<Option<Batch>> {
-        for copy in self.damaged.get(&before).into_iter().flatten() {
-            let batch = join(&self.bytes_of(*copy)?, other);
-            if let Some(batch) = batch.filter(|batch| outline.holds(batch.end())) {
-                return Ok(Some(batch));
+    /// The outline's batches that can be made of another node's `remnant`, with ours and those that
+    /// have come before. They count as [noted](Self::note).
+    pub fn join(&mut self, outline: &Outline, remnant: Remnant) -> io::Result<Vec<Batch>> {
+        let span = (remnant.span.0.max(self.after), remnant.span.1);
+        let mut all: Vec<_> = self.read_damaged(&[span]).collect::<io::Result<_>>()?;
+        all.extend(self.held.iter().filter(|it| overlap(it.span, span)).cloned());
+        all.push(remnant.clone());
+        let held: usize = self.held.iter().map(|it| it.bytes.len()).sum();
+        self.held.extend((held + remnant.bytes.len() <= MAX_HELD_BYTES).then_some(remnant));
+
+        let mut joined = Vec::new();
+        // Only a batch's size tells where the next begins, if that has lost its header too.
+        while let Some(before) = all.iter().map(|it| it.span.0).min() {
+            let mut copies = Vec::<Remnant>::new();
+            for copy in all.extract_if(.., |it| it.span.0 == before) {
+                copies.extend((!copies.contains(&copy)).then_some(copy));
+            }
+            if before >= self.after && !self.places.contains_key(&before) {
+                let bytes: Vec<_> = copies.iter().map(|it| &it.bytes[..]).collect();
+                let batch = join(&bytes, |it| it.first() == before.next() && outline.holds(it.end));
+                joined.extend(batch.filter(|batch| self.note(batch)));
+            }
+            if let Some(&size) = self.sizes.get(&before) {
+                all.extend(copies.iter().flat_map(|copy| copy.rests(size)));
             }
         }
-        Ok(None)
+        Ok(joined)
     }
 
     fn bytes_of(&self, Stretch { file, offset, size }: Stretch) -> io::Result<Bytes> {

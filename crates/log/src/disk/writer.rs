@@ -15,7 +15,7 @@ use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
 
 /// A group takes no more batches once it is this large. It bounds the buffers of writer and readers.
-const GROUP_SIZE: usize = 4 << 20;
+pub(super) const GROUP_SIZE: usize = 4 << 20;
 /// A group with a huge record is written in parts of this size, so that it is not held twice.
 const WRITE_SIZE: usize = GROUP_SIZE + (1 << 20);
 /// A small group that makes its file longer brings zeros with it, up to this size, so that those
@@ -51,7 +51,7 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Position,
     ) -> Result<Self, DiskError> {
-        Self::open_with(vfs, dir, segment_bytes, checkpoint, None, None)
+        Self::open_with(vfs, dir, segment_bytes, checkpoint, None, None, &|_, _| Ok(()))
     }
 
     /// The same, but damage that it finds up to `checkpoint` costs only the log up to there. With
@@ -63,19 +63,22 @@ impl Writer {
         segment_bytes: u64,
         checkpoint: Mark,
     ) -> Result<Self, DiskError> {
-        Self::salvage_knowing(vfs, dir, segment_bytes, checkpoint, None)
+        Self::salvage_knowing(vfs, dir, segment_bytes, checkpoint, None, &|_, _| Ok(()))
     }
 
     /// The same, of a log that is known to have `synced` a record. A bad last group up to there, in
-    /// that epoch, is damage and no torn write.
+    /// that epoch, is damage and no torn write. Any other may be either: before it is dropped, `on_torn`
+    /// is given its segment and the record before it. The segment's file is not written to until it is trimmed.
     pub fn salvage_knowing(
         vfs: &Arc<dyn Vfs>,
         dir: &Path,
         segment_bytes: u64,
         checkpoint: Mark,
         synced: Option<Mark>,
+        on_torn: &dyn Fn(&Path, Mark) -> io::Result<()>,
     ) -> Result<Self, DiskError> {
-        Self::open_with(vfs, dir, segment_bytes, checkpoint.position, Some(checkpoint), synced)
+        let (position, salvage) = (checkpoint.position, Some(checkpoint));
+        Self::open_with(vfs, dir, segment_bytes, position, salvage, synced, on_torn)
     }
 
     fn open_with(
@@ -85,12 +88,17 @@ impl Writer {
         checkpoint: Position,
         salvage: Option<Mark>,
         synced: Option<Mark>,
+        on_torn: &dyn Fn(&Path, Mark) -> io::Result<()>,
     ) -> Result<Self, DiskError> {
         vfs.ensure_dir(dir)?;
         // The last process may have died between a rename and its sync.
         vfs.sync_dir(dir)?;
-        let recover::Found { segments, given_up, last_group } =
+        let recover::Found { segments, given_up, last_group, torn } =
             recover::scan(&**vfs, dir, checkpoint, salvage, synced)?;
+        if let Some((last, end)) = segments.back().zip(torn) {
+            on_torn(&segment_path(dir, last.start), end)?;
+        }
+        let last_group = last_group.or(torn.map(|_| Vec::new()));
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),

@@ -293,10 +293,20 @@ impl Node {
         let lost = present().filter(|(name, report)| self.has_lost_data(*name, report));
         let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         // A second disk may have lost its last write unnoticed, since that looks like a torn one.
-        let may_grow = present().any(|(_, report)| report.searching > Some(best.1))
-            && !self.is_weakened(Weakening::ElectBeforeSearch);
-        if lost.len() >= 2 || best.1 < self.floor() || may_grow {
+        let may_grow = |(_, report): &&Voice| {
+            report.searching > Some(best.1) && !self.is_weakened(Weakening::ElectBeforeSearch)
+        };
+        let growing: Vec<_> = present().filter(may_grow).collect();
+        if lost.len() >= 2 || best.1 < self.floor() || !(lost.is_empty() || growing.is_empty()) {
             return Err(Trouble::DisksLost { lost, after });
+        }
+        // A torn write is no news to an operator, unless the search for it fails.
+        if growing.iter().any(|(_, report)| report.search_failed) {
+            let lost = growing.iter().map(|(name, _)| *name).collect();
+            return Err(Trouble::DisksLost { lost, after });
+        }
+        if !growing.is_empty() {
+            return Err(Trouble::Electing);
         }
         let saved = self.saved();
         if best.1 < saved {

@@ -129,7 +129,13 @@ impl Node {
     }
 
     pub(super) fn descent(&self) -> Option<Descent> {
-        let history = self.proven_history().filter(|_| self.config.is_blank())?;
+        let mut history = self.proven_history().filter(|_| self.config.is_blank())?.clone();
+        // What damage has cost the log may be all that shows another history.
+        for &end in self.had.iter().filter(|_| !self.is_weakened(Weakening::ForgetDamagedEnd)) {
+            if history.may_go_on_to(end) {
+                history.push(end);
+            }
+        }
         let floors = match self.is_weakened(Weakening::ForgetFloors) {
             false => self.evidence.seen.floors.as_slice(),
             true => &[],

@@ -156,7 +156,8 @@ impl Node {
     }
 
     pub(super) fn become_trusted(&mut self) {
-        (self.trusted, self.lost) = (true, false);
+        (self.trusted, self.lost, self.sought) = (true, false, None);
+        self.had.clear();
     }
 
     /// The stream, if this log is a prefix of its source's.

@@ -60,8 +60,8 @@ use self::search::Searched;
 use crate::message::{Holdings, Message};
 use crate::weakening::Weakening;
 use crate::{
-    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Start, StoreHealth,
-    Time, Timing,
+    Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
+    StoreHealth, Time, Timing,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
@@ -114,11 +114,15 @@ pub struct Node {
     /// It is known not to. Never with `trusted`.
     lost: bool,
     /// See [`Start::had`].
-    had: Option<LogId>,
+    had: Vec<Stamp>,
+    /// How far a search may take the log. None once it is trusted.
+    sought: Option<LogId>,
     /// See [`Report::searching`].
     searching: Option<LogId>,
     /// See [`Report::search_failed`].
     search_failed: bool,
+    /// See [`Report::search_held_up_by`].
+    search_held_up_by: Option<Incarnation>,
     freshness: Freshness,
 
     /// The last number given to a report or a stream.
@@ -155,6 +159,8 @@ impl Node {
             first if first.position <= start.checkpoint => (Footing::Whole, start.store),
             first => (Footing::LogOnly(first), StoreHealth::Wrong),
         };
+        let torn = start.torn.then(|| LogId { position: Position::MAX, ..start.history.end() });
+        let sought = start.had.last().map(|end| end.id).or(torn);
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,
@@ -186,8 +192,10 @@ impl Node {
             trusted: false,
             lost: start.damaged,
             had: start.had,
-            searching: start.had,
+            sought,
+            searching: sought,
             search_failed: false,
+            search_held_up_by: None,
             freshness: Freshness::default(),
             numbered: 0,
             is_only_doubted: false,
@@ -239,6 +247,9 @@ impl Node {
             Input::CopyWouldFit => self.begin_copy(),
             Input::Searched(process) => self.on_searched(process, Searched::Yes),
             Input::SearchFailed(process) => self.on_searched(process, Searched::Failed),
+            Input::SearchHeldUp(name) => {
+                self.search_held_up_by = name.and_then(|name| self.peer(name)?.incarnation);
+            }
             Input::DiskFailed => self.halt(Halt::DiskFailed),
         }
         if !routine || self.is_changing_hands() {

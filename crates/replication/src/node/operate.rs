@@ -279,6 +279,12 @@ impl Node {
             let usable =
                 live.iter().filter(|(_, report)| !report.stalled && !report.rebuilding).count();
             troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
+            let holds_up = |member: &&Member| {
+                let mut processes = live.iter().filter_map(|(_, report)| report.search_held_up_by);
+                processes.any(|process| member.incarnation == Some(process))
+            };
+            let members = self.config.members.iter().filter(holds_up);
+            troubles.extend(members.map(|member| Trouble::SearchHeldUp(member.name)));
             if usable < 2 {
                 troubles.push(Trouble::NoBackup);
             }

@@ -225,6 +225,7 @@ impl Node {
             lost: self.lost,
             searching: self.searching,
             search_failed: self.search_failed,
+            search_held_up_by: self.search_held_up_by,
             stalled: self.is_stalled(),
             ailment: self.ailment(),
             steady: self.is_steady(),

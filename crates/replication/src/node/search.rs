@@ -4,6 +4,9 @@
 //! no rule for logs with holes. They only wait for the search where it could save a write: before one
 //! is forced, and before restarted nodes go on from a shorter log than the damaged one was.
 //! If it fails, only an operator may go on without it.
+//!
+//! A torn last write is looked for in the same way, since one that was confirmed and then damaged looks
+//! no different. But its node does not count as having lost data.
 
 use super::Node;
 use crate::weakening::Weakening;
@@ -21,7 +24,7 @@ impl Node {
     /// Where to look for the records that damage has cost the log, if no election can do without.
     pub fn search(&self) -> Option<Search> {
         let is_stuck = || self.is_leaderless() && self.quorum(&self.live_reports()).is_err();
-        (self.had.is_some() && self.lost && is_stuck()).then(|| {
+        (self.sought.is_some() && is_stuck()).then(|| {
             let live = || self.peers.iter().filter(|peer| self.live_report(peer).is_some());
             Search {
                 peers: live().filter_map(|peer| Some((peer.name, peer.incarnation?))).collect(),
@@ -44,7 +47,10 @@ impl Node {
         let has_given_up =
             self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);
         let may_find = least != Searched::Yes && !has_given_up;
-        self.searching = self.had.filter(|_| self.lost && may_find);
+        self.searching = self.sought.filter(|_| may_find);
+        if self.search_held_up_by.is_some() && self.search().is_none() {
+            self.search_held_up_by = None;
+        }
         // A node that sees a quorum all the same will not look, and so must not be waited for.
         if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
             self.searching = None;

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""What B149 left. The primary is killed, and syncs are slow, so its successor takes a while to be promoted. The Sentinels name it meanwhile,
+by a bare address. A client that connects there gets a backup's reads, which may miss acknowledged writes.
+Should: the node that a Sentinel names as the master answers that client's reads only as the primary. It needs cc.
+usage: named_leader_serves_masters_readers.py ABREAST   (exit 1: the bug shows)"""
+
+import contextlib, tempfile
+
+from rewind import *
+
+SLOW = r"""
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) usleep(900000);
+    return syscall(SYS_fdatasync, fd);
+}
+"""
+
+
+def shows():
+    with tempfile.TemporaryDirectory() as scratch:
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{scratch}/shim.so", "-xc", "-"], input=SLOW.encode(), check=True)
+        os.environ.update(LD_PRELOAD=f"{scratch}/shim.so", SLOW_SYNCS=f"{scratch}/slow")
+        cl = Cluster(sys.argv[1], 27560)
+        assert cl.ready() == 0
+        wait_for_sync_set(cl, 0, 1, 2)
+        save(cl, "new")
+        open(f"{scratch}/slow", "w").close()
+        cl.kill(0)
+        end, early = time.time() + 30, 0
+        while time.time() < end:
+            with contextlib.suppress(OSError):
+                address = cl.conn(1)("SENTINEL", "get-master-addr-by-name", "abreast")
+                value, role = Conn(int(address[1])).pipe([("GET", "balance"), ("ROLE",)]) if address else (Err(), [None])
+                early += role[0] == b"slave"
+                if not isinstance(value, Err):
+                    print(f"named {early} times before it was promoted, and served {value} as a {role[0]}")
+                    assert early, "the promotion was too quick"
+                    return role[0] != b"master"
+            time.sleep(0.01)
+        raise TimeoutError("no primary")
+
+
+judge(shows)
