@@ -139,6 +139,13 @@ fn a_rebuild_ends_under_load_though_the_primary_cannot_keep_the_log_for_so_long(
     let (primary, backup) = (cluster.primary().0, cluster.backup());
     cluster.kill(backup);
     write_noise(&cluster, 8000);
+    // A backup that was far behind as the disks shrank would need a copy too, and have no room for it.
+    let written = cluster.primary().1.store.readable().position;
+    for index in cluster.running() {
+        eventually(|| {
+            (cluster.node(index).service()?.store.readable().position >= written).then_some(())
+        });
+    }
     // One copy takes four seconds, and there is room for about two of log.
     (0..4)
         .filter(|index| *index != backup)
