@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use abreast_log::{Batch, Draft, Epoch, EpochId, Mark};
 use abreast_replication::{
-    CommandError, Envelope, Input, LogId, Name, Output, Report, Status, StoreHealth, StorePace,
-    StreamId, Time, Timing,
+    CommandError, Envelope, Input, LogId, MemberStatus, Name, Output, Report, Status, StoreHealth,
+    StorePace, StreamId, Time, Timing,
 };
 use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot};
@@ -23,6 +23,7 @@ use crate::peers::{Note, Peers};
 use crate::relay::routes::Routes;
 use crate::room::{Room, UNLIMITED};
 use crate::shared::Shared;
+use crate::status::lacks_store;
 use crate::worker::Worker;
 use crate::{Service, clock, shipping, transfer};
 
@@ -257,10 +258,19 @@ impl Driver {
         shared.clock.note_log(self.end, service.is_some_and(|it| it.check_current().is_ok()));
     }
 
-    /// A write needs room here and on a backup.
+    /// A write needs room here and on a backup. While none is in touch, it may be saved on any.
     pub(crate) fn allowance(&self, shared: &Shared) -> u64 {
-        let roomiest = self.others_rooms().map(Room::allowance).max();
-        shared.room.lock().allowance().min(roomiest.unwrap_or(UNLIMITED))
+        let (own, Status { name, members, .. }) = (*shared.room.lock(), self.machine.status());
+        let allowance_of = |member: &MemberStatus| {
+            let room = self.peers.remarks(member.name).room;
+            let copy_bytes = own.copy_bytes(self.store.disk_bytes());
+            if lacks_store(member.report) { room.awaiting_copy(copy_bytes) } else { room }
+                .allowance()
+        };
+        let backups = || members.iter().filter(|m| m.name != name && m.in_sync_set);
+        let roomiest = backups().filter(|m| m.reachable).map(allowance_of).max();
+        let theirs = roomiest.or_else(|| backups().map(allowance_of).min());
+        own.allowance().min(theirs.unwrap_or(UNLIMITED))
     }
 
     /// How the disks stand of the other members that are in touch.

@@ -33,7 +33,8 @@ pub(crate) struct Room {
     /// What the node may write with no more log coming: its next checkpoints, and a compaction.
     owed: u64,
     /// What a node with no store [keeps free](keep_for_copy). It stops writes, but not deletions.
-    for_copy: u64,
+    /// None on any other node, and until it has heard how large the primary's store is.
+    for_copy: Option<u64>,
     /// The log that is kept only for other members, or to be written over. It is given up as the disk
     /// fills, so it is no reason to refuse writes.
     kept: u64,
@@ -88,7 +89,7 @@ impl Room {
             shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
         room.held = pretended.unwrap_or_else(|| shared.reserve.held());
-        room.for_copy = keep_for_copy(shared, room).unwrap_or(0);
+        room.for_copy = keep_for_copy(shared, room);
         // Nothing else has the log give up its spare files.
         log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
         store.note_shortage(room.is_short());
@@ -183,13 +184,28 @@ impl Room {
         self.neighbours == 0 && self.lacks(new) <= self.margin()
     }
 
+    /// What a copy of this node's store of `store_bytes` may come to, once all that is owed is written.
+    pub(crate) fn copy_bytes(self, store_bytes: u64) -> u64 {
+        store_bytes + self.owed
+    }
+
+    /// For a node with no store. Until it has said what it keeps for its copy, that is `bytes`.
+    pub(crate) fn awaiting_copy(self, bytes: u64) -> Self {
+        Self { for_copy: self.for_copy.or(Some(bytes)), ..self }
+    }
+
+    /// What must be freed before `bytes` more could be written, beside what is kept for a copy.
+    fn lacks_in_all(self, bytes: u64) -> u64 {
+        self.lacks(self.for_copy.unwrap_or(0) + bytes)
+    }
+
     pub(crate) fn is_short(self) -> bool {
-        self.lacks(self.for_copy) > 0
+        self.lacks_in_all(0) > 0
     }
 
     /// Disks that are alike become short together, and nothing is gained by moving between them.
     pub(crate) fn is_ample(self) -> bool {
-        self.lacks(self.for_copy + self.margin()) == 0
+        self.lacks_in_all(self.margin()) == 0
     }
 
     /// Whether more log would soon come out of the reserve.
@@ -220,7 +236,7 @@ impl Room {
 
     pub(crate) fn trouble(self, name: Name) -> Option<String> {
         let remedy = "delete data, make room on it, or move the node to a larger one";
-        let (free, lacks) = (self.available >> 20, self.lacks(self.for_copy).div_ceil(1 << 20));
+        let (free, lacks) = (self.available >> 20, self.lacks_in_all(0).div_ceil(1 << 20));
         self.is_short().then(|| {
             format!("the disk of {name} has {free} MiB left, which is {lacks} too few: {remedy}")
         })
@@ -252,7 +268,8 @@ impl Room {
 
 /// A log with no store cannot be trimmed, and the primary's store grows with it. The copy on its way
 /// may be interrupted at any time, so room is kept for one that starts afresh: for all that the
-/// primary's store has or is owed. None is kept if such a copy does not fit anyway.
+/// primary's store has or is owed. None is kept for one that has been turned down, and does not fit
+/// anyway. A measurement alone does not show that, since half of the last copy may still be there.
 fn keep_for_copy(shared: &Shared, room: Room) -> Option<u64> {
     let primary = {
         let driver = shared.driver.lock();
@@ -261,8 +278,9 @@ fn keep_for_copy(shared: &Shared, room: Room) -> Option<u64> {
         driver.peers.remarks(driver.machine.status().config?.leader?)
     };
     let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
-    receive::fits_in(shared, room, store.saturating_sub(has))
-        .then(|| (store + primary.room.owed).saturating_sub(has))
+    let was_turned_down = matches!(*shared.snag.lock(), Some(Snag::NoRoom(_)));
+    let is_in_vain = was_turned_down && !receive::fits_in(shared, room, store.saturating_sub(has));
+    Some(if is_in_vain { 0 } else { primary.room.copy_bytes(store).saturating_sub(has) })
 }
 
 /// It goes by the last measurement.
@@ -312,9 +330,16 @@ mod tests {
 
     #[test]
     fn room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy() {
-        let room = |available| Room { for_copy: 30_000, ..room(available) };
+        let room = |available| Room { for_copy: Some(30_000), ..room(available) };
         assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [UNLIMITED, 9483]);
         assert!(room(98_191).lacks_for_copy(29_999) == 0 && !room(70_000).is_out());
+    }
+
+    #[test]
+    fn a_node_with_no_store_keeps_room_for_its_copy_before_it_has_said_so() {
+        let is_short = |room: Room| room.awaiting_copy(30_000).allowance() != UNLIMITED;
+        assert!(is_short(Room::default()) && is_short(room(98_191)) && !is_short(room(98_192)));
+        assert!(!is_short(Room { for_copy: Some(0), ..room(98_191) }));
     }
 
     #[test]

@@ -211,7 +211,7 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) 
     troubles
 }
 
-fn lacks_store(report: Option<Report>) -> bool {
+pub(crate) fn lacks_store(report: Option<Report>) -> bool {
     report.is_some_and(|it| matches!(it.footing, Footing::LogOnly(_)))
 }
 
