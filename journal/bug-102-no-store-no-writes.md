@@ -39,6 +39,10 @@ It takes two failures among three nodes, or one among two, and loses no write.
 No code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
 An empty one could, but it would then report a position without holding one record before it, and elections and the evidence against old disks would have to be argued again for that.
 
+A second look found that the state itself is not new: it is that of a node which has installed a copy and then lost its store. So an empty node could begin its log at a mark of the primary's, and start again.
+It was still not written. The writes that it confirmed would outlive the primary's disk only if a stopped member had a store and had reached that mark, and among two nodes there is none.
+It would also give up the half of a copy that it has, and its log would take the next one's room ([B148](bug-148-log-crowds-out-copy.md), [B160](bug-160-restarts-use-up-room-for-copy.md)). Both put off the second copy of all the data, to end an outage that loses nothing.
+
 ## Attack
 
 In 20 runs on three or four nodes, the node with no store was the only backup for 2,800 to 45,000 writes. Then the primary was killed or paused, or lost its disk or its store, or all were killed, or the

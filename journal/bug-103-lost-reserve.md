@@ -2,7 +2,7 @@
 
 Found by a review of what B44 and B46 had left.
 
-Mended for small checkpoints. Open for larger ones, and for merges.
+Mended for small checkpoints, and [for most merges](#a-second-fix-paring). Open for larger checkpoints.
 
 ## How it showed
 
@@ -35,10 +35,25 @@ In `stolen` the other program takes what is lent, and `FLUSHALL` still works.
 
 If the other program does take it, deletions other than `FLUSHALL` are refused 8 MiB of log sooner. No format has changed.
 
+## A second fix: paring
+
+The merge in `merge` needs 100 MB, and 56 MiB are left in all, so no lending mends it. A merge that keeps finding the disk full now takes turns with *paring* (`engine/src/lsm/paring.rs`).
+That writes the last blocks of one run again, less what newer runs hide, and gives the blocks before them a new index. Both results are ordinary runs, so no format has changed, and a crash leaves the old run or the new two.
+Cutting off the first blocks would have needed a new format, since a block's checksum is seeded with its offset.
+
+The part that stays keeps its id, so a transfer now tells runs apart by name and size.
+
+Tests: the script with `merge`, and `engine/tests/engine/paring.rs`, which fail without it. One crashes the disk at every operation. Another compares with the model on a tight disk, and passed with 300 seeds and 3,462 cuts.
+It fails if the two parts change places, or if a clear is left out.
+
+Cost: none until a partition's merges have failed twice in a row on a disk that is short. Then the partition gets more runs, up to 47, and the merge is tried once between any two pieces.
+
 ## What remains
 
-`large`, where 12 MB of deletions were unsaved when the reserve was lost, and `merge`. Both are expected to fail. No lending mends those, since the room is not there: that merge needs 100 MB, and 56 MiB are left in all.
-A merge would have to free its inputs piece by piece, each step in the manifest, which is another format and another crash argument. That was not written.
+`large`, where 12 MB of deletions were unsaved when the reserve was lost. It is expected to fail. Smaller checkpoints would not mend it, since those deletions are one record.
+Nothing in the store is garbage until they are saved. Dropping the hash first, as the log allows, would leave a store that is the state at no position, and that is what every copy, archive and digest is made from.
+
+Paring needs a sixteenth of the run free, and an eighth of it to be garbage. It cannot cut a run that came in a copy and is still a file of its own. Otherwise the merge waits for room, as before.
 
 ## Attack
 

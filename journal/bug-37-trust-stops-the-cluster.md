@@ -33,7 +33,8 @@ Protocol 7: the message `Copy`, the receipt `Outdated`, the part `Wait`, and `co
 ## What remains
 
 A node that the log no longer reaches still saves no writes until its copy has arrived ([B102](bug-102-no-store-no-writes.md)). A receiver with little room for log under heavy writes, and no two other members to stand in for it,
-may not finish its copy until the writes ease. `status` says so. If it trims its log between the last round and the install, the copy starts again. Neither of these breaks a promise (P67), and neither has a script.
+may not finish its copy until the writes ease. `status` says so. If it trims its log between the last round and the install, the copy starts again. Neither of these breaks a promise, and neither has a script:
+P67 is that a rebuild finishes or `status` says why not, and the node keeps its old store and saves writes meanwhile. It trims then only if it is out of room for log, and the next copy is asked for by itself.
 
 ## Attack
 

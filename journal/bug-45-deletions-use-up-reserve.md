@@ -27,7 +27,8 @@ The reserve is larger by a sixty-fourth of the data. A node that is short rewrit
 
 ## What remains
 
-Small deletions are let in at about 1.3 MB of log a second whatever the room. By calculation, merges of under about 30 MB a second would not keep up with that for ever. That leads to [B103](bug-103-lost-reserve.md).
+Small deletions are let in at about 1.3 MB of log a second whatever the room. By calculation, merges of under about 30 MB a second would not keep up with that for ever. That leads to [B103](bug-103-lost-reserve.md), and the README says so there.
+It was not staged. Such deletions stop with 8 MiB left, so `FLUSHALL` still works, and a merge that no longer fits is now [pared](bug-103-lost-reserve.md#a-second-fix-paring).
 
 ## Attack
 

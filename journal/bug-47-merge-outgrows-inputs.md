@@ -27,6 +27,8 @@ Up to 64 more reads for each input with an older dictionary, and a few more runs
 ## What remains
 
 The trial is a sample. A merge that is due only for the number of its runs, each of another kind, moves the smallest to another dictionary.
+So a merge can still write somewhat more than it reads. That breaks no promise: no answer changes, and one that does not fit frees what it has written and holds up no checkpoint ([B46](bug-46-unfit-merge-ends-checkpoints.md)).
+A merge that is due for its garbage is not of that kind, and may keep every dictionary.
 
 ## Attack
 

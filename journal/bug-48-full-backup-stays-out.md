@@ -46,6 +46,7 @@ Replacing the store a partition at a time would leave, after a crash, one that i
 
 No fix within the rule covers every case. If the data that remains was written after the backup left the log, and is larger than its free room, then the disk cannot hold the old state and the new at once, however they are sent.
 Where the backup already has most of what remains, as in the script, sending only the difference could fit. Two stores share no files, so that needs a way to compare them key by key, and a new kind of transfer. It was not tried.
+[Paring](bug-103-lost-reserve.md#a-second-fix-paring) does not help either. It frees only what the node's own checkpoints have deleted, and dropping what the primary has deleted since would give up the old state before the new one is there.
 
 So B48 stays open. What was mended:
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Of three nodes, one is down. Another has lost its store, and keeps room for its copy, so writes are refused. Then it and the primary are
 restarted again and again under load. Some writes get through each time, until the copy no longer fits. Then it never comes unless an operator steps in.
-Should: the copy still fits after 40 restarts, as it does in `control`, which has none. Needs root, for unshare -m.
+Should: the copy still fits, and writes do not keep getting through, as in `control`, which has no restarts. Needs root, for unshare -m.
 usage: restarts_use_up_room_for_copy.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
@@ -25,12 +25,12 @@ def write(cl):
     return cl.conn(0)("SET", os.urandom(8), os.urandom(1 << 18))
 
 
-def load(cl, refused):
+def load(cl, refused, taken):
     while not cl.done:
         try:
             conn = cl.conn(random.randrange(2), 4)
             while (reply := conn("SET", os.urandom(8), os.urandom(1 << 18))) == "OK":
-                pass
+                taken.set()
             if "nearly full" in reply:
                 refused.set()
         except (OSError, ValueError):
@@ -52,15 +52,17 @@ def shows():
     start(cl, 1)
     time.sleep(1)
     stop(cl, 2)
-    refused = threading.Event()
+    refused, taken, leaks = threading.Event(), threading.Event(), 0
     for _ in range(4):
-        threading.Thread(target=load, args=(cl, refused), daemon=True).start()
+        threading.Thread(target=load, args=(cl, refused, taken), daemon=True).start()
     assert refused.wait(60) and "installing" not in cl.log(1, 100)
-    for count in range(40):
+    for count in range(12):
         if "control" not in sys.argv:
             stop(cl, 0, 1)
             start(cl, 0, 1)
+        taken.clear()
         time.sleep(2.5)
+        leaks += taken.is_set()
         if "installing" in cl.log(1, 1000):
             return False
         end = time.time() + 10
@@ -69,7 +71,9 @@ def shows():
                 print(f"after {count + 1} restarts:\n{status}")
                 return True
             time.sleep(0.5)
-    return False
+    # A few may, as the primary finds that its store will be smaller than it had reckoned.
+    print(f"writes got through after {leaks} of {count + 1} restarts")
+    return leaks > count / 2
 
 
 if "OWN_MOUNTS" not in os.environ:

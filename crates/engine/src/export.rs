@@ -16,7 +16,7 @@ pub struct ExportedFile {
     pub name: String,
     /// In bytes.
     pub size: u64,
-    /// Whether a file of this name has the same bytes in every later export from this engine.
+    /// Whether a file of this name and size has the same bytes in every later export from this engine.
     pub is_immutable: bool,
     read: Box<Reader>,
     copies: Arc<CopyCount>,

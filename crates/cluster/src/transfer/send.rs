@@ -129,16 +129,17 @@ async fn send_round(
     shared: &Shared,
     link: &mut Link,
     store: &Store,
-    held: &mut BTreeMap<String, CopyGuard>,
+    held: &mut BTreeMap<(String, u64), CopyGuard>,
     is_paced: bool,
 ) -> io::Result<Mark> {
     let Export { mark, files } = store.export().map_err(io::Error::other)?;
-    let guards = files.iter().map(|file| (file.name.clone(), file.guard_copy()));
+    let version = |file: &ExportedFile| (file.name.clone(), file.size);
+    let guards = files.iter().map(|file| (version(file), file.guard_copy()));
     let had: BTreeSet<_> = std::mem::replace(held, guards.collect()).into_keys().collect();
     let (unchanged, new): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|file| file.is_immutable && had.contains(&file.name));
-    let unchanged: BTreeSet<_> = unchanged.into_iter().map(|file| file.name).collect();
-    for name in had.difference(&unchanged) {
+        files.into_iter().partition(|file| file.is_immutable && had.contains(&version(file)));
+    let unchanged: BTreeSet<_> = unchanged.into_iter().map(|file| version(&file)).collect();
+    for (name, _) in had.difference(&unchanged) {
         link.sender.send(&Part::Obsolete(name.clone())).await?;
     }
     let total = new.iter().map(|file| file.size).sum();

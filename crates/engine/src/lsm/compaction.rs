@@ -18,7 +18,8 @@
 //!
 //! On a disk that is short of room, deletions take some before a merge gives any back. So a partition
 //! is merged whole as soon as they have taken a small part of the [room for them](room_for_deletions).
-//! If a merge finds the disk full, the partition's next is a smaller one, if any is due.
+//! If a merge finds the disk full, the partition's next is a smaller one, if any is due. If it
+//! keeps failing, it takes turns with [paring](super::paring), which needs less room.
 //!
 //! A run that is [known to be damaged](super::check) goes before all else. It is merged with all the
 //! newer ones, since those say which of its blocks need not be read.
@@ -29,6 +30,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::merge::Merge;
 use super::outputs::Outputs;
+use super::paring::Paring;
 use super::partition::Partition;
 use super::run::Run;
 use super::{PARTITIONS, Tree};
@@ -190,13 +192,67 @@ impl<'a> Job<'a> {
 
     /// Breaks if `pacer` has stopped it.
     fn run(mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
-        let outcome = self.merge(pacer);
-        let (at, is_full) = (self.plan.partition, matches!(outcome, Err(Error::NoSpace)));
+        let (at, runs) = (self.plan.partition, [&self.inputs[..], &self.older].concat());
+        let outcome = match self.plan_paring(&runs)? {
+            None => self.merge(pacer),
+            Some(paring) => match self.pare(paring, pacer) {
+                Ok(flow) => {
+                    // The merge has one try before the next piece.
+                    self.tree.state.lock().disk_full_count[at] = 1;
+                    return Ok(flow);
+                }
+                failed => failed,
+            },
+        };
+        let is_full = matches!(outcome, Err(Error::NoSpace));
         let count = &mut self.tree.state.lock().disk_full_count[at];
         *count = if is_full { *count + 1 } else { 0 };
         let unfit_bytes = if is_full { self.plan.output_bytes().max(1) } else { 0 };
         self.tree.unfit_bytes[at].store(unfit_bytes, Relaxed);
         outcome
+    }
+
+    /// One that is to be done instead of this merge, after every second failure for want of room.
+    fn plan_paring<'r>(&self, runs: &'r [Arc<Run>]) -> Result<Option<Paring<'r>>>
+    where
+        'a: 'r,
+    {
+        let tree = self.tree;
+        let failures = tree.state.lock().disk_full_count[self.plan.partition];
+        let is_its_turn = self.is_short && failures > 0 && failures.is_multiple_of(2);
+        if !is_its_turn || self.plan.mends || runs.len() + 1 >= CROWDED_RUNS {
+            return Ok(None);
+        }
+        let room = tree.vfs.free_bytes(&tree.dir)?;
+        Ok(Paring::plan(tree, (runs, self.inputs.len()), room, failures / 2 - 1))
+    }
+
+    /// Puts a piece and a stump in the place of one of the inputs.
+    fn pare(&mut self, paring: Paring<'_>, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
+        // As for a merge, this comes after its files have been begun.
+        if self.is_wiped() {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let (mut charged, mut flow) = (0, ControlFlow::Continue(()));
+        let pared = paring.write(|read, written| {
+            if read - charged < STEP_BYTES {
+                return ControlFlow::Continue(());
+            }
+            self.note_progress(self.unread, written);
+            flow = pacer(read - std::mem::replace(&mut charged, read));
+            if self.is_wiped() { ControlFlow::Break(()) } else { flow }
+        })?;
+        let (mut state, slot) =
+            (self.tree.state.lock(), &self.tree.partitions[self.plan.partition]);
+        let mut runs = slot.load().runs.clone();
+        if let Some(pared) = pared
+            && let Some(at) = runs.iter().position(|run| Arc::ptr_eq(run, &pared.run))
+        {
+            state.replaced_bytes += self.tree.space_of(&pared.run);
+            runs.splice(at..=at, pared.into_runs());
+            slot.store(Partition::new(runs));
+        }
+        Ok(flow)
     }
 
     /// Merges the inputs and puts the result in their place.

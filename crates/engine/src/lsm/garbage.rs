@@ -93,6 +93,13 @@ pub(super) fn estimate(runs: &[Arc<Run>]) -> Vec<u64> {
     garbage
 }
 
+/// The bytes of `runs[at]` that newer runs overwrite or delete.
+pub(super) fn hidden(runs: &[Arc<Run>], at: usize) -> u64 {
+    let (run, newer) = (&runs[at], &runs[..siblings(runs, at).start]);
+    let count = run.sample.iter().filter(|probe| probe.is_hidden_by(newer)).count();
+    run.about.index_offset * count as u64 / run.sample.len() as u64
+}
+
 /// Stratified sampling of a stream whose length is not known: it takes the entry at one random byte
 /// of each *stride*, and doubles the stride whenever it has too many.
 pub(super) struct Sampler {

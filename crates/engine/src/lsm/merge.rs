@@ -53,9 +53,14 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    /// At the first key whose hash is at least `hash`.
-    fn new(run: &'a Run, hasher: &'a Hasher, bytes_read: Rc<Cell<u64>>, hash: u64) -> Result<Self> {
-        let first = run.index.blocks_of(hash).start;
+    /// At the first key whose hash is at least `hash`. It sees no block before `first`, if that is given.
+    fn new(
+        run: &'a Run,
+        hasher: &'a Hasher,
+        bytes_read: Rc<Cell<u64>>,
+        (hash, first): (u64, Option<usize>),
+    ) -> Result<Self> {
+        let first = first.unwrap_or_else(|| run.index.blocks_of(hash).start);
         let (stored, block, key, field) = Default::default();
         let mut cursor = Self {
             run,
@@ -195,8 +200,29 @@ pub(super) struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// Before the first key whose hash is at least `hash`, which lies in the runs' partition.
     pub(super) fn new(runs: &'a [Arc<Run>], hasher: &'a Hasher, hash: u64) -> Result<Self> {
+        Self::starting(runs, hasher, hash, None)
+    }
+
+    /// Before the key with which the last run's `block` starts, as if that run began there.
+    pub(super) fn from_block(
+        runs: &'a [Arc<Run>],
+        hasher: &'a Hasher,
+        block: usize,
+    ) -> Result<Self> {
+        Self::starting(runs, hasher, runs[runs.len() - 1].index.fence(block), Some(block))
+    }
+
+    fn starting(
+        runs: &'a [Arc<Run>],
+        hasher: &'a Hasher,
+        hash: u64,
+        block_of_last: Option<usize>,
+    ) -> Result<Self> {
         let (key, holders, used, large_value, long_field, turn, bytes_read) = Default::default();
-        let cursors = runs.iter().map(|run| Cursor::new(run, hasher, Rc::clone(&bytes_read), hash));
+        let cursors = (1..).zip(runs).map(|(count, run)| {
+            let first = block_of_last.filter(|_| count == runs.len());
+            Cursor::new(run, hasher, Rc::clone(&bytes_read), (hash, first))
+        });
         let cursors = cursors.collect::<Result<_>>()?;
         Ok(Self {
             cursors,
@@ -219,6 +245,16 @@ impl<'a> Merge<'a> {
     /// Whether the key's members in any older runs than these are deleted.
     pub(super) fn is_cleared(&self) -> bool {
         self.clearer.is_some()
+    }
+
+    /// Whether the run at `at` is the newest that clears them.
+    pub(super) fn is_cleared_by(&self, at: usize) -> bool {
+        self.clearer == Some(at)
+    }
+
+    /// Whether nothing more will come from the run at `at`.
+    pub(super) fn has_finished(&self, at: usize) -> bool {
+        self.cursors[at].at == At::End
     }
 
     /// How much of the runs it has read, which leaves out what it has skipped.
@@ -249,7 +285,13 @@ impl<'a> Merge<'a> {
     }
 
     /// The key with its next field, and that object's value unless it is deleted.
+    #[inline]
     pub(super) fn next_object(&mut self) -> Result<Option<Object<'_>>> {
+        Ok(self.next_object_with_run()?.map(|(_, object)| object))
+    }
+
+    /// The same, after the place of the run that it comes from.
+    pub(super) fn next_object_with_run(&mut self) -> Result<Option<(usize, Object<'_>)>> {
         self.advance_used()?;
         for &at in self.holders.iter().filter(|&&at| self.clearer.is_some_and(|by| at > by)) {
             if !self.cursors[at].field.is_empty() {
@@ -276,7 +318,7 @@ impl<'a> Merge<'a> {
             newest.value.map(|place| newest.block.value(place))
         };
         let value = value.map(|compressed| StoredValue { compressed, run: newest.run });
-        Ok(Some((Key { hash: self.hash, bytes: &self.key }, field, value)))
+        Ok(Some((self.used[0], (Key { hash: self.hash, bytes: &self.key }, field, value))))
     }
 
     /// Whether the key has a header. It must come before [`Self::next_object`], and reads no value.

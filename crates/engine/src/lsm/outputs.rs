@@ -91,12 +91,17 @@ impl<'a> Outputs<'a> {
 
     /// The runs that are not empty, newest first.
     pub(super) fn finish(self) -> Result<Vec<Arc<Run>>> {
-        static MERGES: AtomicU64 = AtomicU64::new(1);
         let runs = self.writers.into_iter().filter_map(|writer| writer.finish().transpose());
-        let (runs, merge) = (runs.collect::<Result<Vec<_>>>()?, MERGES.fetch_add(1, Relaxed));
-        runs.iter().for_each(|run| run.merge.store(merge, Relaxed));
-        Ok(runs)
+        runs.collect::<Result<Vec<_>>>().inspect(|runs| make_siblings(runs, None))
     }
+}
+
+/// Notes that `runs` share no object, nor any with the siblings of a run that they are `parts_of`.
+pub(super) fn make_siblings(runs: &[Arc<Run>], parts_of: Option<&Run>) {
+    static MERGES: AtomicU64 = AtomicU64::new(1);
+    let inherited = parts_of.map(|run| run.merge.load(Relaxed)).filter(|merge| *merge != 0);
+    let merge = inherited.unwrap_or_else(|| MERGES.fetch_add(1, Relaxed));
+    runs.iter().for_each(|run| run.merge.store(merge, Relaxed));
 }
 
 /// An estimate of the bytes that `run` would gain if it were written with `new`.

@@ -25,8 +25,8 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use abreast_vfs::{BLOCK, File, Open, Vfs};
@@ -194,7 +194,7 @@ impl Pool {
     }
 
     fn wrap(self: &Arc<Self>, place: Place) -> RunFile {
-        RunFile { pool: Arc::clone(self), place, is_damaged: Arc::default() }
+        RunFile { pool: Arc::clone(self), place, heir: OnceLock::new(), is_damaged: Arc::default() }
     }
 
     pub(super) fn extent_bytes(&self) -> u64 {
@@ -325,6 +325,8 @@ pub(super) enum OnMiss {
 pub(super) struct RunFile {
     pool: Arc<Pool>,
     place: Place,
+    /// So many of its first extents now belong to that file, which therefore has to outlive it.
+    heir: OnceLock<(usize, Arc<RunFile>)>,
     /// A [check](super::check) has failed, so compaction is to rewrite it. Its exports share this.
     pub(super) is_damaged: Arc<AtomicBool>,
 }
@@ -340,6 +342,20 @@ impl RunFile {
             Place::Extents { list, .. } => list,
             Place::OwnFile(..) => &[],
         }
+    }
+
+    /// Puts its first `count` extents before those of `heir`, which nobody else holds. They can still be
+    /// read here, and are free once both files are dropped.
+    pub(super) fn bequeath(&self, count: usize, heir: &mut Arc<Self>) {
+        let its_place = &mut Arc::get_mut(heir).expect("it is new").place;
+        let (Place::Extents { list, wipes }, Place::Extents { list: its_list, wipes: its_wipes }) =
+            (&self.place, its_place)
+        else {
+            unreachable!("only runs in the pool are cut")
+        };
+        its_list.splice(..0, list[..count].iter().copied());
+        *its_wipes = *wipes;
+        assert!(self.heir.set((count, Arc::clone(heir))).is_ok(), "a run is cut once");
     }
 
     /// The file and the place in it of the byte at `offset`, and how many of the `len` bytes from
@@ -412,6 +428,10 @@ impl RunFile {
 
 impl Drop for RunFile {
     fn drop(&mut self) {
+        if let (Some((count, _)), Place::Extents { list, .. }) = (self.heir.get(), &mut self.place)
+        {
+            list.drain(..count);
+        }
         let nothing = Place::Extents { list: Vec::new(), wipes: 0 };
         self.pool.dropped.lock().push(std::mem::replace(&mut self.place, nothing));
     }

@@ -4,7 +4,7 @@ use super::placed::{self, checkpoint, members};
 use super::*;
 
 /// Does the merges that fit, as a store that is short of room does between two checkpoints.
-fn compact_what_fits(engine: &dyn Engine) {
+pub(crate) fn compact_what_fits(engine: &dyn Engine) {
     let mut failures = 0;
     while failures < 8 {
         match engine.compact(true, &mut |_| ControlFlow::Continue(())) {
@@ -38,30 +38,37 @@ fn deletions_never_use_up_the_room_that_the_engine_has_asked_for() {
     assert!(engine.stats().disk_bytes < before.disk_bytes / 100 * 97);
 }
 
-/// Half of a collection is deleted, and the rest is larger than the room.
-fn with_a_merge_that_does_not_fit(disk: &SimDisk, rng: &mut StdRng) -> Arc<dyn Engine> {
+/// One in `step` of a collection's members is deleted, and the rest is larger than the room.
+fn with_a_merge_that_does_not_fit(
+    disk: &SimDisk,
+    step: usize,
+    rng: &mut StdRng,
+) -> Arc<dyn Engine> {
     let engine = placed::open(disk, TINY);
     checkpoint(&*engine, 0..1, || members(0..8000, Some(900), rng));
-    checkpoint(&*engine, 0..1, || members((0..8000).step_by(2), None, rng));
+    checkpoint(&*engine, 0..1, || members((0..8000).step_by(step), None, rng));
     disk.set_capacity(used_bytes(disk) + (1 << 20));
     engine
 }
 
 #[test]
 fn small_merges_go_on_beside_one_that_does_not_fit() {
-    let (disk, rng) = (SimDisk::new(1), &mut seeded());
-    let engine = with_a_merge_that_does_not_fit(&disk, rng);
-    for round in 0..70 {
-        checkpoint(&*engine, 0..1, || members([2 * round + 1], None, rng));
-        compact_what_fits(&*engine);
-        assert!(runs_of(&*engine).len() < 24, "after {round} checkpoints");
+    // The second has too little garbage to be pared.
+    for step in [2, 20] {
+        let (disk, rng) = (SimDisk::new(1), &mut seeded());
+        let engine = with_a_merge_that_does_not_fit(&disk, step, rng);
+        for round in 0..70 {
+            checkpoint(&*engine, 0..1, || members([2 * round + 1], None, rng));
+            compact_what_fits(&*engine);
+            assert!(runs_of(&*engine).len() < 24, "after {round} checkpoints");
+        }
     }
 }
 
 #[test]
 fn checkpoints_do_not_wait_for_a_merge_that_has_found_the_disk_full() {
     let (disk, rng) = (SimDisk::new(1), &mut seeded());
-    let engine = with_a_merge_that_does_not_fit(&disk, rng);
+    let engine = with_a_merge_that_does_not_fit(&disk, 2, rng);
     (0..70).for_each(|round| checkpoint(&*engine, 0..1, || members([2 * round + 1], None, rng)));
     assert!(engine.stats().is_stalled);
     assert!(matches!(compact_all(&*engine, true), Err(Error::NoSpace)));

@@ -9,6 +9,7 @@ mod files;
 mod full;
 mod history;
 mod long_fields;
+mod paring;
 mod paused;
 mod placed;
 mod pool;

@@ -1,0 +1,122 @@
+//! A merge that does not fit frees its garbage a piece at a time.
+
+use std::collections::BTreeMap;
+
+use abreast_vfs::sim::{Restart, for_each_seed};
+use parking_lot::Mutex;
+
+use super::full::compact_what_fits;
+use super::placed::{self, checkpoint, members};
+use super::*;
+
+fn sizes_of_runs(engine: &dyn Engine) -> BTreeMap<String, u64> {
+    runs_of(engine).into_iter().map(|run| (run.name, run.size)).collect()
+}
+
+/// A collection of which half is deleted, and the bytes that it takes.
+fn half_deleted(disk: &SimDisk, count: u32) -> (Arc<dyn Engine>, u64) {
+    let (engine, rng) = (placed::open(disk, TINY), &mut seeded());
+    checkpoint(&*engine, 0..1, || members(0..count, Some(900), rng));
+    checkpoint(&*engine, 0..1, || members((0..count).step_by(2), None, rng));
+    (engine, used_bytes(disk))
+}
+
+#[test]
+fn room_comes_back_though_what_is_left_is_larger_than_the_free_room() {
+    for limit in [SimDisk::set_capacity, SimDisk::set_quota] {
+        let disk = SimDisk::new(1);
+        let (engine, used) = half_deleted(&disk, 8000);
+        let before = state_of(&*engine).unwrap();
+        limit(&disk, used + used / 7);
+        (0..20).for_each(|_| compact_what_fits(&*engine));
+        disk.set_capacity(PLENTY);
+        assert!(engine.stats().disk_bytes < used / 100 * 55, "{used}: {:?}", engine.stats());
+        assert!(state_of(&*engine).unwrap() == before);
+    }
+}
+
+#[test]
+fn a_crash_at_any_operation_of_paring_loses_nothing() {
+    let (plain, crashes) = (SimDisk::new(1), Arc::new(Mutex::new(None::<Vec<SimDisk>>)));
+    let found = Arc::clone(&crashes);
+    let disk = plain.observed(move |disk| {
+        let losses = [0.0, 0.5, 0.9].map(|survival| Restart::PowerLoss { survival });
+        let restarts = losses.into_iter().chain([Restart::Kill]).map(|how| disk.restart(how));
+        if let Some(found) = &mut *found.lock() {
+            found.extend(restarts);
+        }
+    });
+    let (engine, used) = half_deleted(&disk, 400);
+    let before = state_of(&*engine).unwrap();
+    disk.set_capacity(used + used / 4);
+    *crashes.lock() = Some(Vec::new());
+    (0..5).for_each(|_| compact_what_fits(&*engine));
+    assert!(engine.stats().disk_bytes < used / 100 * 60);
+    for disk in crashes.lock().take().unwrap() {
+        let engine = placed::open(&disk, TINY);
+        assert!(state_of(&*engine).unwrap() == before);
+        compact_all(&*engine, true).unwrap();
+        assert!(state_of(&*engine).unwrap() == before);
+    }
+}
+
+/// Returns how many stumps it has seen.
+fn compare_on_a_tight_disk(seed: u64) -> u64 {
+    let (disk, rng, model) = (SimDisk::new(seed), &mut StdRng::seed_from_u64(seed), model_engine());
+    let backend = Lsm::with_tuning(disk.vfs(), Tuning { scan_blocks: 1 << 20, ..TINY });
+    let (mut engine, mut stumps) = (backend.open(DIR.as_ref(), hasher()).unwrap(), 0);
+    // They lie in one partition, and some share a hash.
+    let any_key =
+        |rng: &mut StdRng| key_numbered(*[6, 7, 8, 33, 37, 41, 45, 49].choose(rng).unwrap());
+    for round in 0..40 {
+        let keys = BTreeSet::from_iter((0..6).map(|_| any_key(rng)));
+        let mut changes = in_order(keys.into_iter().map(|key| any_change(key, rng)));
+        for value in changes.iter_mut().flat_map(|it| &mut it.objects).flat_map(|it| &mut it.1) {
+            *value = noise(value.len().min(1500) * 4, rng);
+        }
+        let wipe = rng.random_ratio(1, 30);
+        [&engine, &model]
+            .iter()
+            .for_each(|it| ingest(&***it, &changes, round, wipe, true).unwrap());
+        let expected = contents(&*model.snapshot(), ALL_HASHES);
+        let (sizes, snapshot) =
+            (sizes_of_runs(&*engine), rng.random_bool(0.3).then(|| engine.snapshot()));
+        let room = sizes.values().max().map_or(0, |largest| largest / rng.random_range(1..4));
+        disk.set_capacity(used_bytes(&disk) + room);
+        for _ in 0..rng.random_range(0..30) {
+            let outcome = engine.compact(true, &mut |_| ControlFlow::Continue(()));
+            assert!(matches!(outcome, Ok(_) | Err(Error::NoSpace)), "{outcome:?}");
+        }
+        disk.set_capacity(PLENTY);
+        let is_cut = |(name, size): &(String, u64)| sizes.get(name).is_some_and(|old| old != size);
+        stumps += sizes_of_runs(&*engine).into_iter().filter(is_cut).count() as u64;
+        assert!(snapshot.is_none_or(|it| contents(&*it, ALL_HASHES) == expected), "seed {seed}");
+        if rng.random_ratio(1, 4) {
+            drop(engine);
+            engine = backend.open(DIR.as_ref(), hasher()).unwrap();
+        }
+        assert!(contents(&*engine.snapshot(), ALL_HASHES) == expected, "seed {seed}");
+        let lookup = |_| Lookup::new(borrowed(&any_key(rng)), any_lookup(rng).target);
+        let lookups = Vec::from_iter((0..100).map(lookup));
+        for lookup in &lookups {
+            assert_eq!(engine.read(lookup).unwrap(), model.read(lookup).unwrap(), "seed {seed}");
+        }
+        let other = SimDisk::new(seed).vfs();
+        copy(&engine.export().unwrap(), &*other, DIR.as_ref()).unwrap();
+        let copy = Lsm::new(other).open_read_only(DIR.as_ref(), hasher()).unwrap();
+        copy.check_files(&sizes_of_runs(&*copy).into_keys().collect()).unwrap();
+        assert!(contents(&*copy.snapshot(), ALL_HASHES) == expected, "seed {seed}");
+    }
+    stumps
+}
+
+#[test]
+fn a_tree_that_is_pared_matches_the_model() {
+    let stumps = Mutex::new(0);
+    for_each_seed(16, |seed| {
+        let count = compare_on_a_tight_disk(seed);
+        *stumps.lock() += count;
+        count
+    });
+    assert!(*stumps.lock() >= 16, "only {} runs were cut", stumps.lock());
+}
