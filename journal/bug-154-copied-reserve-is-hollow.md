@@ -29,3 +29,6 @@ A tester made holes in a stopped node's reserve, filled its disk (tmpfs) with an
 It started and became the primary each time, and no write was lost. The reserve was whole again within seconds of the other file's removal.
 On the full disk an emptied reserve did not grow again, so one small hole cost all of its 72 to 80 MiB until there was room. With no hole, 40 MiB stayed held.
 In one run with a hollow reserve, a `DEL` was refused on the full disk, which is the state that B103 describes.
+
+That is mended: the node now takes back at once what the emptying has freed, in whole mebibytes. Test: `one_hole_does_not_cost_a_full_disk_its_reserve` in `cluster/src/reserve.rs`.
+A reserve that was all holes frees nothing. On a disk that is also full there is then no room to hold, which is B103.

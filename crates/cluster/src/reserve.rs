@@ -101,12 +101,18 @@ impl Reserve {
     }
 
     /// A copy of the folder may have left holes in the file, which hold no room. It is then emptied,
-    /// and grows again.
+    /// and at once takes back what that has freed, since on a full disk it would not grow again.
     pub(crate) fn discard_if_hollow(&self) {
+        let renew = || {
+            let (held, free) = (self.held(), self.vfs.free_bytes(&self.dir)?);
+            self.resize(held, 0)?;
+            let freed = self.vfs.free_bytes(&self.dir)?.saturating_sub(free).min(held);
+            self.resize(0, freed / SLICE * SLICE)
+        };
         if self.vfs.has_holes(&self.dir.join(FILE))
-            && let Err(error) = self.resize(self.held(), 0)
+            && let Err(error) = renew()
         {
-            tracing::warn!("the reserve has holes, and could not be emptied: {error}");
+            tracing::warn!("the reserve has holes, and could not be allocated anew: {error}");
         }
     }
 
@@ -380,6 +386,17 @@ mod tests {
         reserve.note_refusal();
         reserve.look_for_quota(8 * SLICE, false).unwrap();
         assert!(reserve.held() == 2 * SLICE && reserve.available().unwrap() > 1 << 30);
+    }
+
+    #[test]
+    fn one_hole_does_not_cost_a_full_disk_its_reserve() {
+        let disk = SimDisk::new(1);
+        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
+        disk.open(&reserve.dir.join(FILE), Open::Write).unwrap().punch_hole(0, 4096).unwrap();
+        disk.set_capacity(3 * SLICE - 4096);
+        reserve.discard_if_hollow();
+        assert!(reserve.held() == 2 * SLICE && !disk.has_holes(&reserve.dir.join(FILE)));
     }
 
     #[test]

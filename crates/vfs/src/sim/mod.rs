@@ -161,6 +161,11 @@ impl Vfs for SimDisk {
         Ok(state.size(state.names.find(path)?))
     }
 
+    fn has_holes(&self, path: &Path) -> bool {
+        let state = self.enter(Access::Read);
+        state.names.find(path).is_ok_and(|inode| state.has_holes(inode))
+    }
+
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
         let names = &self.begin(Access::Read, "list", dir)?.names;
         Ok(names.entries(names.find_dir(dir)?).map(|(name, _)| name.clone()).collect())

@@ -108,6 +108,10 @@ impl State {
         self.files.get(&inode).map_or(0, |contents| contents.visible().len() as u64)
     }
 
+    pub(super) fn has_holes(&self, inode: Inode) -> bool {
+        self.files.get(&inode).is_some_and(|it| it.allocated_bytes() < it.visible().len())
+    }
+
     pub(super) fn free_bytes(&self) -> u64 {
         self.capacity.saturating_sub(self.used_bytes())
     }
