@@ -75,7 +75,7 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
 
 fn announce(shared: &Shared) {
     let digests = shared.outlets.digests.lock().announcement();
-    let remarks = Remarks::own(shared);
+    let remarks = Box::new(Remarks::own(shared));
     shared
         .driver
         .lock()

@@ -36,7 +36,7 @@ pub(crate) type Stamped = ((Reading, Stamp), Note);
 pub(crate) enum Note {
     Protocol(Envelope),
     Bulletin {
-        remarks: Remarks,
+        remarks: Box<Remarks>,
         digests: Bulletin,
     },
     /// The first on a connection. It may keep the peer from serving, so no lease or freshness
@@ -276,7 +276,7 @@ pub(crate) async fn receive_notes(
             Note::Bulletin { remarks, digests } => {
                 let mut driver = shared.driver.lock();
                 if let Some(peer) = driver.peers.0.get_mut(&from) {
-                    (peer.remarks, peer.heard) = (remarks, clock::now());
+                    (peer.remarks, peer.heard) = (*remarks, clock::now());
                     shared.outlets.digests.lock().heard(from, digests, shared.name);
                     driver.heed_digests(shared);
                 }
