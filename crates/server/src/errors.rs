@@ -22,6 +22,8 @@ pub(crate) const EVICTED: &str =
     "TRYAGAIN this connection is closed, since it kept memory that other clients were waiting for";
 pub(crate) const MALFORMED_EXEC: &str =
     "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+pub(crate) const WATCH_REFUSED: &str =
+    "EXECABORT Transaction discarded because of: a WATCH before it was refused";
 pub(crate) const SYNTAX: &str = "ERR syntax error";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 

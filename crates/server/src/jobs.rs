@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use abreast_commands::{Access, Command, stored_key};
@@ -122,11 +123,20 @@ impl Seen {
     }
 }
 
+/// The `WATCH` commands that were refused, and have not succeeded since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Refused {
+    /// The hash of its keys. There may have been no room for them.
+    One(u64),
+    Several,
+}
+
 /// The keys that a connection watches.
 #[derive(Debug, Default)]
 pub(crate) struct Watched {
     keys: HashMap<Vec<u8>, Seen>,
     size: usize,
+    refused: Option<Refused>,
 }
 
 impl Watched {
@@ -143,6 +153,21 @@ impl Watched {
         });
     }
 
+    /// Notes how a `WATCH` of `keys` was answered.
+    pub(crate) fn note_answer(&mut self, keys: &[&[u8]], succeeded: bool) {
+        let this = || Refused::One(self.keys.hasher().hash_one(keys));
+        self.refused = match self.refused {
+            refused if succeeded => refused.filter(|it| *it != this()),
+            Some(earlier) if earlier != this() => Some(Refused::Several),
+            _ => Some(this()),
+        };
+    }
+
+    /// Whether the client asked to watch keys that are not watched.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.refused.is_some()
+    }
+
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
         self.keys.keys().map(Vec::as_slice)
     }
@@ -153,7 +178,7 @@ impl Watched {
     }
 
     pub(crate) fn clear(&mut self) {
-        if !self.keys.is_empty() {
+        if !self.keys.is_empty() || self.is_incomplete() {
             *self = Self::default();
         }
     }

@@ -493,7 +493,11 @@ impl Session {
                 self.error("ERR Command not allowed inside a transaction")
             }
             (_, true) => self.enqueue(command, request),
-            ("watch", false) => self.watch(request, &args[1..], manner),
+            ("watch", false) => {
+                let succeeded = self.watch(request, &args[1..], manner)?;
+                self.watched.note_answer(&args[1..], succeeded);
+                Ok(())
+            }
             ("unwatch", false) => {
                 self.watched.clear();
                 self.ok()
@@ -713,6 +717,12 @@ impl Session {
             self.end_block();
             return self.error("EXECABORT Transaction discarded because of previous errors.");
         }
+        // The client may have sent the block before it read the refusal. Nil would not do: on a
+        // pooled connection the block may be that of a caller who watches nothing, and expects none.
+        if self.watched.is_incomplete() {
+            self.end_block();
+            return self.error(errors::WATCH_REFUSED);
+        }
         let bytes = self.block_size();
         let load = Load { bytes, large: bytes > QUICK_BLOCK_BYTES };
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
@@ -731,22 +741,26 @@ impl Session {
         Ok(())
     }
 
-    fn watch(&mut self, request: &Request<'_>, keys: &[&[u8]], manner: Manner) -> Handled {
+    /// Answers a `WATCH`, and says whether it has succeeded.
+    fn watch(
+        &mut self,
+        request: &Request<'_>,
+        keys: &[&[u8]],
+        manner: Manner,
+    ) -> Result<bool, Pause> {
         if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
-            return self.error(wait_or_refuse(&self.account, why)?);
+            return self.error(wait_or_refuse(&self.account, why)?).and(Ok(false));
         }
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
-            return self.error(KEY_TOO_LONG);
+            return self.error(KEY_TOO_LONG).and(Ok(false));
         }
-        if let Some((position, lives)) =
-            self.runner().run(&Watch { keys }, load_of(request), manner)?
-        {
-            for (key, life) in keys.iter().zip(lives) {
-                self.watched.add(key, Seen { position, life });
-            }
-        }
+        let ran = self.runner().run(&Watch { keys }, load_of(request), manner)?;
         self.note_data_command(None, false);
-        Ok(())
+        let Some((position, lives)) = ran else { return Ok(false) };
+        for (key, life) in keys.iter().zip(lives) {
+            self.watched.add(key, Seen { position, life });
+        }
+        Ok(true)
     }
 
     fn note_data_command(&mut self, position: Option<Position>, writes: bool) {

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{Cluster, wait_until};
+use crate::common::{Cluster, Connection, wait_until};
 use crate::{after, noise};
 
 const MAX_LAG: Duration = Duration::from_secs(2);
@@ -71,6 +71,39 @@ fn a_node_that_is_loading_answers_only_what_clients_open_with() {
     assert_eq!(node.ask("SUBSCRIBE +switch-master"), "[subscribe +switch-master 1]");
     cluster.start_all();
     assert_eq!(cluster.connect(0).ask("GET a"), "1");
+}
+
+#[test]
+fn a_block_does_not_run_without_a_watch_that_was_refused() {
+    let mut cluster = Cluster::start(2);
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.start_node(0);
+    let mut clients = [(); 5].map(|()| cluster.connect(0));
+    clients.iter_mut().for_each(|it| assert_eq!(it.ask("WATCH a").code(), "LOADING"));
+    let [unaware, other_key, again, gives_up, twice] = &mut clients;
+    assert_eq!(twice.ask("WATCH b").code(), "LOADING");
+    cluster.start_all();
+    cluster.connect_primary().ask("SET a 1");
+    wait_until("it serves", || unaware.ask("GET a") == "1");
+    let exec = |client: &mut Connection| {
+        assert_eq!(client.pipeline(&["MULTI", "EXISTS a"]), "[OK QUEUED]");
+        client.ask("EXEC")
+    };
+    assert_eq!(other_key.ask("WATCH b"), "OK");
+    assert_eq!(twice.ask("WATCH b"), "OK");
+    assert_eq!(again.ask("WATCH a"), "OK");
+    assert_eq!(gives_up.ask("UNWATCH"), "OK");
+    for client in [unaware, other_key, twice] {
+        assert_eq!(exec(client).code(), "EXECABORT");
+        assert_eq!(exec(client), "[1]");
+    }
+    assert_eq!(exec(again), "[1]");
+    assert_eq!(exec(gives_up), "[1]");
+
+    let (mut client, long) = (cluster.connect_primary(), "x".repeat(1 << 17));
+    let replies = client.pipeline(&[&format!("WATCH a {long}"), "MULTI", "DEL a", "AT 0 0 EXEC"]);
+    assert_eq!(replies.list()[3].code(), "EXECABORT");
+    assert_eq!(client.ask("GET a"), "1");
 }
 
 #[test]
