@@ -32,4 +32,5 @@ tools:
 # Debian starts a service for each of the first two. The tests start their own, and need neither.
 test-tools: tools
 	@scripts/install-packages.sh etcd-server redis-server chromium iproute2 openssl
+	-@scripts/install-packages.sh haproxy # Without it, one bug's script gives no verdict.
 	@scripts/install-test-clients.sh
