@@ -3,7 +3,7 @@
 
 mod common;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use common::{Local, Target};
 
@@ -297,4 +297,25 @@ fn many_cuts_in_a_large_list_are_merged_a_little_at_a_time() {
     assert!(local.wear.bytes_written < 600_000, "the merges have caught up");
     assert_eq!(local.call(&["lrange", "l", "0", "-1"]).texts(), model);
     local.audit();
+}
+
+#[test]
+fn pops_from_a_list_with_many_cuts_do_not_each_write_its_table() {
+    let mut local = Local::default();
+    let mut model: VecDeque<_> = (0..100_000).map(|n| format!("{n:0200}")).collect();
+    model.iter().for_each(|element| _ = local.call(&["rpush", "l", element, "gone"]));
+    assert_eq!(local.line("lrem l 0 gone"), "100000");
+    let mut written = 0;
+    for step in 1..=model.len() {
+        let (request, expected) = match step % 3 {
+            0 => ("lpop l", model.pop_front()),
+            _ => ("rpop l", model.pop_back()),
+        };
+        assert_eq!(Some(local.line(request)), expected);
+        written += local.wear.bytes_written;
+        assert!(written < 4_000_000 + 1000 * step, "{step} pops wrote {written} bytes");
+        if step % 20_000 == 0 {
+            local.audit();
+        }
+    }
 }

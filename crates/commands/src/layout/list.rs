@@ -280,6 +280,28 @@ impl<'k> List<'k> {
         Ok(())
     }
 
+    /// If a table of too many runs is to be written, also writes about as much of the list again as
+    /// one run, from the end where a walk in `direction` begins. The next pops there then need no table.
+    fn merge_end(&mut self, view: &mut dyn View, direction: Direction) -> Outcome {
+        if self.runs.has_unread() || self.runs.0.len() <= self.most_runs() {
+            return Ok(());
+        }
+        let most_bytes = MOST_MERGED_BYTES.min(FIELD_BYTES * self.runs.0.len());
+        let (len, mut count, mut bytes) = (self.len(), 0, 0);
+        self.walk(view, 0..len, direction, |_, element| {
+            bytes += FIELD_BYTES + element.len();
+            count += usize::from(bytes <= most_bytes);
+            if bytes <= most_bytes { Continue(()) } else { Break(()) }
+        })?;
+        let places = if direction == Direction::Forward { 0..count } else { len - count..len };
+        if self.runs.clip(places.clone()).0.len() > 1
+            && let Ok(elements) = self.load_within(view, [places.clone()], most_bytes, 0)?
+        {
+            return self.replace(view, places, elements.members());
+        }
+        Ok(())
+    }
+
     /// Removes all but the elements at `places`.
     pub(crate) fn trim(&mut self, view: &mut dyn View, places: Range<usize>) -> Outcome {
         if self.is_cheaper_to_rebuild(places.len())
@@ -331,9 +353,12 @@ impl<'k> List<'k> {
             self.rebuild(view, new_len, front.chain(new.map(|it| it as &[u8])).chain(back));
             return Ok(());
         }
-        let is_in_the_middle = places.start > 0 && places.end < len;
-        self.replace(view, places, new)?;
-        if is_in_the_middle { self.merge_runs(view) } else { Ok(()) }
+        self.replace(view, places.clone(), new)?;
+        match places.start {
+            0 => self.merge_end(view, Direction::Forward),
+            _ if places.end == len => self.merge_end(view, Direction::Backward),
+            _ => self.merge_runs(view),
+        }
     }
 
     /// Deletes the elements at `places`. The `new` ones join the run at an end of the list, or else

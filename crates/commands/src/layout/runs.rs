@@ -13,6 +13,7 @@
 //! The header describes the first run and the last, so work at the ends reads and writes nothing
 //! else. The runs between are listed in one object, the *table*. Once a list has more runs than the
 //! square root of its length, the shortest neighbours are written again as one, unless they are large.
+//! So are those at an end, when a pop there has had to write the table.
 //!
 //! Invariants: no run is empty, and the runs of a lane are in the list in the order of their indexes.
 //! So the first run is free to grow downwards, and the last upwards. No run has a tombstone in it.
