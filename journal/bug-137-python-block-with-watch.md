@@ -24,3 +24,6 @@ Every command's name was tried in a block, and some other spellings. Two kinds g
 With `"DISCARD "`, half of the block ran. The check now finds the name as a node would, and the script has both kinds. None of the 177 cases is wrong since.
 
 Of twelve more spellings one got past: `EXEC` as a `bytearray` after `AT`. The whole block ran, and was reported as aborted. Buffers are now read as bytes, and the script has such a case.
+
+A third attack found four more: `AT` as a `bytearray`, `EXEC` as a member of an enum, and a space that only `str.split` knows.
+The check no longer looks inside `AT`. It refuses every `AT`, as a node would, and splits the first argument as bytes, as redis-py does. The script has those cases.

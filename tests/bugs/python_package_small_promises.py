@@ -12,7 +12,7 @@ nested: a block with WATCH or the like in it ran, and the error said that none o
 usage: python_package_small_promises.py PROGRAM frozen|error|nested [control]
 """
 
-import signal, sys, threading, time
+import enum, signal, sys, threading, time
 import abreast, redis
 from cluster import Cluster
 
@@ -22,7 +22,10 @@ cluster = abreast.Cluster([f"127.0.0.1:{7400 + (old + i) % 3}" for i in range(3)
 session = cluster.session()
 session.set("k", 0)
 if sys.argv[2] == "nested":
-    for command in (["WATCH", "k"], ["multi"], [b"EXEC"], ["DISCARD"], ["WATCH k"], ["AT", 0, 0, "EXEC"], ["AT", 0, 0, memoryview(b"EXEC")]):
+    plain = [["WATCH", "k"], ["multi"], [b"EXEC"], ["DISCARD"], ["WATCH k"], ["AT", 0, 0, "EXEC"], ["AT", 0, 0, memoryview(b"EXEC")]]
+    word = enum.Enum("Word", {"EXEC": "EXEC"}, type=str).EXEC
+    odd = [[bytearray(b"AT"), 0, 0, "EXEC"], [bytearray(b"AT 0 0 EXEC")], ["AT", 0, 0, word], ["AT 0\xa01 0 EXEC"], [word], ["", "EXEC"]]
+    for command in plain + odd:
         try:
             session.block().incr("k").execute_command(*command).incr("k").execute()
         except redis.RedisError as error:

@@ -13,6 +13,10 @@ from .node import Node
 if TYPE_CHECKING:
     from .cluster import Cluster
 
+BUFFERS = (bytes, bytearray, memoryview)
+# A node does not queue these, so the reply would not say whether the block has run.
+RUN_AT_ONCE = (b"AT", b"DISCARD", b"EXEC", b"MULTI", b"QUIT", b"RESET", b"WATCH")
+
 
 class Result(NamedTuple):
     """What redis-py would have returned, and the position that it was read from or written at."""
@@ -39,6 +43,11 @@ class Session:
         """Starts gathering commands that will be one record, or will read one prefix."""
         return Block(self)
 
+    def execute_command(self, *args, **options) -> Result:
+        """Runs a command by its name."""
+        values, position = self.block().execute_command(*args, **options).execute()
+        return Result(values[0], position)
+
     def __getattr__(self, name: str):
         method = getattr(CoreCommands, name)
         if name.endswith("_iter"):
@@ -61,13 +70,11 @@ class Block(CoreCommands):
         self._pending: list[tuple[tuple, dict]] = []
 
     def execute_command(self, *args, **options) -> "Block":
-        # redis-py splits the first argument into words, and `AT` carries another command.
-        words = [*text(args[0]).split(), *args[1:4]]
-        name = words[3] if text(words[0]).upper() == "AT" and words[3:] else words[0]
-        name = text(bytes(name) if isinstance(name, (bytearray, memoryview)) else name)
-        # A node runs these at once, so the reply would not say whether the block has run.
-        if str(name).upper() in ("DISCARD", "EXEC", "MULTI", "QUIT", "RESET", "WATCH"):
-            raise DataError(f"{name} cannot be part of a block")
+        # redis-py encodes the first argument, and splits it into words.
+        first = args[0].encode() if isinstance(args[0], str) else args[0]
+        words = bytes(first).upper().split() if isinstance(first, BUFFERS) else []
+        if not words or words[0] in RUN_AT_ONCE:
+            raise DataError(f"{args[0]!r} cannot be part of a block")
         self._commands.append((args, options))
         return self
 

@@ -62,6 +62,11 @@ class Resp2(unittest.TestCase):
         with self.assertRaises(TypeError):
             bool(self.session.exists("none"))
 
+    def test_a_command_can_be_run_by_its_name(self):
+        written = self.session.execute_command("INCRBY", "a", 2)
+        self.assertEqual(written, (2, self.session.position))
+        self.assertEqual(self.session.execute_command("GET", "a").value, "2")
+
     def test_a_carried_position_reads_its_own_writes_on_the_backups(self):
         asked, ask = Counter(), Node.ask
 
