@@ -8,7 +8,8 @@ from cluster import *
 
 CLIENT = """
 const sentinelRootNodes = [7400, 7401, 7402].map((port) => ({ host: "127.0.0.1", port }));
-const settings = process.argv[1] ? {} : { maxCommandRediscovers: 0, scanInterval: 1000 };
+const settings = process.argv[1] ? {} : { maxCommandRediscovers: 0, scanInterval: 8000,
+  sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 } };
 const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, ...settings }).on("error", () => {});
 require("readline").createInterface({ input: process.stdin }).on("line", async (line) => {
   try { console.log(JSON.stringify(await eval(line)) ?? "done"); } catch (error) { console.log("failed:", error.message); }
@@ -37,7 +38,7 @@ def count():
     return reply
 
 
-if cl.ready() != 0 or ask("primary.connect().then(() => primary.set('views', '0'))") != '"OK"':
+if cl.ready() != 0 or all(ask("primary.connect().then(() => primary.set('views', '0'))") != '"OK"' for _ in range(5)):
     sys.exit(2)
 # The connection breaks while the record waits for a backup, and then it commits.
 [cl.p[i].send_signal(signal.SIGSTOP) for i in (1, 2)]

@@ -21,12 +21,13 @@ IS_ONE_WAY = "one-way" in sys.argv
 os.environ.setdefault("NODE_PATH", os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../target/test-clients/node_modules"))
 CLIENT = """
 const [library, ...ports] = process.argv.slice(1), nodes = ports.map((port) => ({ host: "127.0.0.1", port: +port }));
-const primary = library == "redis" ? require("redis").createSentinel({ name: "abreast", sentinelRootNodes: nodes, maxCommandRediscovers: 0, scanInterval: 1000 })
+const primary = library == "redis" ? require("redis").createSentinel({ name: "abreast", sentinelRootNodes: nodes, maxCommandRediscovers: 0, scanInterval: 8000,
+  sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 } })
   : new (require(library))({ name: "abreast", sentinels: nodes, failoverDetector: true, sentinelCommandTimeout: 1000,
       autoResendUnfulfilledCommands: false, commandTimeout: 5000 });
 primary.on("error", () => {});
 (async () => {
-  if (library == "redis") await primary.connect();
+  if (library == "redis") while (await primary.connect().then(() => false, () => true));
   for (;;) {
     console.log(await primary.set("k", "v").catch((error) => error.message));
     await new Promise((go) => setTimeout(go, 100));
