@@ -34,4 +34,4 @@ Its mode `stall` is gone. A second reader found it less strict than the original
 
 ## Cost
 
-An idle client whose memory nobody needs keeps it for longer. Behind 45 clients that each stopped within 12 MiB, a `SET` of 60 MiB waited 41 s, not 26 (one run each, on an overloaded machine). One that stalls for 3 s while the reserve is full is still evicted, whatever the reason: the node cannot tell it from a hog.
+An idle client whose memory nobody needs keeps it for longer. One that stalls for 3 s while the reserve is full is still evicted, whatever the reason: the node cannot tell it from a hog.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use abreast_log::{Point, Position};
 use abreast_replication::{
-    Command, CommandError, Footing, LogId, MemberStatus, Name, Report, StoreHealth, Trouble,
+    Command, CommandError, Footing, LogId, MemberStatus, Name, Report, Status, StoreHealth, Trouble,
 };
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// How long a member may be past the position without saying that it is digesting there.
 const MAX_UNANNOUNCED: Duration = Duration::from_secs(10);
+/// How long `trust` waits for digests that may be on their way, before it does without.
+const DIGEST_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -264,11 +266,12 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
 }
 
 /// Settles a disagreement in favour of the store of `trusted`, and marks the members on another side
-/// as wrong. Returns the names of those. **No stopped store but that one is cleared.** Any that may be
-/// on its side, or cannot be reached, is put in doubt, and compared before it serves.
+/// as wrong. Returns the names of those. **No other store is cleared unless it is sound, and has shown
+/// that it is alike.** Any that may be on its side, or cannot be reached, is put in doubt, and compared
+/// before it serves.
 /// If it fails halfway, the [`Verdict`] keeps wrong data from spreading until it is run again.
 pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Name>, RequestError> {
-    let status = shared.driver.lock().machine.status();
+    let (status, uncompared) = await_comparison(shared, trusted).await;
     let member = status.members.iter().find(|m| m.name == trusted);
     if member.ok_or(CommandError::NotMember(trusted))?.report.is_some_and(|it| !has_store(&it)) {
         return Err(CommandError::NoStore(trusted).into());
@@ -279,6 +282,10 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     };
     let standing = healths(&status.members).find(|(name, _)| *name == trusted);
     let (_, standing) = standing.ok_or_else(|| unheard(trusted))?;
+    // The others would be stopped or condemned for a store that could get its data only from them.
+    if is_yet_to_be_filled(&status, trusted) {
+        return Err(CommandError::NoStore(trusted).into());
+    }
     // It is suspect, but on no other side, and would be left with nobody to serve.
     if shared.outlets.digests.lock().of(trusted, shared.name).is_some_and(|it| it.has_wrong_cache) {
         return Err(RequestError::WrongCache(trusted.to_string()));
@@ -292,14 +299,8 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         return Err(unheard(missing.name));
     }
     // One that is in doubt already is suspect for that, which puts it on neither side.
-    let is_doubted = |name| {
-        status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some()
-            || shared.outlets.digests.lock().is_passed_over(name)
-    };
-    let differs = |name| {
-        let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
-        matches!(check, DigestCheck::Differs(_))
-    };
+    let is_doubted = |name| is_doubted(shared, &status, name);
+    let differs = |name| differs(shared, name, trusted);
     // Two stores that were both stopped may have been for different faults, and the digests that
     // showed those may be forgotten by now.
     let has_lost = standing == StoreHealth::Suspect && !is_doubted(trusted);
@@ -308,6 +309,7 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     judged.retain(|&(name, health)| {
         name == trusted || health != StoreHealth::Suspect || !is_open(name)
     });
+    judged.retain(|(name, _)| !uncompared.contains(name));
     let (present, names): (Vec<_>, Vec<_>) = (status.members.iter().map(|member| member.name))
         .partition(|name| judged.iter().any(|(other, _)| other == name));
     let has_absentees = !names.is_empty();
@@ -323,8 +325,13 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     };
     let ruling = shared.outlets.digests.lock().last_ruling().next(present, clock::wall_ms());
     // Without the coordinator, the absentees learn of the ruling from those that are told it.
-    if has_absentees && !status.troubles.contains(&Trouble::NoCoordinator) {
+    let has_coordinator = !status.troubles.contains(&Trouble::NoCoordinator);
+    if has_absentees && has_coordinator {
         _ = command(shared, Command::Doubt { names }).await;
+    }
+    // These are serving, and would otherwise learn of it only after `trust` has answered.
+    for name in uncompared.into_iter().filter(|_| has_coordinator) {
+        _ = ask(shared, name, Request::Command(Command::Doubt { names: vec![name] })).await;
     }
     // The primary goes last, so that no other wrong store takes over from it.
     wrong.sort_by_key(|(name, _)| Some(*name) == status.primary);
@@ -347,6 +354,82 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         ask(shared, name, request).await?;
     }
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
+}
+
+/// Whether the member is empty though another is not, or is waiting for a copy for no fault of its store.
+fn is_yet_to_be_filled(status: &Status, name: Name) -> bool {
+    let mut reports = status.members.iter().filter_map(|it| it.report);
+    let is_empty = |report: Report| report.durable.position == Position::ZERO;
+    let own = status.members.iter().find(|it| it.name == name).and_then(|it| it.report);
+    own.is_some_and(|own| {
+        is_empty(own) && !reports.all(is_empty)
+            || own.rebuilding && own.store == StoreHealth::Sound && status.primary.is_some()
+    })
+}
+
+fn is_doubted(shared: &Shared, status: &Status, name: Name) -> bool {
+    status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some()
+        || shared.outlets.digests.lock().is_passed_over(name)
+}
+
+fn differs(shared: &Shared, name: Name, trusted: Name) -> bool {
+    let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
+    matches!(check, DigestCheck::Differs(_))
+}
+
+/// The status, and who is [`uncompared`] in it, once nobody is or the grace is over.
+async fn await_comparison(shared: &Shared, trusted: Name) -> (Status, Vec<Name>) {
+    let deadline = clock::now() + DIGEST_GRACE;
+    loop {
+        let status = shared.driver.lock().machine.status();
+        let uncompared = uncompared(shared, &status, trusted);
+        if uncompared.is_empty() || clock::now() >= deadline {
+            return (status, uncompared);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The members that are sound, as `trusted` is, and have shown neither that they are like it nor
+/// that they are not.
+fn uncompared(shared: &Shared, status: &Status, trusted: Name) -> Vec<Name> {
+    let with = |wanted| healths(&status.members).filter(move |it| it.1 == wanted).map(|it| it.0);
+    let sound: Vec<_> = with(StoreHealth::Sound).collect();
+    if !sound.contains(&trusted) {
+        return Vec::new();
+    }
+    let stopped: Vec<_> =
+        with(StoreHealth::Suspect).filter(|it| !is_doubted(shared, status, *it)).collect();
+    let report_of = |name| status.members.iter().find(|it| it.name == name)?.report;
+    let verified =
+        shared.outlets.digests.lock().of(trusted, shared.name).map(Bulletin::last_verified);
+    // The digests are about to be forgotten, so one that comes late would differ from nothing.
+    let is_late = |name| {
+        verified.filter(|_| sound.len() < status.members.len()).is_some_and(|point| {
+            report_of(name).is_some_and(|it| it.readable < point)
+                || steps_towards(shared, name, point).is_some()
+        })
+    };
+    let is_alike = |name| {
+        name == trusted
+            || sound.contains(&name)
+                && !differs(shared, name, trusted)
+                && !is_late(name)
+                && shared.outlets.digests.lock().is_shown_alike(
+                    name,
+                    trusted,
+                    &stopped,
+                    shared.name,
+                )
+    };
+    // Its digests say nothing of the store that it is about to have.
+    let may_copy_wrong_store = |name| {
+        report_of(name).is_some_and(|it| it.rebuilding || it.copying)
+            && !status.primary.is_some_and(is_alike)
+    };
+    let others =
+        sound.iter().copied().filter(|it| *it != trusted && !differs(shared, *it, trusted));
+    others.filter(|name| !is_alike(*name) || may_copy_wrong_store(*name)).collect()
 }
 
 fn has_store(report: &Report) -> bool {

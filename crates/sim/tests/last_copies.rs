@@ -214,6 +214,32 @@ fn no_shorter_log_is_elected_while_the_search_fails() {
     });
 }
 
+/// Machines 0 and 1 cannot reach each other, and machine 2 hears both.
+fn cut_between_the_holders(world: &mut World) {
+    world.inject(CutOneWay(0b001, 0b010));
+    world.inject(CutOneWay(0b010, 0b001));
+}
+
+#[test]
+fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
+    story(Some((Weakening::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
+        world.inject(Kill(2));
+        world.run_for(ms(200))?;
+        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        // Only machine 1 has the record that is missing.
+        world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
+        world.inject(LoseDisk(1, Loss::Last(10)));
+        for machine in 0..3 {
+            world.inject(LoseDisk(machine, Loss::Seen));
+            world.inject(Start(machine));
+        }
+        cut_between_the_holders(world);
+        world.run_for(ms(15_000))?;
+        world.inject(Heal);
+        world.run_until_whole().map(drop)
+    });
+}
+
 #[test]
 fn a_loss_can_be_accepted_while_the_search_fails() {
     story(None, |world| {
@@ -249,6 +275,28 @@ fn writes_that_were_really_torn_need_no_operator_and_are_called_no_loss() {
             assert!(!troubles.any(|it| matches!(it, Trouble::DisksLost { .. })));
             world.primary().is_some()
         })?;
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn torn_writes_need_no_operator_though_a_node_or_a_link_comes_back_late() {
+    let tear_all = |world: &mut World| {
+        (0..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));
+        (0..2).for_each(|machine| world.inject(Start(machine)));
+    };
+    story(None, |world| {
+        tear_all(world);
+        world.run_for(ms(15_000))?;
+        world.inject(Start(2));
+        world.run_until_whole().map(drop)
+    });
+    story(None, |world| {
+        tear_all(world);
+        world.inject(Start(2));
+        cut_between_the_holders(world);
+        world.run_for(ms(15_000))?;
+        world.inject(Heal);
         world.run_until_whole().map(drop)
     });
 }

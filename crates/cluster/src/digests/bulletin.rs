@@ -67,6 +67,10 @@ impl Bulletin {
         self.wholes.find(point)
     }
 
+    pub(crate) fn last_verified(&self) -> Position {
+        self.wholes.end()
+    }
+
     /// Whether this store got to `at` by itself. A digest that came with a copy bears nobody out.
     pub(super) fn is_original_at(&self, at: LogId) -> bool {
         at.position > self.lineage.since()
@@ -168,6 +172,11 @@ impl List {
                 .filter(|own| own.at == it.at && own.digest != it.digest)
                 .copied()
         })
+    }
+
+    /// All the entries that `other` has too.
+    pub(super) fn matches(&self, other: &Self) -> impl Iterator<Item = Entry> {
+        self.0.iter().copied().filter(|entry| other.find(entry.at) == Some(entry.digest))
     }
 
     pub(super) fn end(&self) -> Position {

@@ -67,7 +67,7 @@ impl Lineage {
     }
 
     /// Until which position the two were one store, if they ever were.
-    fn shared_until(&self, other: &Self) -> Option<Position> {
+    pub(super) fn shared_until(&self, other: &Self) -> Option<Position> {
         let left_at = |lineage: &Self, id| {
             let index = lineage.0.iter().position(|generation| generation.id == id)?;
             Some(lineage.0.get(index + 1).map_or(Position::MAX, |next| next.since))

@@ -20,6 +20,7 @@ mod bulletin;
 mod case;
 mod coverage;
 mod disputes;
+mod likeness;
 mod lineage;
 mod ruling;
 mod verdict;

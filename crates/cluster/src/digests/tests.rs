@@ -501,3 +501,37 @@ fn backups_that_have_been_stopped_do_not_outvote_a_primary_that_is_elected_again
     nodes.digests[0].elected(Position(9));
     assert_eq!(nodes.settle(), [Sound, Suspect, Suspect, Suspect]);
 }
+
+impl Nodes {
+    /// Whom the first node takes to be like `trusted`.
+    fn alike(&self, trusted: usize, stopped: &[Name]) -> [bool; 4] {
+        let is_alike =
+            |it| self.digests[0].is_shown_alike(name(it), name(trusted), stopped, name(0));
+        [0, 1, 2, 3].map(is_alike)
+    }
+}
+
+#[test]
+fn a_store_is_like_the_trusted_one_only_if_both_have_one_digest_of_the_keys_in_dispute() {
+    let mut nodes = Nodes::new();
+    nodes.scrub(1, 0..10, [1, 1, 1, 1]);
+    nodes.scrub(2, 0..10, [1, 2, 1, 0]);
+    nodes.scrub(3, 10..20, [1, 1, 1, 1]);
+    assert_eq!(nodes.alike(0, &[]), [true, false, true, false]);
+    assert_eq!(nodes.alike(3, &[]), [false; 4]);
+    nodes.scrub(4, 0..5, [1, 0, 0, 1]);
+    assert_eq!(nodes.alike(0, &[]), [true, false, true, false]);
+    nodes.scrub(5, 5..10, [1, 0, 0, 1]);
+    assert_eq!(nodes.alike(0, &[]), [true, false, true, true]);
+    nodes.checkpoint(6, [1, 2, 0, 1]);
+    nodes.settle();
+    assert_eq!(nodes.alike(0, &[]), [true, false, false, true]);
+}
+
+#[test]
+fn a_copy_of_a_store_that_was_stopped_by_a_forgotten_digest_is_not_like_the_trusted_one() {
+    let mut nodes = Nodes::new();
+    nodes.copy(1, 3);
+    nodes.settle();
+    assert_eq!(nodes.alike(0, &[name(1)]), [true, false, true, false]);
+}

@@ -237,6 +237,46 @@ fn trust_of_a_stopped_node_clears_no_other_without_comparing_it() {
     cluster.check();
 }
 
+/// Stops a backup, and deletes its digests and what it had concluded, as if it had missed them.
+fn forget_digests(cluster: &mut Cluster, index: usize) {
+    let end = cluster.primary().1.store.readable().position.0;
+    cluster.kill(index);
+    let dir = cluster.dir(index).join("store");
+    _ = fs::remove_file(dir.join("health.json"));
+    fs::write(dir.join("digests.json"), format!(r#"{{"overruled":{end}}}"#)).unwrap();
+}
+
+#[test]
+fn trust_compares_a_sound_node_that_has_not_given_the_digest_in_dispute() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    [1, 3].into_iter().for_each(|index| plant(&mut cluster, index));
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    forget_digests(&mut cluster, 3);
+    cluster.launch(3);
+    await_suspects(&cluster, &[1]);
+
+    assert_eq!(trust(&cluster, 0), [name(1)]);
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+    cluster.check();
+    assert_eq!(was_replaced(&cluster), [false, true, false, true]);
+}
+
+#[test]
+fn an_empty_node_cannot_be_trusted() {
+    let mut cluster = start_without_scrubbing();
+    (0..4).for_each(|index| cluster.kill(index));
+    fs::remove_dir_all(cluster.dir(3)).unwrap();
+    (2..4).for_each(|index| cluster.launch(index));
+    eventually(|| {
+        let refusal = cluster.runtime.block_on(cluster.node(2).trust(name(3))).unwrap_err();
+        refusal.to_string().contains("has no store").then_some(())
+    });
+}
+
 #[test]
 fn members_that_trust_passed_over_serve_nothing_until_they_have_been_compared() {
     let mut cluster = start_without_scrubbing();

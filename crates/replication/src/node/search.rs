@@ -9,6 +9,7 @@
 //! no different. But its node does not count as having lost data.
 
 use super::Node;
+use super::peers::Peer;
 use crate::weakening::Weakening;
 use crate::{Incarnation, Search};
 
@@ -41,8 +42,15 @@ impl Node {
     }
 
     pub(super) fn advance_search(&mut self) {
-        let present = self.peers.iter().filter(|peer| !self.is_gone(peer));
-        let least = present.map(|peer| peer.searched).min().unwrap_or(Searched::Yes);
+        let state = |peer: &Peer| match self.is_gone(peer) {
+            false => peer.searched,
+            // Another node may hear it, and elect its log. No such election can do without it anyway.
+            true if self.config.sync_set.contains(&peer.name) => {
+                peer.searched.max(Searched::Failed)
+            }
+            true => Searched::Yes,
+        };
+        let least = self.peers.iter().map(state).min().unwrap_or(Searched::Yes);
         self.search_failed = least == Searched::Failed;
         let has_given_up =
             self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);

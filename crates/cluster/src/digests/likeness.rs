@@ -1,0 +1,63 @@
+//! Which stores `abreast trust` may take for right without comparing them anew.
+//!
+//! That two stores are not known to differ says little: one may be behind, or have missed the digest
+//! that matters. **A store is like the trusted one only if it has shown the same digest wherever any
+//! two stores differ.**
+
+use abreast_log::{Position, Slice};
+use abreast_replication::Name;
+
+use super::bulletin::Entry;
+use super::{Bulletin, Digests};
+
+impl Digests {
+    /// Whether `name` has shown that it is like `trusted`, on the node `me`. The digests that some of
+    /// the `stopped` members lost by may be forgotten. Then it must be no closer kin to them.
+    pub(crate) fn is_shown_alike(
+        &self,
+        name: Name,
+        trusted: Name,
+        stopped: &[Name],
+        me: Name,
+    ) -> bool {
+        let Some((own, right)) = self.of(name, me).zip(self.of(trusted, me)) else { return false };
+        let matched = last_matches(own, right);
+        let is_covered =
+            |entry: Entry| matched[buckets(entry.slice)].iter().all(|at| *at >= entry.at.position);
+        let has_same_changes = |entry: Entry| {
+            own.changes.find(entry.at).is_some_and(|it| right.changes.find(entry.at) == Some(it))
+        };
+        let all = || self.others.values().chain([&self.own]);
+        let mut pairs = all().flat_map(|a| all().map(move |b| (a, b)));
+        let is_alike_where_known = pairs.all(|(a, b)| {
+            state_differences(a, b).all(is_covered)
+                && a.changes
+                    .differences(&b.changes)
+                    .all(|it| has_same_changes(it) || is_covered(it))
+        });
+        let may_share_unknown_fault = |other: &Bulletin| {
+            state_differences(other, right).next().is_none()
+                && own.lineage.shared_until(&other.lineage)
+                    > right.lineage.shared_until(&other.lineage)
+        };
+        is_alike_where_known
+            && !stopped.iter().filter_map(|it| self.of(*it, me)).any(may_share_unknown_fault)
+    }
+}
+
+fn state_differences<'a>(a: &'a Bulletin, b: &'a Bulletin) -> impl Iterator<Item = Entry> {
+    a.states.differences(&b.states).chain(a.wholes.differences(&b.wholes))
+}
+
+/// For each bucket, the last position at which the two had the same state.
+fn last_matches(a: &Bulletin, b: &Bulletin) -> Vec<Position> {
+    let mut matched = vec![Position::ZERO; Slice::BUCKETS.into()];
+    for entry in a.states.matches(&b.states).chain(a.wholes.matches(&b.wholes)) {
+        matched[buckets(entry.slice)].iter_mut().for_each(|at| *at = entry.at.position.max(*at));
+    }
+    matched
+}
+
+fn buckets(slice: Slice) -> std::ops::Range<usize> {
+    slice.start.into()..slice.end.into()
+}

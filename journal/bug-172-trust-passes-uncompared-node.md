@@ -1,0 +1,19 @@
+# B172: `trust` took a node that was up, but had not been compared, for right
+
+**Found by** a tester.
+
+**How it showed.** n2 was a copy of a wrong store, and was down during `verify`. It was started, and was still replaying towards that point when another node was trusted. It went on serving the wrong value, with no trouble in `status`.
+
+**Cause.** A sound node counted as on the trusted side unless it was known to differ. The nodes then forgot the digests that would have shown it wrong a moment later.
+
+**Fix.** One rule: `trust` clears another store only if that is sound and has shown that it is alike (`cluster/src/digests/likeness.rs`). Wherever any two stores differ, it and the trusted one must have one digest of those keys, from then or later.
+Any other is put in doubt, like an absentee ([B22](bug-22-condemned-node-returns.md)). So is one that is copying a primary which has not shown that, and, unless all members are sound, one that has yet to finish the trusted node's last `verify`.
+If the digests that stopped a node are forgotten, its closer kin are doubted. To doubt every node then would stop most reads whenever an operator comes late.
+
+The tester also saw `trust` of an empty node condemn all others. That is now refused, and so is `trust` of a sound node that is waiting for a copy.
+
+**Test.** `trust_passes_uncompared_node.py`, and in the cluster's `scrub` tests `trust_compares_a_sound_node_that_has_not_given_the_digest_in_dispute` and `an_empty_node_cannot_be_trusted`. `digests/tests.rs` has the rule.
+No test stages the copy of a wrong primary.
+
+**Cost.** `trust` waits up to a second for digests that are on their way. A right node that missed the disputed digest serves nothing until a `verify` has ended, and if it is the primary there is a failover.
+If the trusted node missed it, that is every other node.

@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""n0 has a wrong value at rest, and n2 is a copy of n0. n1 leads, and n2 is down. `verify` stops n0, and cannot reach n2. The operator
+starts n2, and once `status` shows it he trusts n1. n2 is still replaying towards that `verify`, so no digest of it is known to differ.
+`trust` takes it for right, and has n1 and n3 forget the digests that would have shown it wrong a moment later. It serves the wrong value.
+Should: "`trust b`: b's data is right: rebuild every node that differs from it". A node that was not compared is put in doubt.
+With `down` n2 is started after `trust`, and with `patient` the operator waits until it has caught up. Those are the controls.
+Needs the right to write /proc/PID/mem.
+usage: trust_passes_uncompared_node.py ABREAST [down|patient]   (exit 1: the bug shows; 2: the scene could not be set)"""
+
+import contextlib
+
+from rewind import *
+
+BASE, RIGHT, WRONG = 27360, b"1000000007654321", b"9000000007654321"
+
+
+def flip(pid):
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for line in open(f"/proc/{pid}/maps").readlines():
+            span, mode = line.split()[:2]
+            start, end = (int(it, 16) for it in span.split("-"))
+            if mode.startswith("rw") and "/" not in line:
+                memory.seek(start)
+                data, at = b"", -1
+                with contextlib.suppress(OSError):  # It may have been unmapped since.
+                    data = memory.read(min(end - start, 256 << 20))
+                while (at := data.find(RIGHT, at + 1)) >= 0:
+                    memory.seek(start + at)
+                    memory.write(WRONG)
+
+
+def plant(cl):
+    """Leaves n0 leading, with a wrong value at rest that no digest has shown. The value is changed in its memory, and what
+    the nodes conclude from the next checkpoint is deleted. A node that has a kept store does not rebuild itself meanwhile."""
+    os.makedirs(f"{cl.dir}/n0/kept/store-earlier")
+    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
+    time.sleep(0.5)
+    flip(cl.p[0].pid)
+    assert cl.cli("verify", 0)[0] != 0
+    position = max(readable(cl, i) for i in range(cl.n))
+    time.sleep(1)
+    for i in range(cl.n):
+        cl.kill(i)
+    shutil.rmtree(f"{cl.dir}/n0/kept")
+    for i in range(cl.n):
+        if os.path.exists(health := f"{cl.dir}/n{i}/store/health.json"):
+            os.remove(health)
+        with open(f"{cl.dir}/n{i}/store/digests.json", "w") as digests:
+            digests.write(f'{{"overruled": {position}}}')
+        cl.start(i)
+    assert cl.cli("switchover", cl.ready(), "--to", "n0")[0] == 0
+    time.sleep(1)
+
+
+def readable(cl, i):
+    return int(cl.conn(i)("INFO", "replication").split(b"readable_position:")[1].split()[0])
+
+
+def until(holds):
+    end = time.time() + 60
+    while True:
+        with contextlib.suppress(OSError, ValueError):
+            if holds():
+                return
+        assert time.time() < end
+        time.sleep(0.01)
+
+
+def n2(cl):
+    return json.loads(cl.conn(1)("ABREAST", "STATUS"))["members"][2]
+
+
+def shows():
+    cl = Cluster(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
+    assert cl.ready() == 0
+    for n in range(80):
+        assert cl.conn(0)("SET", f"picture:{n}", os.urandom(1 << 18)) == "OK"
+    assert cl.cli("verify", 0)[0] == 0
+    plant(cl)
+    assert cl.cli("rebuild", 0, "n2")[0] == 0
+    until(lambda: cl.conn(2)("GET", "balance") == WRONG)
+    until(lambda: cl.cli("switchover", 0, "--to", "n1")[0] == 0)
+    cl.kill(2)
+    for n in range(600):
+        save(cl, os.urandom(1 << 18), f"picture:{n % 80}")
+    print(cl.cli("verify", 1)[1])
+    until(lambda: isinstance(cl.conn(0)("GET", "balance"), Err))
+    if "down" not in sys.argv:
+        cl.start(2)
+        until(lambda: n2(cl)["reachable"] and n2(cl)["copied_from"])
+        time.sleep(0.15)
+        if "patient" in sys.argv:
+            until(lambda: n2(cl)["store"].lower() != "sound")
+    print(cl.cli("trust", 1, "n1")[1])
+    if "down" in sys.argv:
+        cl.start(2)
+    until(lambda: cl.conn(0)("GET", "balance") == RIGHT)
+    time.sleep(5)
+    until(lambda: cl.conn(2)("GET", "balance") in (RIGHT, WRONG))
+    print(cl.cli("status", 1)[1])
+    print("the nodes answer", answers := [cl.conn(i)("GET", "balance") for i in range(4)])
+    return WRONG in answers
+
+
+judge(shows)
