@@ -35,3 +35,5 @@ On real nodes, locks of 1.5 s were taken every 0.1 s through both scenes, with t
 ## Cost
 
 If it was a jump after all, a key that is set in those seconds lasts up to 0.5 s longer. A command that walks all the keys, while some keep falling due, can still wait and be refused then: whether those have expired cannot be known.
+
+**Attack on this fix.** It held in 11 random runs with 12,000 keys and 400,000 reads, under slow links, repeated jumps, wrong wall clocks, switchovers and kills. The worst key was 0.14 s early or 1.8 s late, and none came back.

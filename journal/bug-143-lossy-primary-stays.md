@@ -25,3 +25,6 @@ In seven runs of 90 s with 15 to 25% lost by every node, or by one or two backup
 Chance can still make one node's links look worse: in 160 simulated runs of two minutes with loss everywhere, a primary was blamed in one. The pause of ten minutes bounds that.
 
 **Cost.** One failover, and a byte in each report. With two nodes there is nothing to compare, and no better place for the role. A second lossy primary within ten minutes needs a `switchover`.
+
+**Attack.** The role stayed with saturated links, and with one or two bad backups. Twelve kills under 25% loss lost none of 2,814 writes.
+The tester found [B174](bug-174-reports-changed-under-one-version.md) and [B175](bug-175-pauses-blamed-on-packets.md).

@@ -34,3 +34,5 @@ While those ran it did nothing, though its reason, "the cluster can go on withou
 A node of an earlier build without TLS hangs up on a TLS greeting in silence, and so still counted as gone. Now a caller that is hung up on calls once more, without TLS, and says only that its protocol is 0.
 Every build refuses that in words, and a proxy does not. Nothing else is sent on that connection, so it is no way round TLS.
 `an_earlier_build_without_tls_is_told_from_a_node_that_is_gone` in `link/tests/hostile.rs` shows it. The cost is a second connection for each such call.
+
+**Attack on the question to earlier builds.** It held against a real `a240445`, with TLS turned on, turned off, and a new authority.

@@ -14,3 +14,5 @@
 **Attack.** None but the author's runs.
 
 **Cost.** A right node that restarts in a dispute serves no data until its audit ends, unless it hears a node with its digest. It already waited so if it heard one that differed.
+
+A tester later tried eleven ways of restarting the nodes, and the fix held.

@@ -27,4 +27,4 @@ The first try left the disk's last 256 MiB out of the spare room instead. It ref
 ## Cost
 
 On a nearly full disk, the largest deletion used to be up to about 125 MiB of log. With a small store it is now 8 MiB, and it grows with the reserve.
-It is 128 KiB if the file system cannot hold a reserve. Peers' remarks have new fields (protocol 8).
+It is 128 KiB if the file system cannot hold a reserve. Peers' remarks have new fields (protocol 9).

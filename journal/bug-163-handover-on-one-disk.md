@@ -20,4 +20,4 @@ A member on the same disk does not count as having more room, unless a quota is 
 
 ## Cost
 
-Peers' remarks have a new field (protocol 8).
+Peers' remarks have a new field (protocol 9).

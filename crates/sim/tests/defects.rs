@@ -623,6 +623,21 @@ fn the_role_does_not_go_round_if_every_primary_loses_packets() {
 
 /// It stands still for 0.3 to 0.7 s in every second, so its links are patchy too.
 #[test]
+fn a_busy_primary_is_not_blamed_for_a_backup_that_trails() {
+    story(4, |world| {
+        world.inject(Trickle(3, ms(400)));
+        for _ in 0..40 {
+            world.inject(Pause(0));
+            world.run_for(ms(400))?;
+            world.inject(Resume(0));
+            world.run_for(ms(800))?;
+            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Ailment::Packets)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_busy_primary_is_not_taken_for_one_that_loses_packets() {
     story(4, |world| {
         for _ in 0..60 {

@@ -27,7 +27,7 @@ use crate::callback::Flow;
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// No frame of the handshake is larger.
 const MAX_GREETING_SIZE: usize = 1 << 10;
@@ -319,4 +319,27 @@ impl Caller {
 
 fn refused(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_replication::Report;
+    use serde::de::DeserializeOwned;
+
+    use super::VERSION;
+    use crate::peers::Remarks;
+    use crate::room::Room;
+
+    fn fields<T: DeserializeOwned>() -> usize {
+        let error = serde_json::from_str::<T>("[]").err().unwrap().to_string();
+        let (_, rest) = error.split_once(" with ").unwrap();
+        rest.split(' ').next().unwrap().parse().unwrap()
+    }
+
+    /// Nodes that pass the handshake and cannot read each other's heartbeats take each other for gone.
+    #[test]
+    fn the_version_rises_when_heartbeats_gain_a_field() {
+        let counts = [fields::<Report>(), fields::<Remarks>(), fields::<Room>()];
+        assert_eq!((VERSION, counts), (9, [29, 12, 12]));
+    }
 }

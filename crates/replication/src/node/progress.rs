@@ -105,9 +105,10 @@ impl Node {
 
     pub(super) fn advance_progress(&mut self) {
         // A process that was not running has not been waiting.
-        let step = (self.now - self.progress.counted).min(self.timing.heartbeat * 4);
+        let gap = self.now - self.progress.counted;
+        let step = gap.min(self.timing.heartbeat * 4);
         self.count_lost_time(step);
-        self.judge_losses(step);
+        self.judge_losses(gap, step);
         let since = self.progress.far.unwrap_or(self.now);
         self.progress.far = (self.reach() == Reach::Far).then_some(since);
         if self.leader().is_some() {

@@ -8,8 +8,8 @@
 //! - It is *neglected* if it has been going stale with nothing to do, while another backup was fresh.
 //!   That clears the leader's process, whose stalls would hold up all backups alike.
 //!
-//! If most are patchy and one of them is neglected, the leader has an [`Ailment`]. None of this bears
-//! on which writes are safe.
+//! If most are patchy and one of them is neglected, the leader has an [`Ailment`], unless its own pauses
+//! explain the former. None of this bears on which writes are safe.
 
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ const PAUSE: Duration = Duration::from_secs(600);
 pub(super) struct Losses {
     /// For how long of late this node has been neglected in this epoch.
     pub(super) neglect: Duration,
+    /// For how long of late this process has not run, counted as a link's stalls are.
+    pauses: Duration,
     /// When its backups last showed that its packets are lost.
     own: Option<Time>,
     /// When another node last reported that of itself, and no longer led.
@@ -79,8 +81,10 @@ impl Node {
             && self.fellows().any(is_fresh)
     }
 
-    /// `step` has passed since the last call.
-    pub(super) fn judge_losses(&mut self, step: Duration) {
+    /// `gap` has passed since the last call, and the process has run for `step` of it.
+    pub(super) fn judge_losses(&mut self, gap: Duration, step: Duration) {
+        let pause = gap.saturating_sub(self.timing.heartbeat * 2).min(self.timing.lease);
+        self.progress.losses.pauses = faded(self.progress.losses.pauses, gap) + pause;
         let added = if self.is_neglected() { step } else { Duration::ZERO };
         let reports = || self.fellows().filter_map(|peer| peer.report);
         let count = |least| {
@@ -88,6 +92,7 @@ impl Node {
         };
         let is_leader = self.leader().is_some();
         let is_lossy = is_leader
+            && self.progress.losses.pauses < self.timing.lease
             && count(Reception::Neglected) > 0
             && count(Reception::Patchy) > (reports().count() / 2).max(1);
         let has_moved = reports().any(|it| it.ailment == Some(Ailment::Packets));

@@ -1,0 +1,15 @@
+# B174: the peers' reports changed, and the protocol's version did not
+
+**Found by** a tester who attacked the fix for [B143](bug-143-lossy-primary-stays.md).
+
+**How it showed.** Halfway through a node-by-node upgrade from `e41302e`, the handshake passed and the reports could not be read. Each half took the other for gone, and `status` advised a loss.
+Accepting it dropped an acknowledged write, 3 times in 3. That is [B132](bug-132-upgrade-advises-loss.md) again.
+
+**Cause.** Version 8 had not been released, so fixes changed it in place. But any commit may have been deployed.
+
+**Fix.** The version is 9. Both builds then name each other, and no loss is accepted.
+
+**Test.** `the_version_rises_when_heartbeats_gain_a_field` in `link/handshake.rs` pins the number of fields to the version. It does not see a changed type, or other messages.
+The tester's script needs two builds, so it is not in `make test`. It passes now.
+
+**Cost.** All nodes upgrade together, as they already had to. Builds from the commits between the two still share version 8 with `e41302e`.
