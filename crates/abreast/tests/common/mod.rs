@@ -118,17 +118,21 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts `size` nodes, and waits until they serve.
+    /// Starts `size` nodes, and waits until they serve. The first is the primary.
     pub fn start(size: usize) -> Self {
         Self::start_with(size, &[])
     }
 
     /// The same, with more options for `abreast node`.
     pub fn start_with(size: usize, options: &[&str]) -> Self {
-        let mut cluster = Self::create(size);
-        cluster.options = options.iter().map(|&option| option.to_owned()).collect();
-        cluster.start_all();
-        cluster
+        let start = |_| {
+            let mut cluster = Self::create(size);
+            cluster.options = options.iter().map(|&option| option.to_owned()).collect();
+            cluster.start_all();
+            cluster
+        };
+        // It rightly loses the first election if it is slow to start, or one of its syncs is.
+        (0..5).map(start).find(|cluster| cluster.primary() == 0).expect("n0 wins an election")
     }
 
     /// Runs `abreast init`, and starts nothing.

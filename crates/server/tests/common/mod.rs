@@ -25,7 +25,15 @@ impl Client {
 
     #[track_caller]
     pub(crate) fn ask_until(&mut self, command: &str, reply: &str) {
-        eventually(|| self.ask(&[command]).starts_with(reply));
+        let mut last = String::new();
+        eventually(|| {
+            let said = self.ask(&[command]);
+            if said != last && !said.starts_with(reply) {
+                println!("{command:.40}: {said}");
+            }
+            last = said;
+            last.starts_with(reply)
+        });
     }
 }
 
@@ -45,7 +53,9 @@ pub(crate) fn start(
     memory: u64,
     storage: &Storage,
 ) -> ([Arc<Node>; 2], Client) {
-    let listen = || TcpListener::bind("127.0.0.1:0").unwrap();
+    // A loopback address of its own, so that no other test takes a port before its node has.
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+    let listen = || TcpListener::bind(format!("127.{a}.{b}.{c}:0")).unwrap();
     let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
     let listener = listen();
     let members = [("a", listen()), ("b", listen())].map(|(name, at)| (name.into(), address(&at)));
@@ -68,6 +78,15 @@ pub(crate) fn start(
             tuning: Tuning { segment_bytes: 1 << 20, ..Tuning::default() },
         })
         .unwrap()
+    });
+    // Either may win the first election.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let leads = |node: &Node| node.service().is_some_and(|it| it.may_write().is_ok());
+    eventually(|| {
+        if leads(&nodes[1]) {
+            _ = runtime.block_on(nodes[1].switchover(Some("a".into())));
+        }
+        leads(&nodes[0])
     });
     let client = Client(BufReader::new(TcpStream::connect(address(&listener)).unwrap()));
     let options = abreast_server::Options {

@@ -1,0 +1,25 @@
+# Tests that failed now and then
+
+The test programs with real processes, threads or clocks were run over and over on a busy machine, with their files on a disk and in memory.
+These failures were races in the tests, which an idle machine can lose too. None was the system's fault. No limit, workload or seed changed.
+
+| test | the race | now |
+| --- | --- | --- |
+| all of `crates/server/tests` | they took the first node for the primary. The second won about one first election in 60, and every write was then refused | the second hands over, if it has won |
+| the same | a port was let go before its node took it, and another test got it | each pair has a loopback address of its own |
+| many in `crates/abreast/tests` | they make the same assumption. This was not seen to fail | `Cluster::start` makes another cluster if `n0` has lost. `init_creates_a_cluster_once` still asserts that it wins |
+| `up_says_which_port_is_in_use_…` | its own listener still answered after it was dropped. We infer that a child which another test was forking had it open | the listener stays, and the other nodes' ports must be silent |
+| `when_the_primary_is_the_wrong_one_…` | one node verified, and another was asked to rebuild, which had yet to hear a digest and rightly refused | the same node does both. So too in the test of that refusal, which could pass for this reason |
+| `the_room_for_a_checkpoint_…` | the writes' first checkpoint could end before the test held it up | it is held up before the writes. The test still fails if room is counted in packed bytes |
+| `a_digest_that_nobody_could_compare_…` | a wrong backup got no copy in 60 s. We infer that it asked during the primary's audit. With that test's poll of 30 s it asks again only after 60 | the real poll, as in the tests beside it |
+| `a_rebuild_ends_under_load_though_the_primary_…` | a bystander was 6,000 records behind when the disks shrank, and then needed a copy too | the disks shrink once it has caught up |
+
+The cluster's stories also ran 32 at a time, so 128 nodes shared one address space. Beside other work, 8 and 10 of the 84 then failed, mostly on a timeout of 2 s. With 12 at a time
+none did so, and they took half the CPU time. Now a third as many run at once as there are cores.
+
+**Left as they are,** since they failed only with ten or more threads waiting for each core, or with the whole disk stalled:
+
+- `init` gives up on a coordinator's folder after 2 s.
+- A request over millions of entries can outlast the client's 60 s, in `records.rs` and `a_command_that_goes_over_the_budget_writes_nothing`.
+- Two tests in `answers.rs` need their clients to keep up, or are rightly evicted or reset.
+- `an_outdated_copy_is_kept_…` failed once in about 70 runs, when its starved primary was taken to [lose packets](bug-143-lossy-primary-stays.md) and handed over.
