@@ -34,4 +34,4 @@ The cost is those 1.5 s, and one check that may wait 0.2 s for the disk. If the 
 
 With HAProxy and the shipped file, no read missed a write in 49 restarts by SIGTERM. Some did when the role was handed over and straight back: [B149](bug-149-promoted-node-serves-write-port.md).
 
-**Attack on the file `balanced`.** It held on full tmpfs and ext4, a frozen disk, copied folders, backups and a kill during the wait. With no free inodes the file is never made, so that restart does not wait.
+**Attack on the file `balanced`.** It held on full tmpfs and ext4, a frozen disk, copied folders, backups and a kill during the wait. With no free inodes the file was never made: [B176](bug-176-balancers-file-not-retried.md).

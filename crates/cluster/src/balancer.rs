@@ -5,7 +5,9 @@
 //! The file is not synced, since no machine restarts so soon.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Once, mpsc};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Once, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -30,7 +32,11 @@ pub fn wait_for_balancers(dir: &Path) {
 #[derive(Debug)]
 pub(crate) struct Balancers {
     file: PathBuf,
-    noted: Once,
+    /// The file has been written, or is being written.
+    is_noted: Arc<AtomicBool>,
+    /// Held while a check waits for the file, so that no other passes first.
+    turn: Mutex<()>,
+    warned: Once,
     /// Until when one may take this node for the primary.
     until: Mutex<Duration>,
 }
@@ -40,17 +46,25 @@ impl Balancers {
     pub(crate) fn new(dir: &Path) -> Self {
         let file = dir.join(FILE);
         _ = fs::remove_file(&file);
-        Self { file, noted: Once::new(), until: Mutex::default() }
+        let (is_noted, turn, until) = Default::default();
+        Self { file, is_noted, turn, warned: Once::new(), until }
     }
 
     pub(crate) fn tell(&self) {
-        self.noted.call_once(|| {
-            let (file, (done, wait)) = (self.file.clone(), mpsc::channel());
-            _ = thread::Builder::new().spawn(move || done.send(fs::File::create(file).is_ok()));
-            if wait.recv_timeout(DISK_WAIT) != Ok(true) {
-                tracing::warn!("cannot write {}, so do not restart at once", self.file.display());
+        let _turn = self.turn.lock();
+        if !self.is_noted.swap(true, SeqCst) {
+            let (file, is_noted) = (self.file.clone(), Arc::clone(&self.is_noted));
+            let (done, wait) = mpsc::channel();
+            _ = thread::Builder::new().spawn(move || {
+                is_noted.store(fs::File::create(file).is_ok(), SeqCst);
+                done.send(())
+            });
+            if wait.recv_timeout(DISK_WAIT).is_err() || !self.is_noted.load(SeqCst) {
+                let file = self.file.display();
+                self.warned
+                    .call_once(|| tracing::warn!("cannot write {file}, so do not restart at once"));
             }
-        });
+        }
         *self.until.lock() = clock::now() + MEMORY;
     }
 
@@ -62,8 +76,27 @@ impl Balancers {
         while self.remember() {
             thread::sleep(Duration::from_millis(10));
         }
-        if self.noted.is_completed() {
+        if self.is_noted.load(SeqCst) {
             _ = fs::remove_file(&self.file);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_could_not_be_written_is_tried_again() {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("node");
+        let balancers = Balancers::new(&dir);
+        balancers.tell();
+        fs::create_dir(&dir).unwrap();
+        assert!((0..1000).any(|_| {
+            balancers.tell();
+            thread::sleep(Duration::from_millis(10));
+            dir.join(FILE).exists()
+        }));
     }
 }

@@ -1,0 +1,13 @@
+# B176: the file that makes a restart wait for load balancers was tried only once
+
+**Found by** a tester who attacked the fix for [B136](bug-136-balancer-reads-from-restarted-primary.md).
+
+**How it showed.** With no free inodes at the first check of `/primary`, the file `balanced` was never made, even once inodes were free. A later crash and instant restart did not wait.
+
+**Cause.** The write was inside a `Once`.
+
+**Fix.** Each check tries again until the file is there (`cluster/src/balancer.rs`).
+
+**Test.** `a_file_that_could_not_be_written_is_tried_again`, beside the code.
+
+**Cost.** None. A node whose disk takes no file still passes the check, since it would otherwise refuse reads and deletions.
