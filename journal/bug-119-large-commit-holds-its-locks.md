@@ -1,6 +1,6 @@
 # B119: a write of a million keys stalls other requests while it commits
 
-Open for requests of thousands of keys.
+Open for requests of thousands of keys, and on an overloaded machine for those of a hundred.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ That was not built: a mistake there is a wrong answer.
 
 ## Test
 
-The script passes as it first was, and with `wide`. It is expected to fail with `widest`. `a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile` and `a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped`
+The script passes as it first was. It is expected to fail with `widest`, and with `wide`, which a second reader saw fail in 4 runs of 8 at five threads or more to a core (0.25 to 0.53 s). `a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile` and `a_bulky_write_runs_again_if_a_key_has_changed_or_been_wiped`
 are in `slow/tests.rs`, and the order of shards is tested in `store/src/txn/scope.rs`.
 
 ## Cost

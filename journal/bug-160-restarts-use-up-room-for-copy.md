@@ -15,7 +15,7 @@ With two writers instead of four it took about 23 restarts. Some 300 MiB more we
 **Fix.** Until a backup with no store says what it keeps for its copy, the primary reckons that from its own store. With no backup in touch, it goes by the fullest of the sync set (`allowance` in `cluster/src/driver.rs`).
 The node gives up the copy's room only once it has turned a copy down (`keep_for_copy` in `cluster/src/room.rs`).
 
-**Test.** The script now counts the restarts after which writes got through, so that 12 are enough: 10 without the fix, and 1 with it, in 4 runs of 4. In its first form, with 40 restarts, it failed after 28 without the fix, and passed with it.
+**Test.** The script, with its 40 restarts, failed after 28 and 31 without the fix, and passes with it. It now also counts the restarts after which writes got through: 10 of the first 12 without the fix, and 1 or 2 of all 40 with it.
 `a_node_with_no_store_keeps_room_for_its_copy_before_it_has_said_so` checks the arithmetic.
 
 **Cost.** A sole backup whose copy does not fit anyway saves no writes but deletions after each start, until it has been offered that copy. If one backup is nearly full and all are out of touch, writes are refused

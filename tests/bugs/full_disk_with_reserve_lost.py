@@ -94,7 +94,7 @@ def main():
     else:
         for at in range(0, FIELDS, 2000):
             cl.must(("HDEL", "hash", *range(at, at + 2000, 2)))
-    end = time.time() + (25 if MODE != "merge" else 90)
+    end = time.time() + 25
     while not (is_freed := cl.pool_mib() < before - 50) and time.time() < end:
         time.sleep(0.2)
     print(f"the store took {before} MiB, and takes {cl.pool_mib()}\n{cl.cli('status', 0)[1]}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Of three nodes, one is down. Another has lost its store, and keeps room for its copy, so writes are refused. Then it and the primary are
 restarted again and again under load. Some writes get through each time, until the copy no longer fits. Then it never comes unless an operator steps in.
-Should: the copy still fits, and writes do not keep getting through, as in `control`, which has no restarts. Needs root, for unshare -m.
+Should: the copy still fits after 40 restarts, and writes do not keep getting through, as in `control`, which has none. Needs root, for unshare -m.
 usage: restarts_use_up_room_for_copy.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
@@ -56,7 +56,7 @@ def shows():
     for _ in range(4):
         threading.Thread(target=load, args=(cl, refused, taken), daemon=True).start()
     assert refused.wait(60) and "installing" not in cl.log(1, 100)
-    for count in range(12):
+    for count in range(40):
         if "control" not in sys.argv:
             stop(cl, 0, 1)
             start(cl, 0, 1)
@@ -73,7 +73,7 @@ def shows():
             time.sleep(0.5)
     # A few may, as the primary finds that its store will be smaller than it had reckoned.
     print(f"writes got through after {leaks} of {count + 1} restarts")
-    return leaks > count / 2
+    return leaks > 5
 
 
 if "OWN_MOUNTS" not in os.environ:

@@ -304,9 +304,10 @@ mod tests {
     use crate::reserve::Reserve;
 
     /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
-    /// reserved for deletions. Nothing else can take its room.
+    /// reserved for deletions. Its reserve holds what it should, if there is so much.
     fn room(available: u64) -> Room {
-        Room { available, held: available, owed: 60_000, segment: 1024, ..Room::default() }
+        let held = available.min(60_512);
+        Room { available, held, owed: 60_000, segment: 1024, ..Room::default() }
     }
 
     #[test]

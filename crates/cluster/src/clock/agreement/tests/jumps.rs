@@ -84,6 +84,12 @@ impl Stamped {
         clock.time() <= clock.excused_limit() && clock.accuracy() >= ClockAccuracy::Durations
     }
 
+    /// The same, and the log's time is not held back either.
+    fn needs_no_excuse(&self) -> bool {
+        let clock = self.world.node(self.world.primary.unwrap());
+        self.sets_deadlines() && clock.time() <= clock.limit()
+    }
+
     /// Checks every time to live so far against the time that the primary logs.
     fn log(&mut self, node: usize) {
         if self.world.primary != Some(node) {
@@ -118,7 +124,7 @@ fn jumps_end_no_key_early_however_small_and_many() {
             }
             nodes.run(4 * STEP);
             // Two nodes cannot tell whose time of day is right.
-            assert!(nodes.sets_deadlines() || size == 2, "{size} nodes, jumps of {jump}");
+            assert!(nodes.needs_no_excuse() || size == 2, "{size} nodes, jumps of {jump}");
         }
     }
 }
@@ -129,7 +135,7 @@ fn a_jump_is_taken_back() {
         let mut nodes = Stamped::new(size);
         nodes.jump(0, 420 * MILLISECOND, false);
         nodes.run(6 * STEP);
-        assert!(nodes.sets_deadlines());
+        assert!(nodes.needs_no_excuse());
         let error = nodes.world.log.time - nodes.world.now;
         assert!(error.abs() <= JITTER, "{size} nodes are off by {error}");
     }
@@ -146,7 +152,7 @@ fn a_backup_does_not_bring_a_jump_to_an_election() {
         }
         nodes.world.primary = Some(1);
         nodes.run(2 * SECOND);
-        assert!(nodes.sets_deadlines() || size == 3 && with_wall);
+        assert!(nodes.needs_no_excuse() || size == 3 && with_wall);
     }
 }
 
@@ -159,7 +165,7 @@ fn a_backups_wrong_clock_does_not_hold_the_primarys() {
         for _ in 0..300 {
             nodes.jump(1, by, true);
             nodes.run(TICK);
-            assert!(nodes.sets_deadlines(), "{size} nodes, jumps of {by}");
+            assert!(nodes.needs_no_excuse(), "{size} nodes, jumps of {by}");
             assert_eq!(nodes.world.log.time, nodes.world.now);
         }
     }
@@ -179,7 +185,7 @@ fn stalls_cost_no_time_and_refuse_nothing() {
                 nodes.run(TICK);
                 assert_eq!(nodes.world.node(0).accuracy(), ClockAccuracy::TimeOfDay);
             }
-            assert!(nodes.sets_deadlines());
+            assert!(nodes.needs_no_excuse());
             assert_eq!(nodes.world.log.time, nodes.world.now, "seed {seed}");
         }
     }
@@ -195,10 +201,10 @@ fn a_primary_behind_a_slow_link_ends_no_key_early_when_it_clears() {
             nodes.run(8 * SECOND);
             nodes.world.primary = Some(1);
             nodes.run(congested_for);
-            assert!(nodes.sets_deadlines() || congested_for < 10 * SECOND, "it slews there");
+            assert!(nodes.needs_no_excuse() || congested_for < 10 * SECOND, "it slews there");
             nodes.delays[1] = 0;
             nodes.run(SECOND);
-            assert!(nodes.sets_deadlines());
+            assert!(nodes.needs_no_excuse());
         }
     }
 }
@@ -227,7 +233,7 @@ fn a_slow_link_does_not_let_a_wrong_wall_clock_end_keys_early() {
         nodes.world.errors[0].wall += DAY;
         nodes.delays[slow].fill(400 * MILLISECOND);
         nodes.run(12 * SECOND);
-        assert!(nodes.sets_deadlines());
+        assert!(nodes.needs_no_excuse());
     }
 }
 
