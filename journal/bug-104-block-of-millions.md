@@ -24,3 +24,6 @@ and `a_reply_grows_to_nearly_half_of_what_a_request_may_use_from_any_start` in t
 ## Cost
 Such a block is decompressed each time that it is gone through. Beyond a sixth of the reserve (48 MiB at least), a reply is copied up to nine times over as it grows, not three.
 A block that has no end can be up to sixteen times longer before it is refused, in the same memory.
+
+## Attack
+The data held, in two blocks of 1.2 million commands. The bound on memory broke: [B177](bug-177-compressed-block-outgrows-memory.md), whose mend ends compression at 32 million arguments.

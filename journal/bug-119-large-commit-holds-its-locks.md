@@ -32,7 +32,7 @@ are in `slow/tests.rs`, and the order of shards is tested in `store/src/txn/scop
 
 ## Cost
 
-Such a write takes 8 bytes for each key that it names, outside the clients' budget, as its second run always did. Every slow write goes through its keys once more, to count them.
+Such a write takes 8 bytes for each key that it names, outside the clients' budget, as its second run always did ([B177](bug-177-compressed-block-outgrows-memory.md) bounds that). Every slow write goes through its keys once more, to count them.
 A request that meets a lock hashes its keys once more.
 
 ## Attack
@@ -40,3 +40,5 @@ A request that meets a lock hashes its keys once more.
 A tester found nothing. Blocks that wrote, deleted, named or gave deadlines to 17,000 to 33,000 keys ran among small and slow writes of the same keys, with wipes and counts.
 Eight runs had 658 such blocks, 40 switchovers, 13 pauses and 5 kills. 68,820 replies of all kinds matched a serial model, every expired key was swept, and `verify` agreed.
 Replies that followed an uncertain write in the same round were not modelled. Three clients that each set the same 1.5 million keys three times were all answered `OK`, the slowest after 33 s.
+
+The asking for all shards at once held too, under a second tester: 28,000 checked reads and blocks during six `MSET`s of 600,000 keys.

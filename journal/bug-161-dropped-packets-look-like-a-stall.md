@@ -35,3 +35,7 @@ Its mode `stall` is gone. A second reader found it less strict than the original
 ## Cost
 
 An idle client whose memory nobody needs keeps it for longer. One that stalls for 3 s while the reserve is full is still evicted, whatever the reason: the node cannot tell it from a hog.
+
+## Attack
+
+It held. A tester sent 384 large requests from clients that paused for up to 25 s. Six of those were evicted, and there was no wrong reply, hang or leak.

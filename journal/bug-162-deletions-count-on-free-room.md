@@ -28,3 +28,8 @@ The first try left the disk's last 256 MiB out of the spare room instead. It ref
 
 On a nearly full disk, the largest deletion used to be up to about 125 MiB of log. With a small store it is now 8 MiB, and it grows with the reserve.
 It is 128 KiB if the file system cannot hold a reserve. Peers' remarks have new fields (protocol 9).
+
+## Attack
+
+It held in 24 sudden fills of an ext4 disk. Beside an emptied node that has no reserve yet, a `DEL` of 10,000 keys was refused.
+The tester also found [B179](bug-179-large-write-on-disk-just-filled.md) and [B180](bug-180-long-keys-never-swept.md), which raised the 128 KiB to 136.

@@ -21,3 +21,7 @@ A member on the same disk does not count as having more room, unless a quota is 
 ## Cost
 
 Peers' remarks have a new field (protocol 9).
+
+## Attack
+
+It held in 24 sudden fills of an ext4 disk. Not tried: XFS project quotas of equal size look like one disk, so there would be no handover between them.

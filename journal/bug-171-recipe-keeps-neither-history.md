@@ -12,3 +12,5 @@ An operator who emptied them and then accepted the loss got a cluster with no ke
 **Test.** `tests/bugs/two_histories_recipe_keeps_neither.py` takes its steps from the row. It failed on the old one.
 
 **Cost.** None.
+
+**Attack.** It held for both choices, in both rows.

@@ -98,6 +98,7 @@ impl Node {
         let (coordinator, calls) = mpsc::unbounded_channel();
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
         let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
+        outlets.services.reserve.get_or_init(|| Arc::clone(&reserve));
         let shared = Arc::new(Shared {
             name,
             identity: Identity {

@@ -122,6 +122,11 @@ impl Reserve {
         Ok(self.free(&quota)? + self.held())
     }
 
+    /// Whether the disk shows under `bytes` free at this moment. It waits for no lock.
+    pub(crate) fn shows_less_than(&self, bytes: u64) -> bool {
+        self.vfs.free_bytes(&self.dir).is_ok_and(|free| free < bytes)
+    }
+
     fn free(&self, quota: &Quota) -> io::Result<u64> {
         Ok(self.vfs.free_bytes(&self.dir)?.saturating_sub(quota.hidden))
     }

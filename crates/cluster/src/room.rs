@@ -217,7 +217,8 @@ impl Room {
     ///
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
     /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
-    /// still go on. Then only `FLUSHALL` does, which counts as no bytes. The very last is for elections.
+    /// still go on, down to that of the longest key with a deadline. Then only `FLUSHALL` does, which counts
+    /// as no bytes. The very last is for elections.
     ///
     /// Whatever filled the disk may have taken its free bytes by the time that a deletion is logged.
     /// So the share is no larger than that of the smallest reserve there.
@@ -229,7 +230,7 @@ impl Room {
             left if left < reserved / 16 => 0,
             left if left < reserved / 4 => 1,
             left => {
-                (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 256)
+                (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 240)
             }
         }
     }
@@ -315,6 +316,12 @@ mod tests {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
         assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
         assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn the_longest_key_can_expire_while_small_deletions_go_on() {
+        let room = Room { available: 8 << 20, segment: 64 << 20, ..Room::default() };
+        assert_eq!(room.allowance() >> 10, 136);
     }
 
     #[test]

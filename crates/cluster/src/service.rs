@@ -1,21 +1,24 @@
 //! What the server may do at present, in a form that costs next to nothing to check.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use abreast_log::{Position, Sequencer};
+use abreast_log::{MAX_RECORD_BYTES, Position, Sequencer};
 use abreast_replication::Time;
 use abreast_store::Store;
 use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
+use crate::reserve::Reserve;
 use crate::room::UNLIMITED;
 use crate::{ClockTrust, ClusterClock, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
+/// A few records of this size would use up the reserve for the log.
+const LARGE_RECORD_BYTES: usize = 4 << 20;
 
 /// Why a request must be refused. Nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +79,7 @@ pub struct Service {
     admit_below: AtomicU64,
     /// What is left of the [allowance](crate::room::Room::allowance) on a nearly full disk.
     allowance: AtomicU64,
+    reserve: Option<Arc<Reserve>>,
     progress: watch::Sender<Progress>,
 }
 
@@ -130,6 +134,15 @@ impl Service {
             Err(Unavailable::Overloaded) if !self.store.is_wipe_held_up() => Ok(()),
             verdict => verdict,
         }
+    }
+
+    /// Whether the disk has filled since it was last measured, so that a record of about `bytes` would
+    /// use up the reserve. Backups may share the disk.
+    #[inline]
+    pub fn has_just_filled(&self, bytes: usize) -> bool {
+        let needed = 2 * bytes.min(MAX_RECORD_BYTES) as u64;
+        bytes >= LARGE_RECORD_BYTES
+            && self.reserve.as_ref().is_some_and(|reserve| reserve.shows_less_than(needed))
     }
 
     /// Takes `bytes` of log for a deletion on such a disk, unless the disk cannot spare so many just now.
@@ -188,7 +201,9 @@ impl Service {
         self.admit_below.store(filled_bytes, SeqCst);
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    /// Whether only deletions are taken, by the last measurement of the disks.
+    #[inline]
+    pub fn is_full(&self) -> bool {
         self.allowance.load(SeqCst) != UNLIMITED
     }
 
@@ -227,6 +242,8 @@ pub(crate) struct Services {
     pub(crate) changes: watch::Sender<()>,
     /// It is about the store, and so outlasts a change of role.
     is_outvoted: Arc<AtomicBool>,
+    /// It is set as the node starts.
+    pub(crate) reserve: OnceLock<Arc<Reserve>>,
 }
 
 impl Services {
@@ -303,6 +320,7 @@ impl Services {
             ended: false.into(),
             admit_below: u64::MAX.into(),
             allowance: allowance.into(),
+            reserve: self.reserve.get().cloned(),
             progress: watch::Sender::new(progress),
         });
         self.replace(Some(Arc::clone(&service)));

@@ -121,8 +121,8 @@ impl<E> Outcome<E> {
 /// What a transaction is checked against, once it has run and before it commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Limits<'a> {
-    /// A service whose disk is nearly full. The record has to fit in the room left for deletions.
-    full: Option<&'a Service>,
+    /// The service whose disks must have room for the record. They may fill while the job runs.
+    disks: Option<&'a Service>,
     /// Which deadlines it may set, and which it may rely on.
     clock: ClockTrust,
 }
@@ -139,16 +139,16 @@ pub(crate) fn execute<J: Job>(
     let (start, now_ms) = (reply.mark(), || service.now_ms());
     for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
-        let is_disk_full = match admit(job, service) {
-            Ok(is_disk_full) => is_disk_full,
+        match admit(job, service) {
+            Ok(()) => {}
             Err(Unavailable::Overloaded) => return Outcome::Overloaded,
             Err(Unavailable::Waking) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
-        };
+        }
         let (store, clock) = (&*service.store, service.clock_trust());
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
-                let limits = Limits { full: is_disk_full.then_some(service), clock };
+                let limits = Limits { disks: job.writes().then_some(service), clock };
                 transact(job, store, sequencer, now_ms, pace, limits, reply)
             }
             sequencer => read(job, store, sequencer.as_deref(), now_ms, pace, clock, reply),
@@ -175,12 +175,11 @@ pub(crate) fn execute<J: Job>(
     if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
 }
 
-/// Says whether the job is a deletion on a nearly full disk.
-fn admit(job: &impl Job, service: &Service) -> Result<bool, Unavailable> {
+fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
     match if job.writes() { service.may_write() } else { service.may_read() } {
-        Err(Unavailable::Full) if job.only_wipes() => service.may_wipe().map(|()| true),
-        Err(Unavailable::Full) if job.only_deletes() => service.may_delete().map(|()| true),
-        verdict => verdict.map(|()| false),
+        Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
+        Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
+        verdict => verdict,
     }
 }
 
@@ -212,7 +211,7 @@ pub(crate) fn read<J: Job>(
         drop((snapshot, effect));
         reply.rewind(start);
         if !began_ms.is_some_and(|began_ms| move_time_on(store, sequencer, began_ms)) {
-            let limits = Limits { full: None, clock };
+            let limits = Limits { disks: None, clock };
             return transact(job, store, sequencer, now_ms, pace, limits, reply);
         }
         snapshot = store.snapshot(pace).with_clock(&count_from_ms);
@@ -263,11 +262,20 @@ fn commit<J: Job>(
     job: &J,
     transaction: Transaction<'_>,
     effect: J::Effect,
-    Limits { full, clock }: Limits<'_>,
+    Limits { disks, clock }: Limits<'_>,
     is_due: impl FnOnce() -> bool,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
         return Ok(distrusted(clock));
+    }
+    let full = disks.filter(|service| service.is_full());
+    if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {
+        if !job.only_deletes() && !job.only_wipes() {
+            return Ok(Outcome::Refused(errors::unavailable(Unavailable::Full, true)));
+        }
+        if full.is_none() {
+            return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+        }
     }
     let bytes = full.map_or(0, |_| transaction.record_bytes());
     if full.is_some_and(|service| !service.take_room(bytes)) {
@@ -411,7 +419,7 @@ mod tests {
                         &sequencer,
                         || now_ms,
                         pace,
-                        Limits { full: None, clock },
+                        Limits { disks: None, clock },
                         reply,
                     ),
                     false => read(&job, &store, None, || now_ms, pace, clock, reply),

@@ -235,6 +235,9 @@ const PIECE_BYTES: usize = 64 << 10;
 /// After this many commands, such pieces are compressed. Millions of commands repeat their names
 /// and keys, as their record does not.
 const UNCOMPRESSED_COMMANDS: usize = 1 << 20;
+/// Not after this many arguments, though: each costs time before the block runs, and a full record
+/// needs no more.
+const MOST_COMPRESSED_ARGS: usize = 32 << 20;
 /// A piece counts as if it had shrunk no more than this many times, so that a block has an end.
 const BEST_RATIO: usize = 16;
 
@@ -277,6 +280,7 @@ struct Packed {
     /// The last is not compressed.
     pieces: Vec<Piece>,
     count: usize,
+    args: usize,
     /// The size of the pieces.
     bytes: usize,
     /// The most arguments that have to be listed to run one.
@@ -316,7 +320,7 @@ impl Packed {
         if let capacity @ 1.. = self.piece_for(len) {
             if let Some(full) = self.pieces.last_mut() {
                 self.bytes -= full.size();
-                full.close(self.count > UNCOMPRESSED_COMMANDS);
+                full.close(self.count > UNCOMPRESSED_COMMANDS && self.args <= MOST_COMPRESSED_ARGS);
                 self.bytes += full.size();
             }
             self.pieces.push(Piece { bytes: Vec::with_capacity(capacity), plain_len: None });
@@ -327,6 +331,7 @@ impl Packed {
         varint::put(piece, args_len as u64);
         request.args().for_each(|arg| varint::put_bytes(piece, arg));
         (self.count, self.most_listed) = (self.count + 1, self.listed_with(request));
+        self.args += request.count();
     }
 
     fn try_each<E>(&self, mut visit: impl FnMut(Request<'_>) -> Result<(), E>) -> Result<(), E> {

@@ -39,6 +39,9 @@ const SLOT_BITS: u32 = 7;
 const HAS_MEMBERS: &[u8] = &[1];
 /// The most keys that one transaction deletes. It then holds its shard for tens of microseconds.
 const KEYS_A_SWEEP: usize = 64;
+/// The most bytes of keys, unless it is one key. Each is logged twice, and a nearly full disk may let
+/// in no more than the longest key needs.
+const BYTES_A_SWEEP: usize = 32 << 10;
 
 /// One shard's part of the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,12 +177,14 @@ pub(crate) fn sweep(
     start: Place,
 ) -> Result<Swept, Interrupted> {
     let (index, now_ms) = (shard.key(), view.now_ms());
-    let (mut due, mut first, mut has_more) = (Vec::new(), None, false);
+    let (mut due, mut first, mut has_more, mut bytes) = (Vec::new(), None, false, 0);
     let range = (Included(&start.0.to_be_bytes()[..]), Unbounded);
     view.scan(&index, range, Direction::Forward, &mut |field, value| {
         let place = Place::of_field(field);
         first.get_or_insert(place);
-        has_more = place.is_due(now_ms) && due.len() == KEYS_A_SWEEP;
+        bytes += field.len();
+        let is_enough = due.len() == KEYS_A_SWEEP || bytes > BYTES_A_SWEEP && !due.is_empty();
+        has_more = place.is_due(now_ms) && is_enough;
         if has_more || !place.is_due(now_ms) {
             return ControlFlow::Break(());
         }

@@ -193,3 +193,21 @@ fn a_rehearsed_sweep_does_not_make_later_sweeps_pass_over_a_key() {
     primary.publish(Point::Plain);
     assert_eq!(primary.store.readable().totals, Totals { keys: 1, expiring: 1 });
 }
+
+/// A nearly full disk may let in only 136 KiB at a time.
+#[test]
+fn a_sweep_logs_no_more_than_the_longest_key_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let primary = Primary::open(dir.path());
+    for nth in 0..400u32 {
+        primary.set(&nth.to_be_bytes().repeat(16 << 10), false, None, at(1000));
+    }
+    while let Some(&shard) = primary.store.shards_due(2000).first() {
+        let mut transaction = primary.begin(&shard.key(), 2000);
+        transaction.delete_expired(shard).unwrap();
+        assert!(transaction.record_bytes() < 136 << 10, "{}", transaction.record_bytes());
+        transaction.commit().unwrap();
+    }
+    primary.publish(Point::Plain);
+    assert_eq!(primary.store.readable().totals, Totals { keys: 0, expiring: 0 });
+}

@@ -35,8 +35,10 @@
 //! Behind a slow link every reading is late. So the latest time also takes in this node's wall clock,
 //! as far as the round trip to each peer leaves room for it. The clock then slews there, and no
 //! deadline is set while it may lag. It does not step, since that wall clock may be the wrong one.
-//! If a wall clock is behind too, the lag shows only when the link clears. So a primary that has been
-//! setting deadlines slews, and does not step, for as much more as its readings may have been late.
+//!
+//! If a wall clock is behind too, the lag shows only when the link clears. The round trips say how
+//! much can be *hidden* like that. A primary lets that be no more than [`MAX_DELAY`], and tells its peers
+//! of it. No node steps over it, but as far as the clock that set the deadlines has surely come.
 //!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
@@ -44,8 +46,8 @@
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
 //!   by that much, and an outage of both can count that much too little.
-//! - A step can take [`MAX_LAG`] off a time to live. It can take as much more as the readings were
-//!   late, if a wall clock is behind too and the role moves before the clock has caught up.
+//! - A step can take [`MAX_LAG`] off a time to live. It can take the hidden lag off too, if every node
+//!   that knew of that restarts before the clock has caught up.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - For some seconds after a link has slowed, the log's time may be held back by [`MAX_DELAY`]. A key
@@ -130,6 +132,10 @@ pub(crate) struct Reading {
     is_primary: bool,
     /// How long ago its cluster clock was last a primary's, or a copy of one.
     age: Option<Micros>,
+    /// See [`Agreement::hidden_lag`].
+    hidden_lag: Micros,
+    /// See [`Agreement::led`].
+    led: Option<Micros>,
 }
 
 impl Reading {
@@ -146,7 +152,10 @@ impl Reading {
     fn after(self, elapsed: Micros) -> Self {
         let holdover = self.holdover.after(elapsed, elapsed);
         let age = self.age.map(|age| age + elapsed);
-        Self { wall: self.wall + elapsed, holdover, cluster: self.cluster + elapsed, age, ..self }
+        let (wall, cluster) = (self.wall + elapsed, self.cluster + elapsed);
+        let hidden_lag = (self.hidden_lag - elapsed.max(0) / DRIFT_DIVISOR).max(0);
+        let led = self.led.map(|time| time + elapsed);
+        Self { wall, holdover, cluster, age, hidden_lag, led, ..self }
     }
 }
 
@@ -185,8 +194,11 @@ pub(crate) struct Agreement {
     overshoot: Micros,
     /// It has slewed for this much of that time, and so does not for as long again.
     overslewed: Micros,
-    /// How late the readings can have been while it set deadlines, less what it can have slewed since.
+    /// How much lag late readings can have hidden from a primary that set deadlines, less what can
+    /// have been slewed off since.
     hidden_lag: Micros,
+    /// If it was the last to set deadlines, as far as it has heard: their clock, run on since.
+    led: Option<Micros>,
 }
 
 impl Agreement {
@@ -208,6 +220,7 @@ impl Agreement {
             overshoot: Micros::MIN,
             overslewed: 0,
             hidden_lag: 0,
+            led: None,
         }
     }
 
@@ -252,6 +265,8 @@ impl Agreement {
             offset: self.offset,
             is_primary,
             age: self.copied_at.map(|at| self.local.monotonic - at),
+            hidden_lag: self.hidden_lag,
+            led: self.led,
         }
     }
 
@@ -281,6 +296,7 @@ impl Agreement {
         self.overshoot = self.overshoot.max(self.time);
         (self.time, self.overslewed) = (self.time - excess, self.overslewed + excess);
         self.pause.iter_mut().for_each(|(origin, _)| *origin -= excess);
+        self.led = self.led.map(|time| time - excess);
         // The others' readings may have been aged by the jump, and would bring it back.
         for (_, (reading, _)) in self.heard.iter_mut().filter(|(name, _)| **name != from) {
             *reading = reading.after(-excess);
@@ -307,6 +323,8 @@ impl Agreement {
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
         let range = range.map(|range| self.allow_for_slow_links(range));
+        let utmost = range.map_or(self.time, |range| self.utmost(range));
+        let range = range.map(|it| TimeRange { latest: it.latest.max(utmost - MAX_DELAY), ..it });
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if self.log.is_primary || primary.is_some() {
             self.copied_at = Some(local.monotonic);
@@ -314,7 +332,8 @@ impl Agreement {
             self.drop_drift();
         }
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
-            self.offset = primary.offset;
+            (self.offset, self.hidden_lag) = (primary.offset, primary.hidden_lag);
+            self.led.take_if(|_| primary.led.is_some());
             // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
             self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
         } else if let Some(range) = range {
@@ -337,10 +356,10 @@ impl Agreement {
             ClockAccuracy::TimeOfDay
         };
         // A jump lengthens round trips too, from when it is counted until well after it is taken back.
-        let has_jumped = self.time > self.limit() || self.overslewed > 0;
+        let has_jumped = self.time > self.excused_limit() || self.overslewed > 0;
         if self.log.is_primary && self.accuracy >= ClockAccuracy::Durations && !has_jumped {
-            let delays = self.heard.keys().map(|name| self.witnesses.round_trip(*name));
-            self.hidden_lag = delays.fold(self.hidden_lag, Micros::max).min(MAX_DELAY);
+            self.hidden_lag = self.hidden_lag.max((utmost - self.time).min(self.slowest()));
+            self.led = Some(self.time);
         }
     }
 
@@ -360,6 +379,7 @@ impl Agreement {
         }
         let elapsed = if (0..=MAX_STRIDE).contains(&stride) { stride } else { 0 };
         (self.local, self.time) = (local, self.time + elapsed);
+        self.led = self.led.map(|time| time + elapsed);
         self.holdover = self.holdover.after(stride, elapsed);
         self.witnesses.count(elapsed);
         self.heard.retain(|_, (_, at)| (0..MAX_SILENCE).contains(&(local.monotonic - *at)));
@@ -418,10 +438,37 @@ impl Agreement {
         TimeRange { latest: range.latest.max(possible), ..range }
     }
 
+    /// Where `range` could end, if each reading is as late as its round trip allows.
+    fn utmost(&self, range: TimeRange) -> Micros {
+        let peers = self.heard.iter().map(|(name, (reading, at))| {
+            let wall = reading.wall + self.local.monotonic - at;
+            (wall + self.witnesses.round_trip(*name), wall)
+        });
+        let mut walls: Vec<_> = peers.chain([(self.local.wall, self.local.wall)]).collect();
+        walls.sort_unstable();
+        let [(first, _), (second, _), ..] = walls[..] else { return range.latest };
+        // One of any two is right. So is the first, if some other is surely the wrong one.
+        let is_one_ahead = walls.iter().any(|(_, least)| *least > second + MAX_LAG);
+        let bound = if is_one_ahead { first } else { second } + self.log.offset;
+        bound.clamp(range.latest, range.latest + self.slowest())
+    }
+
+    /// The longest round trip to a peer that has a vote.
+    fn slowest(&self) -> Micros {
+        self.heard.keys().map(|name| self.witnesses.round_trip(*name)).fold(0, Micros::max)
+    }
+
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.
     fn steer(&mut self, range: TimeRange, slew: Micros) {
-        if !self.log.is_primary || range.latest > self.time + MAX_LAG + self.hidden_lag {
-            self.time = self.time.max(range.earliest);
+        if !self.log.is_primary {
+            let told = self.peers().map(|peer| peer.hidden_lag);
+            self.hidden_lag = told.fold(self.hidden_lag, Micros::max);
+        }
+        let led = self.peers().filter_map(|peer| peer.led).min().filter(|_| self.led.is_none());
+        let hidden =
+            led.map_or(self.hidden_lag, |it| (range.earliest - it).clamp(0, self.hidden_lag));
+        if !self.log.is_primary || range.latest > self.time + MAX_LAG + hidden {
+            self.time = self.time.max(range.earliest - hidden);
         }
         self.hidden_lag = (self.hidden_lag - slew).max(0);
         // A slow network makes every peer seem behind, so a small lead may be no lead at all.

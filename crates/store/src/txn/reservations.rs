@@ -24,11 +24,16 @@ use crate::mvcc::memory::Memory;
 
 /// How soon one that waits for its turn notices that the node is no longer the primary.
 const CLOSED_POLL: Duration = Duration::from_millis(20);
+/// The hashes that a reservation lists before it drops repeats, and the most that it lists: 64 MiB of
+/// them, which no budget counts. Three quarters of that are more keys than one record can set.
+const FEW_HASHES: usize = 1 << 16;
+const MOST_HASHES: usize = 1 << 23;
 
 /// Lasts until it is dropped.
 pub struct Reservation<'a> {
     all: &'a Reservations,
     claim: Arc<Claim>,
+    is_everything: bool,
 }
 
 struct Claim {
@@ -50,9 +55,9 @@ pub(crate) struct Reservations {
 }
 
 impl Reservation<'_> {
-    /// Whether it has every key.
+    /// Whether every key was asked for.
     pub fn is_everything(&self) -> bool {
-        self.claim.hashes.is_none()
+        self.is_everything
     }
 }
 
@@ -65,18 +70,35 @@ impl Claim {
 }
 
 impl Reservations {
+    /// Adds to the hashes for [`Self::reserve`], unless they are too many.
+    pub(crate) fn list(hashes: &mut Vec<u64>, hash: u64) -> bool {
+        if hashes.len() == hashes.capacity() && hashes.len() >= FEW_HASHES {
+            hashes.sort_unstable();
+            hashes.dedup();
+            if hashes.len() > hashes.capacity() / 4 * 3 {
+                if hashes.capacity() >= MOST_HASHES {
+                    return false;
+                }
+                hashes.reserve_exact(2 * hashes.capacity() - hashes.len());
+            }
+        }
+        hashes.push(hash);
+        true
+    }
+
     /// Reserves the keys with these `hashes`, or every key, once the earlier reservations of them have ended.
     pub(crate) fn reserve(
         &self,
         memory: &Memory,
         sequencer: &Sequencer,
         mut hashes: Option<Vec<u64>>,
+        is_everything: bool,
     ) -> Result<Reservation<'_>, Interrupted> {
         hashes.iter_mut().for_each(|hashes| hashes.sort_unstable());
         let (is_granted, has_ended, ended) = Default::default();
         let claim = Arc::new(Claim { hashes, is_granted, has_ended, ended });
         let earlier = self.change(|claims| claims.push(Arc::clone(&claim)));
-        let reservation = Reservation { all: self, claim };
+        let reservation = Reservation { all: self, claim, is_everything };
         let hashes = || reservation.claim.hashes.as_ref().map(|hashes| hashes.iter().copied());
         for other in earlier.iter().filter(|other| other.has_any_of(hashes())) {
             let mut has_ended = other.has_ended.lock();
@@ -127,5 +149,22 @@ impl Drop for Reservation<'_> {
         self.all.change(|claims| claims.retain(|claim| !Arc::ptr_eq(claim, &self.claim)));
         *self.claim.has_ended.lock() = true;
         self.claim.ended.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_hashes_keeps_each_and_is_bounded_however_many_are_named() {
+        let mut hashes = Vec::new();
+        assert!((0..1_000_000).all(|nth| Reservations::list(&mut hashes, nth % 60_000)));
+        assert_eq!(hashes.capacity(), 2 * FEW_HASHES);
+        hashes.sort_unstable();
+        hashes.dedup();
+        assert!(hashes.iter().copied().eq(0..60_000));
+        assert!(!(60_000..=MOST_HASHES as u64).all(|hash| Reservations::list(&mut hashes, hash)));
+        assert_eq!(hashes.capacity(), MOST_HASHES);
     }
 }

@@ -13,6 +13,8 @@ struct Stamped {
     inboxes: Vec<VecDeque<(Micros, usize, Reading, Stamp)>>,
     /// How long messages take to reach each node.
     delays: Vec<Micros>,
+    /// A sender, a receiver, and how much longer messages take between those two.
+    slow_link: (usize, usize, Micros),
     stalled_until: Vec<Micros>,
     /// Nothing is logged. All nodes share the world's log, which would tell them the time at once.
     is_idle: bool,
@@ -28,6 +30,7 @@ impl Stamped {
             world,
             inboxes,
             delays: vec![0; size],
+            slow_link: (0, 0, 0),
             stalled_until,
             is_idle: false,
             leads: Vec::new(),
@@ -57,9 +60,10 @@ impl Stamped {
         self.world.tick(node);
         self.log(node);
         let sent_by = self.world.now - self.delays[node];
-        while let Some((_, from, reading, stamp)) =
-            self.inboxes[node].pop_front_if(|it| it.0 <= sent_by)
-        {
+        let (slow_from, slow_to, more) = self.slow_link;
+        let more = |from| if (from, node) == (slow_from, slow_to) { more } else { 0 };
+        while let Some(at) = self.inboxes[node].iter().position(|it| it.0 + more(it.1) <= sent_by) {
+            let (_, from, reading, stamp) = self.inboxes[node].remove(at).unwrap();
             let (local, clock) = (self.world.local(node), self.world.nodes[node].as_mut().unwrap());
             clock.hear(local, name(from), reading);
             clock.witness(name(from), stamp);
@@ -293,5 +297,64 @@ fn a_jump_on_quick_links_is_never_excused() {
     for _ in 0..100 {
         nodes.run(TICK);
         assert_eq!(nodes.world.node(0).excused_limit(), nodes.world.node(0).limit());
+    }
+}
+
+/// The prompt backup keeps the lease, so this delay has no bound.
+#[test]
+fn one_slow_backup_and_a_late_wall_clock_end_no_key_early() {
+    for (size, delay) in (3..=4).flat_map(|size| [300, 1000, 1800, 5000].map(|ms| (size, ms))) {
+        for (wrong, leads_first) in [(0, 0), (2, 0), (0, 1), (2, 1)] {
+            let mut nodes = Stamped::new(size);
+            (nodes.is_idle, nodes.world.primary) = (true, Some(leads_first));
+            nodes.world.errors[wrong].wall -= delay * MILLISECOND;
+            (0..size).for_each(|node| nodes.world.restart(node));
+            nodes.slow_link = (1, 0, delay * MILLISECOND);
+            nodes.run(SECOND);
+            nodes.world.primary = Some(leads_first);
+            nodes.run(8 * SECOND);
+            nodes.world.primary = Some(0);
+            nodes.run(20 * delay.min(1800) * MILLISECOND);
+            nodes.slow_link.2 = 0;
+            nodes.run(12 * SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
+fn a_successor_does_not_step_over_the_lag_that_its_predecessor_could_not_see() {
+    for (size, delay) in (2..=4).flat_map(|size| [250, 350, 450].map(|delay| (size, delay))) {
+        for (wrong, election) in [(1, 0), (1, SECOND / 2), (1, 2 * SECOND), (0, SECOND / 2)] {
+            let mut nodes = Stamped::new(size);
+            nodes.world.errors[wrong].wall -= delay * MILLISECOND;
+            (nodes.is_idle, nodes.delays[1]) = (true, delay * MILLISECOND);
+            nodes.run(8 * SECOND);
+            nodes.world.primary = Some(1);
+            nodes.run(2 * SECOND);
+            (nodes.delays[1], nodes.world.primary) = (0, None);
+            nodes.run(election);
+            nodes.world.primary = Some(0);
+            nodes.run(9 * SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
+fn one_slow_link_refuses_no_deadline_while_the_clocks_are_right_or_one_is_far_ahead() {
+    for (size, ahead) in (3..=4).flat_map(|size| [(size, 0), (size, DAY)]) {
+        for (from, to) in [(1, 0), (0, 1)] {
+            let mut nodes = Stamped::new(size);
+            nodes.world.errors[2].wall += ahead;
+            for delay in (0..3 * SECOND).step_by(TICK as usize / 2).chain([0]) {
+                nodes.slow_link = (from, to, delay);
+                nodes.run(TICK);
+                assert!(nodes.world.node(0).accuracy() >= ClockAccuracy::Durations);
+            }
+            nodes.world.primary = Some(2);
+            nodes.run(2 * STEP);
+            assert!(nodes.sets_deadlines());
+        }
     }
 }
