@@ -202,6 +202,7 @@ fn a_sweep_logs_no_more_than_the_longest_key_needs() {
     for nth in 0..400u32 {
         primary.set(&nth.to_be_bytes().repeat(16 << 10), false, None, at(1000));
     }
+    primary.publish(Point::Plain);
     while let Some(&shard) = primary.store.shards_due(2000).first() {
         let mut transaction = primary.begin(&shard.key(), 2000);
         transaction.delete_expired(shard).unwrap();
