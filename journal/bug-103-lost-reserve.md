@@ -42,7 +42,6 @@ That writes the last blocks of one run again, less what newer runs hide, and giv
 Cutting off the first blocks would have needed a new format, since a block's checksum is seeded with its offset.
 
 The part that stays keeps its id, so a transfer now tells runs apart by name and size.
-`a_run_that_is_cut_between_rounds_is_sent_again_under_its_name` in `cluster/tests/cluster/room.rs` fails if it goes by the name alone.
 
 Tests: the script with `merge`, and `engine/tests/engine/paring.rs`, which fail without it. One crashes the disk at every operation. Another compares with the model on a tight disk, and passed with 300 seeds and 3,462 cuts.
 It fails if the two parts change places, or if a clear is left out.
