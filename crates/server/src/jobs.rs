@@ -123,20 +123,19 @@ impl Seen {
     }
 }
 
-/// The `WATCH` commands that were refused, and have not succeeded since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Refused {
-    /// The hash of its keys. There may have been no room for them.
-    One(u64),
-    Several,
-}
+/// How many different refusals of `WATCH` a connection remembers. The budget does not count them.
+const MAX_REFUSED_WATCHES: usize = 64;
 
 /// The keys that a connection watches.
 #[derive(Debug, Default)]
 pub(crate) struct Watched {
     keys: HashMap<Vec<u8>, Seen>,
     size: usize,
-    refused: Option<Refused>,
+    /// For each `WATCH` that was refused and has not succeeded since, the hash of its keys.
+    /// There may have been no room for the keys themselves.
+    refused: Vec<u64>,
+    /// A refusal did not fit in `refused`, so no later success can make up for it.
+    has_untold_refusal: bool,
 }
 
 impl Watched {
@@ -155,17 +154,21 @@ impl Watched {
 
     /// Notes how a `WATCH` of `keys` was answered.
     pub(crate) fn note_answer(&mut self, keys: &[&[u8]], succeeded: bool) {
-        let this = || Refused::One(self.keys.hasher().hash_one(keys));
-        self.refused = match self.refused {
-            refused if succeeded => refused.filter(|it| *it != this()),
-            Some(earlier) if earlier != this() => Some(Refused::Several),
-            _ => Some(this()),
-        };
+        if succeeded && self.refused.is_empty() {
+            return;
+        }
+        let hash = self.keys.hasher().hash_one(keys);
+        self.refused.retain(|&it| it != hash);
+        match succeeded {
+            true => {}
+            false if self.refused.len() < MAX_REFUSED_WATCHES => self.refused.push(hash),
+            false => self.has_untold_refusal = true,
+        }
     }
 
     /// Whether the client asked to watch keys that are not watched.
     pub(crate) fn is_incomplete(&self) -> bool {
-        self.refused.is_some()
+        !self.refused.is_empty() || self.has_untold_refusal
     }
 
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {

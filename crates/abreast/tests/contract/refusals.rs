@@ -78,10 +78,12 @@ fn a_block_does_not_run_without_a_watch_that_was_refused() {
     let mut cluster = Cluster::start(2);
     (0..2).for_each(|node| cluster.kill(node));
     cluster.start_node(0);
-    let mut clients = [(); 5].map(|()| cluster.connect(0));
+    let mut clients = [(); 7].map(|()| cluster.connect(0));
     clients.iter_mut().for_each(|it| assert_eq!(it.ask("WATCH a").code(), "LOADING"));
-    let [unaware, other_key, again, gives_up, twice] = &mut clients;
+    let [unaware, other_key, again, gives_up, twice, both_again, too_many] = &mut clients;
     assert_eq!(twice.ask("WATCH b").code(), "LOADING");
+    (0..100).for_each(|_| assert_eq!(both_again.ask("WATCH b").code(), "LOADING"));
+    (0..64).for_each(|n| assert_eq!(too_many.ask(&format!("WATCH {n}")).code(), "LOADING"));
     cluster.start_all();
     cluster.connect_primary().ask("SET a 1");
     wait_until("it serves", || unaware.ask("GET a") == "1");
@@ -93,11 +95,16 @@ fn a_block_does_not_run_without_a_watch_that_was_refused() {
     assert_eq!(twice.ask("WATCH b"), "OK");
     assert_eq!(again.ask("WATCH a"), "OK");
     assert_eq!(gives_up.ask("UNWATCH"), "OK");
-    for client in [unaware, other_key, twice] {
+    assert_eq!(both_again.pipeline(&["WATCH b", "WATCH a"]), "[OK OK]");
+    // All but the last, which the node had no room to remember.
+    assert_eq!(too_many.ask("WATCH a"), "OK");
+    (0..63).for_each(|n| assert_eq!(too_many.ask(&format!("WATCH {n}")), "OK"));
+    for client in [unaware, other_key, twice, too_many] {
         assert_eq!(exec(client).code(), "EXECABORT");
         assert_eq!(exec(client), "[1]");
     }
     assert_eq!(exec(again), "[1]");
+    assert_eq!(exec(both_again), "[1]");
     assert_eq!(exec(gives_up), "[1]");
 
     let (mut client, long) = (cluster.connect_primary(), "x".repeat(1 << 17));
