@@ -27,3 +27,5 @@ Of twelve more spellings one got past: `EXEC` as a `bytearray` after `AT`. The w
 
 A third attack found four more: `AT` as a `bytearray`, `EXEC` as a member of an enum, and a space that only `str.split` knows.
 The check no longer looks inside `AT`. It refuses every `AT`, as a node would, and splits the first argument as bytes, as redis-py does. The script has those cases.
+
+A fourth tried 1,288 cases, and none got past the check. What it found about names that are buffers is under [B170](bug-170-session-lacks-execute-command.md).

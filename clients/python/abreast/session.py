@@ -75,7 +75,9 @@ class Block(CoreCommands):
         words = bytes(first).upper().split() if isinstance(first, BUFFERS) else []
         if not words or words[0] in RUN_AT_ONCE:
             raise DataError(f"{args[0]!r} cannot be part of a block")
-        self._commands.append((args, options))
+        # The name is looked up, before the block runs and after, which a buffer cannot be.
+        name = bytes(args[0]) if isinstance(args[0], BUFFERS) else args[0]
+        self._commands.append(((name, *args[1:]), options))
         return self
 
     def execute(self, *, on_primary: bool = False) -> Result:

@@ -67,6 +67,12 @@ class Resp2(unittest.TestCase):
         self.assertEqual(written, (2, self.session.position))
         self.assertEqual(self.session.execute_command("GET", "a").value, "2")
 
+    def test_a_name_may_be_any_buffer(self):
+        for count, kind in enumerate([bytes, bytearray, memoryview], 1):
+            self.assertEqual(self.session.execute_command(kind(b"INCR"), "buffers").value, count)
+            block = self.session.block().set("a", 1).execute_command(kind(b"GET"), "buffers")
+            self.assertEqual(block.execute().value, [True, str(count)])
+
     def test_a_carried_position_reads_its_own_writes_on_the_backups(self):
         asked, ask = Counter(), Node.ask
 
