@@ -19,12 +19,19 @@ The page's watcher now checks `getMasterNode()`, which is undefined during a fai
 
 ## Test
 
-`tests/bugs/node_redis_frozen_sentinel.py`, which fails with `earlier`. The scripts of B114 and B134, and `node_redis_writes_twice.py`, have the new settings.
-
-B126's script keeps the earlier ones. It runs eight clients in one process. With the new settings, on a machine with ten times more work than cores, it found some of them silent for 15 s in one run of 18.
-That run left no trace, so it is only likely that the cause was the same storm.
+`tests/bugs/node_redis_frozen_sentinel.py`, which fails with `earlier`. The scripts of B114, B126 and B134, and `node_redis_writes_twice.py`, have the new settings.
 
 ## Cost
 
 When that node goes silent, the library scans several times, and commands pause for about 9 s. Then they wait for 2 s in every 8. Leaving a primary that is cut off takes up to 7 s longer.
 A process that often stalls for over 2 s would meet the same storm of scans.
+
+## Attack
+
+The fix was incomplete. A client that connected to the primary between its freeze and the failover got neither an answer nor an error until the thaw, in four runs of four.
+The kernel accepts the connection, the handshake had no timeout, and every scan and command waits behind it. The advised settings now give the primary 5 s too.
+`tests/bugs/node_redis_frozen_handshake.py` shows it, and fails with `earlier`. The cost is that a command fails after 5 s of silence, so `AT` and `WAIT` must time out sooner.
+A client that was itself stopped for 7 s got that error, and wrote again within 1.3 s.
+
+B126's script runs eight clients in one process. With the first new settings it had found some of them silent for 15 s in one run of 18, on a machine with ten times more work than cores.
+The tester put that down to the load: it passed 36 runs of 36 with the new settings, and now has them.

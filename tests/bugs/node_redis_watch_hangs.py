@@ -15,13 +15,16 @@ os.environ.setdefault("NODE_PATH", os.path.join(os.path.dirname(os.path.abspath(
 CLIENT = """
 const { setTimeout: sleep } = require("node:timers/promises"), mode = process.argv[1], last = [];
 const sentinelRootNodes = [7400, 7401, 7402].map((port) => ({ host: "127.0.0.1", port }));
-const settings = { maxCommandRediscovers: 0, scanInterval: 1000 };
+const settings = { maxCommandRediscovers: 0, scanInterval: 8000,
+  sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 } };
 async function run(n) {
   const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, ...settings }).on("error", () => {});
-  await primary.connect();
+  while (await primary.connect().then(() => false, () => true));
   let watcher;
   const plain = async (work) => {
     try {
+      if (!watcher && !primary.getMasterNode()) throw new Error("no primary yet");
       watcher ??= await require("redis").createClient({ socket: { ...primary.getMasterNode(), reconnectStrategy: false } }).on("error", () => {}).connect();
       await work(watcher);
     } catch (error) {
