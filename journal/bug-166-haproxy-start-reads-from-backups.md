@@ -24,3 +24,7 @@ The file's checks also failed on nodes with TLS. It now has a line for that, to 
 ## Cost
 
 A client that connects before the primary's first check waits for up to 1 s.
+
+## Attack
+
+It held, in a tester's 76,000 reads through 127 switchovers, kills and freezes. The line with `check-ssl` must stay off with `--tls=peers`, which the file and docs/operations.md now say.

@@ -21,3 +21,7 @@ When a change at an end has read a table of too many runs, it also writes the el
 ## Cost
 
 The pop that merges writes a few times as much as the table alone. No format has changed.
+
+## Attack
+
+It held. A tester's 20,000 commands on lists with cuts got the same replies as from Redis, and a list with 120,000 cuts was drained through four kills.
