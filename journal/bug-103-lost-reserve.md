@@ -42,6 +42,7 @@ That writes the last blocks of one run again, less what newer runs hide, and giv
 Cutting off the first blocks would have needed a new format, since a block's checksum is seeded with its offset.
 
 The part that stays keeps its id, so a transfer now tells runs apart by name and size.
+`a_run_that_is_cut_between_rounds_is_sent_again_under_its_name` in `cluster/tests/cluster/room.rs` fails if it goes by the name alone.
 
 Tests: the script with `merge`, and `engine/tests/engine/paring.rs`, which fail without it. One crashes the disk at every operation. Another compares with the model on a tight disk, and passed with 300 seeds and 3,462 cuts.
 It fails if the two parts change places, or if a clear is left out.
@@ -59,3 +60,8 @@ Paring needs a sixteenth of the run free, and an eighth of it to be garbage. It 
 
 In `stolen`, both nodes were also killed and restarted on their full disks before `FLUSHALL`. They elected a primary, took it, and gave the room back, in 4 runs of 4.
 One of those still exited with 1, with its store at 0 MiB. Its output had been cut short by a pipe, which is the likely cause.
+
+Paring held in about 510 cuts on real nodes, checked against a model, with 26 kills, 6 restored archives, 3 `FLUSHALL`s, bit flips, `verify`, `HSCAN` and two transfers in rounds.
+Leads that were not staged: paring may read a damaged block of a cleared collection that a merge would skip, and a stump loses a damage flag that is set during its cut, until the damage is read again.
+While a transfer holds the old run, paring takes room and frees none: one `HDEL` was refused for 15 s.
+The test of a cut between rounds first had polls of 30 s, and failed once in 512 runs, after 66 s; that output was lost. We infer the same two polls as in [other tests](tests-that-raced.md), and it now has the real poll.

@@ -32,3 +32,5 @@ In one run with a hollow reserve, a `DEL` was refused on the full disk, which is
 
 That is mended: the node now takes back at once what the emptying has freed, in whole mebibytes. Test: `one_hole_does_not_cost_a_full_disk_its_reserve` in `cluster/src/reserve.rs`.
 A reserve that was all holes frees nothing. On a disk that is also full there is then no room to hold, which is B103.
+
+A later attack held in 10 starts with holes in the reserves, on full tmpfs and ext4. XFS was not tried.

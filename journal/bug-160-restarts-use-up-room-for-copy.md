@@ -23,3 +23,5 @@ for the rest of the lease, where they used to wait. A field of the peers' remark
 
 **What is not a leak.** The writes after the first restart (70 of 256 KiB in one run) did not come again, and the copy still fitted. The log's files also grew by about 256 KiB at each restart with no write at all.
 The room that is kept for what the primary's store is owed covers hundreds of those.
+
+**Attack.** With a sole backup whose copy could not fit, restarts caused at most 0.2 s of "nearly full", and all 2,510 acknowledged writes survived.

@@ -22,4 +22,4 @@ none did so, and they took half the CPU time. Now a third as many run at once as
 - `init` gives up on a coordinator's folder after 2 s.
 - A request over millions of entries can outlast the client's 60 s, in `records.rs` and `a_command_that_goes_over_the_budget_writes_nothing`.
 - Two tests in `answers.rs` need their clients to keep up, or are rightly evicted or reset.
-- `an_outdated_copy_is_kept_…` failed once in about 70 runs, when its starved primary was taken to [lose packets](bug-143-lossy-primary-stays.md) and handed over.
+- `an_outdated_copy_is_kept_…` failed once in about 70 runs, when its starved primary was taken to [lose packets](bug-143-lossy-primary-stays.md) and handed over. That became [B175](bug-175-pauses-blamed-on-packets.md).

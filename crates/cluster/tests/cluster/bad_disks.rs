@@ -31,13 +31,21 @@ struct Syncs {
     /// They wait while this is set, if more than so many bytes have been written.
     limit: Mutex<Option<usize>>,
     written: AtomicUsize,
+    /// A write beyond this place finds the disk full.
+    end: Mutex<Option<u64>>,
 }
 
 #[derive(Debug, Default)]
-struct Disk {
+pub(crate) struct Disk {
     log: Arc<Syncs>,
     probe: Arc<Syncs>,
     pool: Arc<Syncs>,
+}
+
+impl Disk {
+    pub(crate) fn set_pool_end(&self, end: Option<u64>) {
+        *self.pool.end.lock() = end;
+    }
 }
 
 #[derive(Debug)]
@@ -89,6 +97,9 @@ impl Watched {
 
 impl File for Watched {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.syncs.end.lock().is_some_and(|end| offset + bytes.len() as u64 > end) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         if self.syncs.are_writes_slow.load(SeqCst) {
             thread::sleep(SLOW_SYNC);
         }
@@ -124,7 +135,10 @@ impl File for Watched {
 }
 
 fn start(timing: Timing) -> (Cluster, [Arc<Disk>; 4]) {
-    let mut cluster = Cluster::start_with(Tuning { timing, ..Tuning::default() }, None);
+    on_watched_disks(Cluster::start_with(Tuning { timing, ..Tuning::default() }, None))
+}
+
+pub(crate) fn on_watched_disks(mut cluster: Cluster) -> (Cluster, [Arc<Disk>; 4]) {
     let disks: [Arc<Disk>; 4] = Default::default();
     (0..4).for_each(|index| cluster.kill(index));
     for (index, disk) in disks.iter().enumerate() {

@@ -3,18 +3,19 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_cluster::{Options, Service, Storage, Timing, Tuning, Unavailable};
 use abreast_engine::Lsm;
-use abreast_store::{Pace, Transaction};
+use abreast_store::{ExportedFile, Pace, Transaction};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::SimDisk;
 use abreast_view::View;
 
+use crate::bad_disks::on_watched_disks;
 use crate::harness::{Cluster, PLENTY, eventually, get, name, noise, put, unsuspecting};
 
 /// With segments of 256 KiB and little data, a node with this much free is short, but not out.
@@ -553,6 +554,64 @@ fn damage_that_a_later_round_brings_is_not_installed() {
     for file in fs::read_dir(cluster.dir(backup).join("store")).into_iter().flatten().flatten() {
         assert_eq!(find(&fs::read(file.path()).unwrap_or_default(), rot), None);
     }
+}
+
+/// Gives a collection 16 MiB of members, or deletes every other one. A checkpoint then has that.
+fn change_members(cluster: &Cluster, deletes: bool) {
+    let service = cluster.primary().1;
+    let mut transaction = lock(&service, b"members", Pace::Patient).unwrap();
+    for number in 0..4096_u64 {
+        match deletes {
+            false => transaction.put(b"members", &number.to_be_bytes(), &noise(number, 4096)),
+            true if number % 2 == 0 => transaction.delete(b"members", &number.to_be_bytes()),
+            true => {}
+        }
+    }
+    transaction.commit().unwrap();
+    put_in_checkpoint(cluster, b"late", &noise(deletes.into(), 256 << 10));
+}
+
+#[test]
+fn a_run_that_is_cut_between_rounds_is_sent_again_under_its_name() {
+    let timing = Timing { poll: Duration::from_secs(1), ..unsuspecting().timing };
+    let tuning = Tuning { timing, scrub_interval: Duration::from_secs(3600), ..unsuspecting() };
+    let (cluster, disks) = on_watched_disks(Cluster::start_with(tuning, Some(32 << 20)));
+    let (primary, backup) = (cluster.primary().0, cluster.backup());
+    change_members(&cluster, false);
+    // While this is held, cutting frees nothing, so no merge comes to replace the stump.
+    let run = cluster.largest_run(primary);
+    let stall = cluster.link_gate.write();
+    cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
+    let copy = eventually(|| {
+        let mut scratches = fs::read_dir(cluster.dir(backup).join("scratch")).unwrap().flatten();
+        let copy = scratches.next()?.path();
+        copy.join(&run.name).exists().then(|| File::open(copy).unwrap())
+    });
+    change_members(&cluster, true);
+
+    let pool_bytes = fs::metadata(cluster.dir(primary).join("store/pool")).unwrap().len();
+    disks[primary].set_pool_end(Some(pool_bytes + (3 << 20)));
+    // The log that follows the first round cannot be kept, so there is another. Nobody can take over.
+    for index in (0..4).filter(|index| ![backup, primary].contains(index)).chain([primary]) {
+        cluster.set_free_bytes(index, SHORT);
+        wait_for_trouble(&cluster, primary, &format!("the disk of {}", name(index)));
+    }
+    let is_stump = |file: &ExportedFile| file.name == run.name && file.size < run.size;
+    eventually(|| cluster.export(primary).iter().any(is_stump).then_some(()));
+    // The receiver cannot merge the stump away either.
+    disks[backup].set_pool_end(Some(0));
+    drop(stall);
+
+    let store = cluster.dir(backup).join("store");
+    let stump = eventually(|| fs::metadata(store.join(&run.name)).ok());
+    assert!(stump.len() < run.size, "there was no second round");
+    let [first, installed] = [copy.metadata(), fs::metadata(store)].map(|it| it.unwrap().ino());
+    assert_eq!(first, installed, "the first copy was given up");
+    for (index, disk) in disks.iter().enumerate() {
+        disk.set_pool_end(None);
+        cluster.set_free_bytes(index, PLENTY);
+    }
+    cluster.check();
 }
 
 #[test]
