@@ -38,6 +38,8 @@ fn a_request_that_uses_too_much_cpu_time_is_refused_and_writes_nothing() {
             "{command}"
         );
     }
+    // The refused `WATCH` would abort the next block before it had done any work.
+    assert_eq!(primary.ask("UNWATCH"), "OK");
     for command in ["APPEND long x", "INCRBYFLOAT float 1e4900", "SCAN 0 MATCH none"] {
         assert_eq!(block(&mut primary, command, 50_000), TOO_MUCH, "{command}");
     }
