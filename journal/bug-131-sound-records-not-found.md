@@ -75,6 +75,12 @@ By a tester who wrote none of it, on two and three real nodes:
 Of the second fix, by its author: 21 power cuts of three nodes under load, each followed by a flipped bit in most logs' last groups, lost nothing and needed no operator.
 A few took 8 to 15 s to elect, since a node that starts again ends the others' searches, which then paused. They now go on as soon as it is back.
 
+Of the second fix, by a tester: 197 power cuts lost nothing. They had dead, frozen and older members, members outside the sync set, and restarts in the middle of a search. Nine accepted losses brought nothing back.
+But a torn write could hold up the restart: [B182](bug-182-torn-write-waits-for-outsider.md), [B183](bug-183-torn-search-reads-kept.md) and [B184](bug-184-torn-write-on-full-disks.md).
+
+With small values 133 restarts took at most 4.8 s. With values of 3 to 200 KB, on a machine with ten times more work than cores, 7 of 18 took over 8 s, and the worst 13.2 s.
+That was work: each node reads two segments for every round of every search, joins that fail are tried again in each, and up to three nodes restore one after another. None of that has been cut.
+
 ## Cost
 
 A new message in a search (protocol 8). No file changes its format. A join that fails hashes up to about 1 GiB for each two copies, or a batch of over 1 MiB about 800 times. A search keeps up to 16 MiB of other nodes' damaged bytes.

@@ -35,3 +35,5 @@ With or without it, three others ended in a panic. That is the simulator's doing
 The one node that was left had taken over just before the power cut, so the write was in its own tail. The cluster stopped and named a position before it, in 6 runs of 6.
 The recipe was also followed 18 times on etcd, under load and after kills, pauses and switchovers. It lost nothing, and never stopped without need.
 With that backup's log damaged, nothing was said, which is mended as described above.
+
+A tester tried eight variants of that damage afterwards, and the fix held in all.

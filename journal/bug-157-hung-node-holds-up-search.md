@@ -13,3 +13,5 @@ and stops waiting for nodes that are gone. Otherwise it waits as before, since a
 **Test.** Modes `hung` and `stuck` of `sound_records_are_not_found.py` fail without the fix. `endless` now also requires that `status` names the node.
 
 **Cost.** Another field in reports (protocol 8). Each node that has a missing batch may send it. A hung node is still waited for, for up to an hour, while a record has no copy elsewhere. It may have that, so only an operator can give it up, by stopping it.
+
+**Attack.** A tester found that a slow source now cost a start for each batch: [B185](bug-185-slow-source-uses-up-restorations.md).

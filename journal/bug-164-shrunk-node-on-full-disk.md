@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/small_backup_outgrows_memory.py shrunk full`. The node catches up once it has room.
 
 **Cost.** Such a node stands still until it has room, a copy or more memory, even if a `FLUSHALL` lies further on in its log.
+
+**Attack.** The node kept its bound for a tester, with a peak of 206 MiB of 270, through `SIGTERM`, a failover and `FLUSHALL`.

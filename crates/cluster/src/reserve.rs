@@ -247,7 +247,20 @@ impl Reserve {
     /// The same disk, on which every call but a sync is [retried](Self::retry). It is for the log
     /// and the folder's small files. Bulk that can be begun again should fail instead.
     pub(crate) fn retrying_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
-        Arc::new(Retrying { reserve: Arc::clone(self), inner: Arc::clone(&self.vfs) })
+        Arc::new(Retrying {
+            reserve: Arc::clone(self),
+            may_wait: true,
+            inner: Arc::clone(&self.vfs),
+        })
+    }
+
+    /// The same, but a call fails once the reserve is used up.
+    pub(crate) fn drawing_vfs(self: &Arc<Self>) -> Arc<dyn Vfs> {
+        Arc::new(Retrying {
+            reserve: Arc::clone(self),
+            may_wait: false,
+            inner: Arc::clone(&self.vfs),
+        })
     }
 }
 
@@ -255,19 +268,32 @@ impl Reserve {
 #[derive(Debug)]
 struct Retrying<T> {
     reserve: Arc<Reserve>,
+    may_wait: bool,
     inner: T,
 }
 
 impl<T> Retrying<T> {
     fn retry<U>(&self, call: impl Fn(&T) -> io::Result<U>) -> io::Result<U> {
-        self.reserve.retry(is_no_room, || call(&self.inner))
+        if self.may_wait {
+            return self.reserve.retry(is_no_room, || call(&self.inner));
+        }
+        loop {
+            match call(&self.inner) {
+                Err(error) if is_no_room(&error) && self.reserve.release_slice() => {}
+                outcome => return outcome,
+            }
+        }
     }
 }
 
 impl Vfs for Retrying<Arc<dyn Vfs>> {
     fn open(&self, path: &Path, how: Open) -> io::Result<Box<dyn File>> {
         let inner = self.retry(|vfs| vfs.open(path, how))?;
-        Ok(Box::new(Retrying { reserve: Arc::clone(&self.reserve), inner }))
+        Ok(Box::new(Retrying {
+            reserve: Arc::clone(&self.reserve),
+            may_wait: self.may_wait,
+            inner,
+        }))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
@@ -402,6 +428,18 @@ mod tests {
         disk.set_capacity(3 * SLICE - 4096);
         reserve.discard_if_hollow();
         assert!(reserve.held() == 2 * SLICE && !disk.has_holes(&reserve.dir.join(FILE)));
+    }
+
+    #[test]
+    fn a_write_that_may_not_wait_draws_on_the_reserve_and_then_fails() {
+        let disk = SimDisk::new(1);
+        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
+        let file = reserve.drawing_vfs().open(Path::new("/found"), Open::Write).unwrap();
+        let write = |slices: u64| file.write_all_at(&vec![7; (slices * SLICE) as usize], 0);
+        disk.set_capacity(3 * SLICE);
+        write(2).unwrap();
+        assert_eq!(write(4).unwrap_err().kind(), ErrorKind::StorageFull);
     }
 
     #[test]

@@ -11,7 +11,7 @@
 //! and damaged in both logs since. So it is looked for too, though the disk does not count as damaged.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Before it sends a batch it reads all of its log, and each MiB of bad sectors there takes two
 /// minutes. To give up may cost writes, and the link breaks anyway if the node is gone.
 const READING_PATIENCE: Duration = Duration::from_secs(3600);
-/// After so long without a word from any node, a search goes on with what it has, or says whom it waits for.
+/// After so long without a word from any node, a search may go on with what it has, or says whom it waits for.
 const SILENCE: Duration = Duration::from_secs(3);
 /// So many fit into a message. With more, the last takes in the rest.
 const MAX_GAPS: usize = 4096;
@@ -180,8 +180,8 @@ impl Loss {
         };
         // A log that has gone another way since may have records that were confirmed.
         if wanted.holds(start) && wanted.holds(writer.end()) {
-            let finds =
-                Finds::search(&**folder.vfs(), &folder.old_logs()?, &wanted, start.position)?;
+            let dirs = set_aside(folder, self.is_torn())?;
+            let finds = Finds::search(&**folder.vfs(), &dirs, &wanted, start.position)?;
             let reach = finds.reach(start.position);
             if start != writer.end() && reach > start.position {
                 drop(writer);
@@ -212,6 +212,17 @@ impl Loss {
 fn open_epoch(config: &Config) -> Option<Epoch> {
     let epoch = config.floor.epoch;
     (epoch > Epoch(0) && config.loss_since(epoch).is_none()).then_some(epoch)
+}
+
+/// What was set aside of the log, and may have the records that a search wants. A node that lacks
+/// nothing has what it confirmed in its log, or in that log's torn end. So a search for a torn write
+/// leaves its older files alone, which may have bad sectors.
+fn set_aside(folder: &Folder, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
+    if is_for_torn && !folder.has_loss()? {
+        Ok(vec![folder.damaged_log()])
+    } else {
+        folder.old_logs()
+    }
 }
 
 /// A node's first answer to a search.
@@ -378,10 +389,11 @@ impl<'a> Round<'a> {
         after: Position,
     ) -> io::Result<Self> {
         let folder = &shared.folder;
+        let dirs = set_aside(folder, loss.is_torn())?;
         loop {
             let wanted = loss.wanted(shared.driver.lock().machine.config());
             let finds = match after < wanted.end().1 {
-                true => Finds::search(&**folder.vfs(), &folder.old_logs()?, &wanted, after)?,
+                true => Finds::search(&**folder.vfs(), &dirs, &wanted, after)?,
                 false => Finds::default(),
             };
             let (pending, (offers, failed, unsaved)) = (peers.to_vec(), Default::default());
@@ -398,30 +410,34 @@ impl<'a> Round<'a> {
     /// False if an offer has shown that more is wanted. Then all must be asked again.
     async fn gather(&mut self, loss: &mut Loss) -> io::Result<bool> {
         let (mut askers, (sender, mut answers)) = (JoinSet::new(), mpsc::channel(1));
+        let is_torn = loss.is_torn();
         for &peer in &self.pending {
             let (shared, sender, after) = (Arc::clone(self.shared), sender.clone(), self.after);
             askers.spawn(async move {
                 let outcome = tokio::select! {
-                    outcome = ask(&shared, peer, after, &sender) => outcome,
+                    outcome = ask(&shared, peer, after, is_torn, &sender) => outcome,
                     () = restart_of(&shared, peer) => Err(io::Error::other("it has started again")),
                 };
                 _ = sender.send((peer, Answer::End(outcome))).await;
             });
         }
-        let mut reach = self.after;
+        let began = clock::now();
+        let (mut reach, mut heard) = (self.after, began);
         while !self.pending.is_empty() {
             reach = self.finds.reach(reach);
             if reach >= self.wanted.end().1 {
                 break;
             }
             let Ok(Some((peer, answer))) = timeout(SILENCE, answers.recv()).await else {
-                // The next start searches for the rest, if that is still needed.
-                if self.has_found_more() {
+                // The next start searches for the rest, if that is still needed. But answers that
+                // have been slow to come may go on so, and each would cost a start.
+                if self.has_found_more() && clock::now() - heard >= 2 * (heard - began) {
                     break;
                 }
                 self.note_silence();
                 continue;
             };
+            heard = clock::now();
             match answer {
                 Answer::Offer(offer, order) => {
                     self.offers.push(offer);
@@ -497,13 +513,16 @@ impl<'a> Round<'a> {
     }
 
     fn save(&mut self) -> io::Result<()> {
-        let (Shared { folder, options, swapping, .. }, (batches, _)) =
+        let (Shared { folder, options, reserve, swapping, .. }, (batches, size)) =
             (&**self.shared, std::mem::take(&mut self.unsaved));
         if batches.is_empty() {
             return Ok(());
         }
+        // The next start needs as much again, to append them.
+        let may_draw = 2 * size as u64 <= reserve.held();
+        let vfs = if may_draw { &reserve.drawing_vfs() } else { &options.storage.vfs };
         let _swapping = swapping.lock();
-        folder.add_to_damaged_log(&options.storage.vfs, &batches)
+        folder.add_to_damaged_log(vfs, &batches)
     }
 }
 
@@ -519,11 +538,12 @@ async fn ask(
     shared: &Shared,
     peer: Name,
     after: Position,
+    is_torn: bool,
     answers: &mpsc::Sender<(Name, Answer)>,
 ) -> io::Result<()> {
     let contact = shared.driver.lock().peers.contact(peer);
     let (mut link, _loan) = callback::connect(shared, &contact, Flow::Search).await?;
-    link.sender.send(&after).await?;
+    link.sender.send(&(after, is_torn)).await?;
     let offer = timeout(PATIENCE, link.receiver.receive()).await??;
     let (reply, order) = oneshot::channel();
     _ = answers.send((peer, Answer::Offer(offer, reply))).await;
@@ -542,10 +562,10 @@ async fn ask(
     }
 }
 
-/// Answers another node's search, from the log and from all that was ever set aside of it.
+/// Answers another node's search, from the log and from what was set aside of it.
 pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
     let (folder, log) = (&shared.folder, &shared.tail.log);
-    let after = link.receiver.receive().await?;
+    let (after, is_torn) = link.receiver.receive().await?;
     let outlines = [Some(log.outline(after)), folder.loss()?.map(|loss| loss.outline)];
     let is_whole = shared.driver.lock().machine.footing() == Footing::Whole;
     let is_sound = is_whole && folder.health().is_ok_and(|it| it == StoreHealth::Sound);
@@ -556,7 +576,7 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
     let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
     let mut within = wanted.clone();
     within.limit(|_| last.1);
-    let dirs = [vec![folder.log()], folder.old_logs()?].concat();
+    let dirs = [vec![folder.log()], set_aside(folder, is_torn)?].concat();
     let finds = Finds::search(&**folder.vfs(), &dirs, &within, first.0)?;
     for batch in gaps.iter().flat_map(|gap| finds.read(&wanted, *gap)) {
         link.sender.put_batches(&[batch?]);

@@ -280,6 +280,25 @@ fn writes_that_were_really_torn_need_no_operator_and_are_called_no_loss() {
 }
 
 #[test]
+fn a_torn_write_waits_for_no_member_outside_the_sync_set() {
+    story(None, |world| {
+        world.inject(Kill(2));
+        world.run_until(|world| world.config().sync_set.len() == 2)?;
+        (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));
+        (0..2).for_each(|machine| world.inject(Start(machine)));
+        // It never runs for long enough to be searched, nor is away for long enough to count as gone.
+        for _ in 0..10 {
+            world.inject(Start(2));
+            world.run_for(ms(200))?;
+            world.inject(Kill(2));
+            world.run_for(ms(2000))?;
+        }
+        assert!(world.primary().is_some());
+        Ok(())
+    });
+}
+
+#[test]
 fn torn_writes_need_no_operator_though_a_node_or_a_link_comes_back_late() {
     let tear_all = |world: &mut World| {
         (0..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));

@@ -26,12 +26,18 @@ impl Node {
     pub fn search(&self) -> Option<Search> {
         let is_stuck = || self.is_leaderless() && self.quorum(&self.live_reports()).is_err();
         (self.sought.is_some() && is_stuck()).then(|| {
-            let live = || self.peers.iter().filter(|peer| self.live_report(peer).is_some());
+            let live = || self.sources().filter(|peer| self.live_report(peer).is_some());
             Search {
                 peers: live().filter_map(|peer| Some((peer.name, peer.incarnation?))).collect(),
                 is_awaited: live().any(|peer| peer.searched == Searched::NotYet),
             }
         })
+    }
+
+    /// The peers to search. If a write that looks torn was confirmed, the whole sync set has had it.
+    fn sources(&self) -> impl Iterator<Item = &Peer> {
+        let is_damaged = !self.had.is_empty();
+        self.peers.iter().filter(move |it| is_damaged || self.config.sync_set.contains(&it.name))
     }
 
     pub(super) fn on_searched(&mut self, process: Incarnation, searched: Searched) {
@@ -50,7 +56,7 @@ impl Node {
             }
             true => Searched::Yes,
         };
-        let least = self.peers.iter().map(state).min().unwrap_or(Searched::Yes);
+        let least = self.sources().map(state).min().unwrap_or(Searched::Yes);
         self.search_failed = least == Searched::Failed;
         let has_given_up =
             self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);
