@@ -80,6 +80,7 @@ But a torn write could hold up the restart: [B182](bug-182-torn-write-waits-for-
 
 With small values 133 restarts took at most 4.8 s. With values of 3 to 200 KB, on a machine with ten times more work than cores, 7 of 18 took over 8 s, and the worst 13.2 s.
 That was work: each node reads two segments for every round of every search, joins that fail are tried again in each, and up to three nodes restore one after another. None of that has been cut.
+With B182 to B185 mended, 30 such restarts lost nothing and took 0.9 to 6.4 s, but the machine had only a third of that load.
 
 ## Cost
 
