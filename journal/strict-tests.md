@@ -376,21 +376,24 @@ Read by a tester who wrote none of them.
 
 ## The edits since e41302e
 
-Read by a tester who wrote none of them. The runs were on a machine with five threads or more to a core.
+Read by a tester who wrote none of them. Most runs were on a machine with five threads or more to a core.
 
 | the edit | verdict |
 | --- | --- |
-| B160's script had 12 restarts for 40 | **eased, and restored,** with its new count of leaks kept. It passed 3 runs of 3, and fails on e41302e |
-| B103's `merge` waited 90 s for 25 | **eased, and restored.** It passed 6 runs of 6 |
+| B160's script had 12 restarts for 40 | **eased, and restored,** with its new count of leaks kept. It passed 8 runs of 8, and fails on e41302e |
+| B103's `merge` waited 90 s for 25 | **eased, and restored.** It passed 10 runs of 10 |
 | B119's `wide` left `cases.txt` | **restored, as open.** It failed 4 runs of 8. `widest` stays too |
 | `jumps.rs`: deadlines may be set while the log is held back | right for the bound on early keys, which now covers more. But **the old tests' own assertions were eased** with it, and are restored. They pass |
 | the fixture `room()` had all its room in the reserve | no reserve is that large, so it now holds its target. No expected value changed |
 | tests' first node is made to lead | as strict for those tests, which are about other things. But the fault was the system's: [B181](bug-181-second-member-starts-as-primary.md) |
 | fewer of the cluster's stories run at once; the server's tests have their own addresses | as strict: no story changed. They disturb each other less, which none relied on |
 | `scrub.rs` asks node 1 to verify | as strict. A node that lacks a digest refuses the rebuild, so one test raced, and the other could pass for the wrong reason |
-| `main.rs` has the real poll of 1 s | the test was wrong: its own poll put the retry at its limit. That it still catches B20 was not shown: deleting `digests.json` fails neither form |
+| `main.rs` has the real poll of 1 s | the test was wrong: its own poll put the retry at its limit. It still fails if a start forgets the saved digests (B20) |
 | `room.rs` waits for two bystanders, holds a shard sooner, and waits for calm | as strict: the waits are bounded, and lie outside what is judged. The failure was in setting the scene. The rebuild's sizes and pace are the same |
 | `up.rs` keeps the taken port | as strict: no node can have had that port, and the other three must be silent |
-| node-redis's scripts have the newly advised settings, and retry the first connect | as strict, with the same limits. Each still fails without the setting that it guards. B126's script keeps the earlier settings, so it does not test the advised ones ([B168](bug-168-node-redis-stops-with-silent-sentinel.md)) |
+| node-redis's scripts have the newly advised settings, and retry the first connect | as strict, with the same limits. Those of B97 and B114 still failed without the setting that they guard (before `nodeClientOptions` came), and B126's fails with `earlier` |
 | `pipelined_large_writes_deadlock.py`, `parking.rs`, `full.rs`, `endless`, `nested` | stricter |
 | new modes of other scripts; `remains.rs`, `folder.rs` and the simulator follow new interfaces | as strict: the old modes, seeds and assertions are the same. B139's scene saves one more key |
+| `work.rs` sends `UNWATCH` after its refused `WATCH` | as strict: since B167 the next block would be aborted before it did the work that is judged. No assertion changed |
+| the story of a run that is cut between rounds timed out once, and came back with the real poll | it is new, and judges the same. The cause of that timeout was not checked by this reader |
+| `jumps.rs` can slow one link; `refusals.rs` has two more clients | as strict: the old tests get the same messages in the same order |
