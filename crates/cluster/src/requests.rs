@@ -1,5 +1,6 @@
 //! What an operator asks for. Any node takes a request, and passes it to the one that must do it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -380,9 +381,11 @@ fn differs(shared: &Shared, name: Name, trusted: Name) -> bool {
 /// The status, and who is [`uncompared`] in it, once nobody is or the grace is over.
 async fn await_comparison(shared: &Shared, trusted: Name) -> (Status, Vec<Name>) {
     let deadline = clock::now() + DIGEST_GRACE;
+    // It is taken once, or a running scrub would outrun every member.
+    let point = last_digest(shared);
     loop {
         let status = shared.driver.lock().machine.status();
-        let uncompared = uncompared(shared, &status, trusted);
+        let uncompared = uncompared(shared, &status, trusted, point);
         if uncompared.is_empty() || clock::now() >= deadline {
             return (status, uncompared);
         }
@@ -390,9 +393,18 @@ async fn await_comparison(shared: &Shared, trusted: Name) -> (Status, Vec<Name>)
     }
 }
 
-/// The members that are sound, as `trusted` is, and have shown neither that they are like it nor
-/// that they are not.
-fn uncompared(shared: &Shared, status: &Status, trusted: Name) -> Vec<Name> {
+/// The position of the last state digest that any sound member has given.
+fn last_digest(shared: &Shared) -> Position {
+    let members = members(shared);
+    let digests = shared.outlets.digests.lock();
+    let sound = healths(&members).filter(|it| it.1 == StoreHealth::Sound);
+    let bulletins = sound.filter_map(|(name, _)| digests.of(name, shared.name));
+    bulletins.map(Bulletin::last_state).max().unwrap_or(Position::ZERO)
+}
+
+/// The members that are sound, as `trusted` is, and have shown neither that they are like it up to
+/// `point` nor that they are not.
+fn uncompared(shared: &Shared, status: &Status, trusted: Name, point: Position) -> Vec<Name> {
     let with = |wanted| healths(&status.members).filter(move |it| it.1 == wanted).map(|it| it.0);
     let sound: Vec<_> = with(StoreHealth::Sound).collect();
     if !sound.contains(&trusted) {
@@ -401,27 +413,25 @@ fn uncompared(shared: &Shared, status: &Status, trusted: Name) -> Vec<Name> {
     let stopped: Vec<_> =
         with(StoreHealth::Suspect).filter(|it| !is_doubted(shared, status, *it)).collect();
     let report_of = |name| status.members.iter().find(|it| it.name == name)?.report;
-    let verified =
-        shared.outlets.digests.lock().of(trusted, shared.name).map(Bulletin::last_verified);
-    // The digests are about to be forgotten, so one that comes late would differ from nothing.
-    let is_late = |name| {
-        verified.filter(|_| sound.len() < status.members.len()).is_some_and(|point| {
-            report_of(name).is_some_and(|it| it.readable < point)
-                || steps_towards(shared, name, point).is_some()
-        })
-    };
-    let is_alike = |name| {
+    let digests = || shared.outlets.digests.lock();
+    // One that has been passed over reports that a little later.
+    let is_undisputed = |name| {
         name == trusted
             || sound.contains(&name)
+                && !is_doubted(shared, status, name)
                 && !differs(shared, name, trusted)
-                && !is_late(name)
-                && shared.outlets.digests.lock().is_shown_alike(
-                    name,
-                    trusted,
-                    &stopped,
-                    shared.name,
-                )
+                && digests().is_shown_alike(name, trusted, &stopped, shared.name)
     };
+    let has_kept_up = |name| {
+        report_of(name).is_some_and(|it| it.readable >= point)
+            && digests_underway(shared, name).keys().all(|at| *at > point)
+            && digests().has_matched_until(point, name, trusted, shared.name)
+    };
+    // Unless all are undisputed, the digests are about to be forgotten. Nor need this node know which
+    // of them showed a fault. So a member must have matched them all.
+    let are_digests_kept = status.members.iter().all(|it| is_undisputed(it.name));
+    let is_alike =
+        |name| name == trusted || is_undisputed(name) && (are_digests_kept || has_kept_up(name));
     // Its digests say nothing of the store that it is about to have.
     let may_copy_wrong_store = |name| {
         report_of(name).is_some_and(|it| it.rebuilding || it.copying)
@@ -476,12 +486,15 @@ pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verificatio
 
 /// A count that grows as the member's digest at `position` advances, if it is at work on that.
 fn steps_towards(shared: &Shared, name: Name, position: Position) -> Option<u64> {
+    digests_underway(shared, name).get(&position).copied()
+}
+
+fn digests_underway(shared: &Shared, name: Name) -> BTreeMap<Position, u64> {
     let driver = shared.driver.lock();
-    let underway = match name == shared.name {
+    match name == shared.name {
         true => driver.store.digests_underway(),
         false => driver.peers.remarks(name).digests_underway,
-    };
-    underway.get(&position).copied()
+    }
 }
 
 fn members(shared: &Shared) -> Vec<MemberStatus> {

@@ -67,8 +67,8 @@ impl Bulletin {
         self.wholes.find(point)
     }
 
-    pub(crate) fn last_verified(&self) -> Position {
-        self.wholes.end()
+    pub(crate) fn last_state(&self) -> Position {
+        self.states.end()
     }
 
     /// Whether this store got to `at` by itself. A digest that came with a copy bears nobody out.
@@ -150,6 +150,12 @@ impl List {
 
     pub(super) fn latest(&self) -> impl Iterator<Item = Entry> {
         self.0.range(self.0.len().saturating_sub(ANNOUNCED)..).copied()
+    }
+
+    /// What was the latest when the list reached `point`.
+    pub(super) fn latest_until(&self, point: Position) -> impl Iterator<Item = Entry> {
+        let end = self.0.partition_point(|entry| entry.at.position <= point);
+        self.0.range(end.saturating_sub(ANNOUNCED)..end).copied()
     }
 
     pub(super) fn find(&self, at: LogId) -> Option<Digest> {

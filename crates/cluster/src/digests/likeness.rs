@@ -2,7 +2,8 @@
 //!
 //! That two stores are not known to differ says little: one may be behind, or have missed the digest
 //! that matters. **A store is like the trusted one only if it has shown the same digest wherever any
-//! two stores differ.**
+//! two stores differ.** The node that is asked may not know where that is: it has restarted, say, and
+//! the wrong store is gone. So the store must have matched each of the trusted one's last digests too.
 
 use abreast_log::{Position, Slice};
 use abreast_replication::Name;
@@ -22,8 +23,7 @@ impl Digests {
     ) -> bool {
         let Some((own, right)) = self.of(name, me).zip(self.of(trusted, me)) else { return false };
         let matched = last_matches(own, right);
-        let is_covered =
-            |entry: Entry| matched[buckets(entry.slice)].iter().all(|at| *at >= entry.at.position);
+        let is_covered = |entry| covers(&matched, entry);
         let has_same_changes = |entry: Entry| {
             own.changes.find(entry.at).is_some_and(|it| right.changes.find(entry.at) == Some(it))
         };
@@ -43,6 +43,25 @@ impl Digests {
         is_alike_where_known
             && !stopped.iter().filter_map(|it| self.of(*it, me)).any(may_share_unknown_fault)
     }
+
+    /// Whether `name` has matched each of the last state digests that `trusted` gave up to `point`,
+    /// or later ones of the same keys, on the node `me`.
+    pub(crate) fn has_matched_until(
+        &self,
+        point: Position,
+        name: Name,
+        trusted: Name,
+        me: Name,
+    ) -> bool {
+        let Some((own, right)) = self.of(name, me).zip(self.of(trusted, me)) else { return false };
+        let matched = last_matches(own, right);
+        right.states.latest_until(point).all(|entry| covers(&matched, entry))
+    }
+}
+
+/// Whether the keys of `entry` have `matched` at its position or later.
+fn covers(matched: &[Position], entry: Entry) -> bool {
+    matched[buckets(entry.slice)].iter().all(|at| *at >= entry.at.position)
 }
 
 fn state_differences<'a>(a: &'a Bulletin, b: &'a Bulletin) -> impl Iterator<Item = Entry> {

@@ -529,6 +529,21 @@ fn a_store_is_like_the_trusted_one_only_if_both_have_one_digest_of_the_keys_in_d
 }
 
 #[test]
+fn a_store_must_have_matched_the_trusted_ones_last_digests_though_no_difference_is_known() {
+    let matched = |nodes: &Nodes, point| {
+        let digests = &nodes.digests[0];
+        [1, 2, 3].map(|it| digests.has_matched_until(Position(point), name(it), name(0), name(0)))
+    };
+    let mut nodes = Nodes::new();
+    nodes.scrub(1, 0..10, [1, 1, 1, 1]);
+    nodes.scrub(2, 10..20, [1, 1, 0, 0]);
+    nodes.scrub(3, 20..30, [1, 1, 1, 0]);
+    assert_eq!((matched(&nodes, 1), matched(&nodes, 3)), ([true; 3], [true, false, false]));
+    nodes.scrub(4, 10..20, [1, 0, 1, 1]);
+    assert_eq!(matched(&nodes, 3), [true, true, false]);
+}
+
+#[test]
 fn a_copy_of_a_store_that_was_stopped_by_a_forgotten_digest_is_not_like_the_trusted_one() {
     let mut nodes = Nodes::new();
     nodes.copy(1, 3);

@@ -266,6 +266,25 @@ fn trust_compares_a_sound_node_that_has_not_given_the_digest_in_dispute() {
 }
 
 #[test]
+fn trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    [1, 3].into_iter().for_each(|index| plant(&mut cluster, index));
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    forget_digests(&mut cluster, 3);
+    (0..3).for_each(|index| cluster.kill(index));
+    [0, 2, 3].into_iter().for_each(|index| cluster.launch(index));
+    eventually(|| cluster.node(3).service());
+    eventually(|| cluster.node(0).status().member(&name(3)).filter(|it| it.reachable).map(drop));
+
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+}
+
+#[test]
 fn an_empty_node_cannot_be_trusted() {
     let mut cluster = start_without_scrubbing();
     (0..4).for_each(|index| cluster.kill(index));
