@@ -17,3 +17,18 @@ No test stages the copy of a wrong primary.
 
 **Cost.** `trust` waits up to a second for digests that are on their way. A right node that missed the disputed digest serves nothing until a `verify` has ended, and if it is the primary there is a failover.
 If the trusted node missed it, that is every other node.
+
+**Attack.** The fix held with a copy in flight, a doubted wrong primary, the asked node killed halfway, a frozen member, a power cut, and the trusted disk lost. It still cleared a late node in three ways (`trust_clears_late_node.py`):
+
+- `restart`: the wrong machine was off and the trusted node had restarted. It knew of no difference and of no `verify`, so every node passed.
+- `scrub`: the scrub had found the fault, so there was no `verify` to wait for, and a `rebuild` had made the stopped node forget its digests.
+- `twice`, `overlap`: with the coordinator down, a second `trust` cleared a node that the first had passed over, before that node had reported its doubt.
+
+**Second fix.** The first asked for evidence only where a difference was known. Now, whenever `trust` has digests forgotten, a node is cleared only if it has matched each of the trusted node's last 64 state digests, or later ones of the same keys.
+It must also have replayed to the last such digest of any sound member, with no `verify` up to there unfinished. A node in doubt is never cleared, whatever it reports.
+We did not ask for a match of all keys. That takes a `verify`, so a repair after the scrub's find would stop every other node's reads until one had ended.
+
+`restart` and `twice paused` showed before this, and each passed 8 times in 8 after it. Both are in `make test`. `scrub` and `overlap paused` passed 2 times in 2.
+See also `trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute` in the cluster's `scrub` tests.
+
+**Its cost.** A right node that is over a second behind, or missed one of those digests through a restart or a rebuild, is doubted too.

@@ -14,3 +14,6 @@ An election that waits for a search needs the whole sync set anyway, so a node t
 Beside it, `torn_writes_need_no_operator_though_a_node_or_a_link_comes_back_late` has the restart after a power cut.
 
 **Cost.** If the whole sync set restarts, and a node with a damaged or torn log cannot reach another of them, there is no primary until it can, or an operator accepts a loss.
+
+**Attack.** The fix held in 6 runs. But during the cut `status` advised a loss, and named neither the unheard node nor the link. The searcher now reports such a node as holding up its search, and any node that hears both names it.
+One that does not hear it shows it as unreachable. Test: `status_names_the_node_that_only_the_searcher_does_not_hear`, in `last_copies.rs`.

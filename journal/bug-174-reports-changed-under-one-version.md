@@ -13,3 +13,5 @@ Accepting it dropped an acknowledged write, 3 times in 3. That is [B132](bug-132
 The tester's script needs two builds, so it is not in `make test`. It passes now.
 
 **Cost.** All nodes upgrade together, as they already had to. Builds from the commits between the two still share version 8 with `e41302e`.
+
+**Attack.** The fix held in a mixed upgrade from `e41302e`.

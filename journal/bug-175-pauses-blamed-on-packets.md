@@ -11,3 +11,5 @@
 **Test.** `a_busy_primary_is_not_blamed_for_a_backup_that_trails` in the simulator's `defects.rs` failed without the fix. `tests/bugs/pauses_blamed_on_packets.py` is the tester's script.
 
 **Cost.** A primary that both pauses and loses packets keeps its role, until it loses its lease.
+
+**Attack.** The fix held with four patterns of pauses.

@@ -11,3 +11,5 @@
 **Test.** `a_file_that_could_not_be_written_is_tried_again`, beside the code.
 
 **Cost.** None. A node whose disk takes no file still passes the check, since it would otherwise refuse reads and deletions.
+
+**Attack.** The fix held: after 800 failed writes, the next check made the file.

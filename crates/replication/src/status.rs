@@ -121,7 +121,7 @@ pub struct Report {
     pub searching: Option<LogId>,
     /// It has tried every such node, and failed. So an operator need not wait for it.
     pub search_failed: bool,
-    /// Its search fails on this process, or has long been waiting for it.
+    /// Its search fails on this process, has long been waiting for it, or does not hear it.
     pub search_held_up_by: Option<Incarnation>,
     /// Its disk is not finishing its syncs.
     pub stalled: bool,

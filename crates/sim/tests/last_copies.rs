@@ -241,6 +241,27 @@ fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
 }
 
 #[test]
+fn status_names_the_node_that_only_the_searcher_does_not_hear() {
+    story(None, |world| {
+        world.inject(Kill(2));
+        world.run_for(ms(200))?;
+        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        world.inject(LoseDisk(0, Loss::Hole(Position(committed(world, 0).0 - 15))));
+        world.inject(LoseDisk(1, Loss::Last(10)));
+        for machine in 0..3 {
+            world.inject(LoseDisk(machine, Loss::Seen));
+            world.inject(Start(machine));
+        }
+        cut_between_the_holders(world);
+        world.run_for(ms(15_000))?;
+        let troubles = world.status(2).unwrap().troubles;
+        assert!(troubles.contains(&Trouble::SearchHeldUp(name_of(1))), "{troubles:?}");
+        world.inject(Heal);
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
 fn a_loss_can_be_accepted_while_the_search_fails() {
     story(None, |world| {
         damage_one_log_and_tear_the_other(world)?;

@@ -274,8 +274,12 @@ fn trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_disput
     fail_to_verify(&cluster);
     await_suspects(&cluster, &[1, 3]);
     forget_digests(&mut cluster, 3);
-    (0..3).for_each(|index| cluster.kill(index));
-    [0, 2, 3].into_iter().for_each(|index| cluster.launch(index));
+    cluster.kill(1);
+    cluster.launch(3);
+    cluster.settle();
+    cluster.kill(0);
+    cluster.launch(0);
+    cluster.settle();
     eventually(|| cluster.node(3).service());
     eventually(|| cluster.node(0).status().member(&name(3)).filter(|it| it.reachable).map(drop));
 

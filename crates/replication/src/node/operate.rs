@@ -281,7 +281,9 @@ impl Node {
             troubles.extend(self.blockage().or_else(|| self.coordinator_is_old(None)));
             let holds_up = |member: &&Member| {
                 let mut processes = live.iter().filter_map(|(_, report)| report.search_held_up_by);
-                processes.any(|process| member.incarnation == Some(process))
+                // One that this node does not hear either is shown as unreachable.
+                live.iter().any(|(name, _)| *name == member.name)
+                    && processes.any(|process| member.incarnation == Some(process))
             };
             let members = self.config.members.iter().filter(holds_up);
             troubles.extend(members.map(|member| Trouble::SearchHeldUp(member.name)));

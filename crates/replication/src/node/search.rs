@@ -57,11 +57,18 @@ impl Node {
             true => Searched::Yes,
         };
         let least = self.sources().map(state).min().unwrap_or(Searched::Yes);
+        let unheard = self
+            .sources()
+            .find(|peer| {
+                self.sought.is_some() && self.is_gone(peer) && state(peer) == Searched::Failed
+            })
+            .and_then(|peer| self.config.member(peer.name)?.incarnation);
         self.search_failed = least == Searched::Failed;
         let has_given_up =
             self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);
         let may_find = least != Searched::Yes && !has_given_up;
         self.searching = self.sought.filter(|_| may_find);
+        self.search_held_up_by = self.search_held_up_by.or(unheard);
         if self.search_held_up_by.is_some() && self.search().is_none() {
             self.search_held_up_by = None;
         }
