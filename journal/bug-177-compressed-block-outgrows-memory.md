@@ -19,3 +19,6 @@ A block is also compressed only up to 32 million arguments, which is more than a
 
 ## Cost
 Other writes may wait for a slow write that names over six million different keys. A list of over 65,536 is sorted again each time that it fills.
+
+## Attack
+It held against a tester. Nine blocks of up to 8.6 million keys were isolated from 8,149 transactions. Others waited for up to 6.5 s.

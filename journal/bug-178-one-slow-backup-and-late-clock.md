@@ -21,4 +21,8 @@ So the node that last set deadlines also tells their clock, and others may step 
 ## Cost
 Readings have two new fields (protocol 9). When such a link clears, deadlines are refused for up to 10 s.
 So they are, with all clocks right, if a primary dies while its way out to every backup is slow: for twenty times the delay at most. Its successor cannot tell that from a late clock.
-The hidden lag is not saved, so it is forgotten if all the nodes restart within those seconds.
+The hidden lag is not saved, so it is forgotten if all the nodes restart within those seconds: [B188](bug-188-restart-forgets-hidden-lag.md).
+With links of 200 ms, a primary that was paused refuses deadlines for 4.7 s, against 0.8 s before.
+
+## Attack
+A tester broke it with a third fault: [B186](bug-186-deaf-backup-counts-as-prompt.md), [B187](bug-187-former-primary-tells-stale-clock.md) and B188. In 55 ordinary faults no deadline was refused.

@@ -16,3 +16,6 @@ A sweep takes up to 32 KiB of keys, or one key. The least allowance is 136 KiB.
 
 ## Cost
 Keys of over 500 bytes are swept in more records.
+
+## Attack
+A tester found nothing broken by it. But the older build swept such keys too, so the bug is still shown only by counting.
