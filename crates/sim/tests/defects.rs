@@ -651,3 +651,16 @@ fn a_busy_primary_is_not_taken_for_one_that_loses_packets() {
         Ok(())
     });
 }
+
+#[test]
+fn the_first_member_starts_as_primary_though_it_is_slow_to_stand() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, Settings { members: 3, ..Settings::default() });
+        world.run_for(ms(seed * 3)).unwrap();
+        world.inject(Pause(0));
+        world.run_for(ms(400)).unwrap();
+        world.inject(Resume(0));
+        world.run_until_whole().unwrap();
+        assert_eq!(world.primary(), Some(0), "seed {seed}");
+    }
+}

@@ -148,8 +148,10 @@ impl Node {
         // A coordinator that was away is not back for every node at the same moment. But this may
         // be the only one that reaches it.
         let is_just_back = |failed: Time| self.is_within(self.timing.poll * 2 + turn, failed);
+        // A new cluster's first member is to be its first primary.
+        let is_new = self.config.epoch == Epoch(0);
         let defers = rank > 0
-            && self.coordinator.failed_at.is_some_and(is_just_back)
+            && (is_new || self.coordinator.failed_at.is_some_and(is_just_back))
             && self.is_within(self.timing.patience, agreed);
         if !self.is_within(turn, agreed) && !defers {
             self.raise_epoch(self.name);
