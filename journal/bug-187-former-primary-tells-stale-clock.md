@@ -1,4 +1,4 @@
-# B187: a former primary's clock let a successor step over the hidden lag (open)
+# B187: a former primary's clock let a successor step over the hidden lag
 
 Found by a tester of the mend of [B178](bug-178-one-slow-backup-and-late-clock.md).
 
@@ -8,5 +8,12 @@ The primary was cut off. Its successor had a wall clock 0.4 s behind and a link 
 ## Cause
 The node that last set deadlines tells their clock, and others may step as far as that. One that had never heard its successor still told its own, which did not lag.
 
+## Fix
+Each node tells which node it knows to have set deadlines last, by the time when that began to. That node's clock is used only if all agree on it.
+A former primary also forgets its own once it hears that a peer has followed a primary for a second longer.
+
 ## Test
-`tests/bugs/former_primary_tells_stale_clock.py`.
+`a_former_primary_that_was_cut_off_does_not_vouch_for_its_successors_deadlines` in `clock/agreement/tests/jumps.rs`, and `tests/bugs/former_primary_tells_stale_clock.py`.
+
+## Cost
+Readings have one more field (protocol 9). If nodes differ, the successor slews off the hidden lag and refuses deadlines meanwhile, as it does when its predecessor is dead.

@@ -9,5 +9,9 @@ It lasted 2.86 s if only the primary restarted, and 3.01 s with right clocks or 
 ## Cause
 The hidden lag is kept only in memory, so the nodes step over it as they start.
 
+## Fix
+None was tried, for want of time. The lag would have to be saved before a deadline is set by it, which changes a format.
+To assume the most at every start would need no such change. But deadlines would then be refused for up to 10 s after every restart of all nodes.
+
 ## Test
 `tests/bugs/restart_forgets_hidden_lag.py` is expected to fail.

@@ -39,6 +39,7 @@
 //! If a wall clock is behind too, the lag shows only when the link clears. The round trips say how
 //! much can be *hidden* like that. A primary lets that be no more than [`MAX_DELAY`], and tells its peers
 //! of it. No node steps over it, but as far as the clock that set the deadlines has surely come.
+//! A peer that has not heard the primary for some time gives no round trip, and can be any amount late.
 //!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
@@ -89,6 +90,8 @@ pub(super) const JITTER: Micros = 10 * MILLISECOND;
 pub(super) const DRIFT_DIVISOR: Micros = 19;
 /// A greater lead would stretch TTLs for too long, and is left to an operator.
 const MAX_SLEW: Micros = 60 * SECOND;
+/// Longer than any delay, and still safe to add to a time.
+const UNBOUNDED: Micros = Micros::MAX / 8;
 
 /// One node's own clocks, at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -136,6 +139,8 @@ pub(crate) struct Reading {
     hidden_lag: Micros,
     /// See [`Agreement::led`].
     led: Option<Micros>,
+    /// See [`Agreement::led_from`].
+    led_from: Option<Micros>,
 }
 
 impl Reading {
@@ -199,6 +204,8 @@ pub(crate) struct Agreement {
     hidden_lag: Micros,
     /// If it was the last to set deadlines, as far as it has heard: their clock, run on since.
     led: Option<Micros>,
+    /// When the last node that it knows to have set deadlines began to. It tells them apart.
+    led_from: Option<Micros>,
 }
 
 impl Agreement {
@@ -221,6 +228,7 @@ impl Agreement {
             overslewed: 0,
             hidden_lag: 0,
             led: None,
+            led_from: None,
         }
     }
 
@@ -267,6 +275,7 @@ impl Agreement {
             age: self.copied_at.map(|at| self.local.monotonic - at),
             hidden_lag: self.hidden_lag,
             led: self.led,
+            led_from: self.led_from,
         }
     }
 
@@ -333,7 +342,9 @@ impl Agreement {
         }
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
             (self.offset, self.hidden_lag) = (primary.offset, primary.hidden_lag);
-            self.led.take_if(|_| primary.led.is_some());
+            if primary.led.is_some() {
+                (self.led, self.led_from) = (None, primary.led_from);
+            }
             // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
             self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
         } else if let Some(range) = range {
@@ -359,7 +370,9 @@ impl Agreement {
         let has_jumped = self.time > self.excused_limit() || self.overslewed > 0;
         if self.log.is_primary && self.accuracy >= ClockAccuracy::Durations && !has_jumped {
             self.hidden_lag = self.hidden_lag.max((utmost - self.time).min(self.slowest()));
-            self.led = Some(self.time);
+            if self.led.replace(self.time).is_none() {
+                self.led_from = Some(self.time);
+            }
         }
     }
 
@@ -401,6 +414,7 @@ impl Agreement {
         let copied_at = self.local.monotonic - age;
         if copied_at > own + MAX_SILENCE {
             (self.time, self.copied_at) = (self.time.min(time), Some(copied_at));
+            self.led = None;
         }
     }
 
@@ -442,7 +456,7 @@ impl Agreement {
     fn utmost(&self, range: TimeRange) -> Micros {
         let peers = self.heard.iter().map(|(name, (reading, at))| {
             let wall = reading.wall + self.local.monotonic - at;
-            (wall + self.witnesses.round_trip(*name), wall)
+            (wall + self.max_delay(*name), wall)
         });
         let mut walls: Vec<_> = peers.chain([(self.local.wall, self.local.wall)]).collect();
         walls.sort_unstable();
@@ -453,9 +467,23 @@ impl Agreement {
         bound.clamp(range.latest, range.latest + self.slowest())
     }
 
-    /// The longest round trip to a peer that has a vote.
+    /// How late the reading of `peer` can be. Only a primary sets deadlines, and so fears the worst.
+    fn max_delay(&self, peer: Name) -> Micros {
+        let is_unbounded = self.log.is_primary && self.witnesses.is_deaf(peer);
+        if is_unbounded { UNBOUNDED } else { self.witnesses.round_trip(peer) }
+    }
+
+    /// The most of that, among the peers that have a vote.
     fn slowest(&self) -> Micros {
-        self.heard.keys().map(|name| self.witnesses.round_trip(*name)).fold(0, Micros::max)
+        self.heard.keys().map(|name| self.max_delay(*name)).fold(0, Micros::max)
+    }
+
+    /// The clock of the peer that last set deadlines, unless nodes differ on which that is.
+    /// One that was cut off has not heard of its successor.
+    fn peer_led(&self) -> Option<Micros> {
+        let leader = self.peers().find(|peer| peer.led.is_some())?;
+        let mut known = self.peers().filter_map(|peer| peer.led_from).chain(self.led_from);
+        leader.led.filter(|_| self.led.is_none() && known.all(|it| Some(it) == leader.led_from))
     }
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.
@@ -464,7 +492,7 @@ impl Agreement {
             let told = self.peers().map(|peer| peer.hidden_lag);
             self.hidden_lag = told.fold(self.hidden_lag, Micros::max);
         }
-        let led = self.peers().filter_map(|peer| peer.led).min().filter(|_| self.led.is_none());
+        let led = self.peer_led();
         let hidden =
             led.map_or(self.hidden_lag, |it| (range.earliest - it).clamp(0, self.hidden_lag));
         if !self.log.is_primary || range.latest > self.time + MAX_LAG + hidden {

@@ -48,6 +48,8 @@ struct Witness {
     refuted: Option<Micros>,
     /// The longest that the last message can have been on its way, or 0 if it had no echo.
     round_trip: Micros,
+    /// Since when no message has had an echo, by the monotonic clock.
+    deaf_since: Option<Micros>,
     /// Since when every round trip has been [`SLOW`], by the peer's clock.
     slow_since: Option<Micros>,
     /// How much of `unproven` is excused.
@@ -72,6 +74,13 @@ impl Witnesses {
 
     pub(super) fn round_trip(&self, to: Name) -> Micros {
         self.0.get(&to).map_or(0, |witness| witness.round_trip)
+    }
+
+    /// Whether `peer` goes on sending though it does not hear this node, so that nothing bounds the
+    /// delay. One that has only just started or come back is given time to hear.
+    pub(super) fn is_deaf(&self, peer: Name) -> bool {
+        let deaf_for = self.0.get(&peer).and_then(|it| Some(it.heard_at - it.deaf_since?));
+        deaf_for.is_some_and(|it| it > MAX_SILENCE)
     }
 
     pub(super) fn count(&mut self, elapsed: Micros) {
@@ -101,6 +110,8 @@ impl Witnesses {
         let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
         self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
         let round_trip = stamp.echo.map_or(0, |echo| (now - echo).max(0));
+        let since = self.0.get(&from).and_then(|witness| witness.deaf_since);
+        let deaf_since = stamp.echo.is_none().then(|| since.unwrap_or(now));
         let since = self.0.get(&from).and_then(|witness| witness.slow_since);
         let slow_since = (round_trip > SLOW).then(|| since.unwrap_or(stamp.monotonic));
         let stays_slow = slow_since.is_some_and(|since| stamp.monotonic - since > MAX_UNPROVEN);
@@ -111,6 +122,7 @@ impl Witnesses {
             unproven,
             refuted,
             round_trip,
+            deaf_since,
             slow_since,
             excused,
             missed: 0,

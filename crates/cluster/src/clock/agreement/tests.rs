@@ -284,6 +284,7 @@ fn hear_late(world: &mut World, peers: &[&str], delay: Micros) {
         age: None,
         hidden_lag: 0,
         led: None,
+        led_from: None,
     };
     for peer in peers {
         world.nodes[0].as_mut().unwrap().hear(local, peer.parse().unwrap(), reading);

@@ -15,6 +15,8 @@ struct Stamped {
     delays: Vec<Micros>,
     /// A sender, a receiver, and how much longer messages take between those two.
     slow_link: (usize, usize, Micros),
+    /// Senders and receivers between which messages are lost.
+    cut: Vec<(usize, usize)>,
     stalled_until: Vec<Micros>,
     /// Nothing is logged. All nodes share the world's log, which would tell them the time at once.
     is_idle: bool,
@@ -31,6 +33,7 @@ impl Stamped {
             inboxes,
             delays: vec![0; size],
             slow_link: (0, 0, 0),
+            cut: Vec::new(),
             stalled_until,
             is_idle: false,
             leads: Vec::new(),
@@ -71,7 +74,9 @@ impl Stamped {
         }
         if (self.world.now + node as Micros * TICK) % STEP == 0 {
             let clock = self.world.node(node);
-            for to in (0..self.inboxes.len()).filter(|to| *to != node) {
+            for to in
+                (0..self.inboxes.len()).filter(|&to| to != node && !self.cut.contains(&(node, to)))
+            {
                 self.inboxes[to].push_back((
                     self.world.now,
                     node,
@@ -356,5 +361,40 @@ fn one_slow_link_refuses_no_deadline_while_the_clocks_are_right_or_one_is_far_ah
             nodes.run(2 * STEP);
             assert!(nodes.sets_deadlines());
         }
+    }
+}
+
+#[test]
+fn a_slow_backup_that_does_not_hear_the_primary_does_not_count_as_prompt() {
+    for (size, delay) in (3..=4).flat_map(|size| [400, 1000, 1800, 5000].map(|ms| (size, ms))) {
+        for (wrong, behind) in [(0, delay), (2, delay), (2, 0)] {
+            let mut nodes = Stamped::new(size);
+            nodes.world.errors[wrong].wall -= behind * MILLISECOND;
+            (nodes.is_idle, nodes.slow_link) = (true, (1, 0, delay * MILLISECOND));
+            nodes.cut = vec![(0, 1)];
+            nodes.run(40 * SECOND);
+            assert!(nodes.sets_deadlines() || behind > 0);
+            (nodes.slow_link.2, nodes.cut) = (0, Vec::new());
+            nodes.run(12 * SECOND);
+            assert!(nodes.sets_deadlines());
+        }
+    }
+}
+
+#[test]
+fn a_former_primary_that_was_cut_off_does_not_vouch_for_its_successors_deadlines() {
+    for (successor, election) in [(2, SECOND / 2), (2, 2 * SECOND), (0, SECOND / 2)] {
+        let mut nodes = Stamped::new(3);
+        (nodes.is_idle, nodes.world.primary) = (true, None);
+        nodes.cut = vec![(0, 1), (0, 2), (1, 0), (2, 0)];
+        nodes.run(2 * SECOND);
+        nodes.world.errors[1].wall -= 400 * MILLISECOND;
+        (nodes.world.primary, nodes.slow_link) = (Some(1), (2, 1, 400 * MILLISECOND));
+        nodes.run(12 * SECOND);
+        (nodes.world.nodes[1], nodes.world.primary, nodes.cut) = (None, None, Vec::new());
+        nodes.run(election);
+        nodes.world.primary = Some(successor);
+        nodes.run(9 * SECOND);
+        assert!(nodes.sets_deadlines());
     }
 }
