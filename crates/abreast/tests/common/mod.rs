@@ -131,7 +131,7 @@ impl Cluster {
             cluster.start_all();
             cluster
         };
-        // It loses the first election if it is slow to start, or one of its syncs is (B181).
+        // It loses the first election if one of its syncs is stuck for seconds.
         (0..5).map(start).find(|cluster| cluster.primary() == 0).expect("n0 wins an election")
     }
 
