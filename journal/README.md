@@ -74,6 +74,7 @@ The README and docs/ say what holds now. An entry here is of its time.
 - [What holds up the slowest 1% of writes](slowest-requests.md)
 - [Where the objects live](storage.md)
 - [Two fault tests that had been eased](strict-tests.md)
+- [Tests that failed now and then](tests-that-raced.md)
 - [Three workers at one claim](three-workers-at-one-claim.md)
 - [The receiver of a copy checks it against the operator's verdict](verdicts.md)
 - [The primary's write path](write-path.md)
@@ -185,7 +186,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B101](bug-101-merged-again-for-nothing.md): a short disk merged the same data after every checkpoint
 - [B102](bug-102-no-store-no-writes.md): a node with no store saves no writes until its copy has arrived (**open**)
 - [B103](bug-103-lost-reserve.md): once the reserve is lost, deleting part of the data may give no room back (**open**)
-- [B104](bug-104-block-of-millions.md): a block of over six million commands is refused under 64 MiB (**open**)
+- [B104](bug-104-block-of-millions.md): a block of over six million commands is refused under 64 MiB (open in part) (**open**)
 - [B105](bug-105-redis-py-repeats-watched-block.md): with the settings that we advised, redis-py applied a watched block twice
 - [B106](bug-106-python-package-two-promises.md): the Python package waited twice for a frozen primary, and said that a refused block had run
 - [B107](bug-107-remade-value-mixes-histories.md): the recipe for a lost etcd value mixed two histories
@@ -194,7 +195,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B110](bug-110-distant-backup-shows-expired-key.md): a backup behind a slow link showed a key 3.2 s past its deadline
 - [B111](bug-111-outvoted-primary-serves-again.md): an outvoted primary served its wrong value again
 - [B112](bug-112-primary-behind-slow-link.md): a primary behind a slow link served nothing, and never gave way
-- [B113](bug-113-slower-link-refuses-deadlines.md): a link that slows has deadlines refused for seconds (**open**)
+- [B113](bug-113-slower-link-refuses-deadlines.md): a link that slows has deadlines refused for seconds
 - [B114](bug-114-clients-stay-with-cut-off-primary.md): redis-py and node-redis never left a primary that was cut off
 - [B115](bug-115-slow-backup-blocks-elections.md): one backup behind a slow link made every election fail, or won it
 - [B116](bug-116-huge-value-beside-full-cache.md): huge values take a node with a full cache a little past its bound
@@ -223,7 +224,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B139](bug-139-short-history-cut.md): the recipe cut a short history that one backup still had
 - [B140](bug-140-loss-of-history-on-lost-disks.md): `accept-loss` overlooked a history whose disks were lost
 - [B141](bug-141-slow-way-out-hides-jump.md): a slower way out hid a jump of the clock
-- [B143](bug-143-lossy-primary-stays.md): B143 (open): a primary that loses many packets keeps its role (**open**)
+- [B143](bug-143-lossy-primary-stays.md): a primary that loses many packets keeps its role
 - [B144](bug-144-slowed-backup-rejoins.md): a backup whose link had just slowed rejoined the sync set, and held up the election
 - [B145](bug-145-trust-clears-node-with-another-fault.md): `trust` of a stopped node cleared one that had been stopped for another fault
 - [B146](bug-146-tls-change-advises-loss.md): halfway through a change of TLS, `status` advised a loss, and that lost writes
@@ -237,8 +238,35 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B154](bug-154-copied-reserve-is-hollow.md): after a sparse copy of a data folder, its reserve held no room
 - [B155](bug-155-restart-forgets-the-votes.md): an outvoted primary served its wrong value again after a restart
 - [B156](bug-156-five-failed-searches.md): after five failed searches the cluster went on from an older disk
-- [B157](bug-157-hung-node-holds-up-search.md): a node whose reads hang holds up a search that does not need it (**open**)
+- [B157](bug-157-hung-node-holds-up-search.md): a node whose reads hang holds up a search that does not need it
 - [B158](bug-158-starved-backup-keeps-out-slow-one.md): a backup that got no log kept a slow one out of the sync set
-- [B159](bug-159-trickling-backup-keeps-out-slow-one.md): B159 (open): a backup whose log only trickles in keeps a slow one out of the sync set (**open**)
-- [B160](bug-160-restarts-use-up-room-for-copy.md): B160 (open): restarts under load use up the room kept for a copy (**open**)
-- [B161](bug-161-dropped-packets-look-like-a-stall.md): a client whose packets the kernel dropped is evicted as if it had stalled (**open**)
+- [B159](bug-159-trickling-backup-keeps-out-slow-one.md): a backup whose log only trickles in keeps a slow one out of the sync set
+- [B160](bug-160-restarts-use-up-room-for-copy.md): restarts under load use up the room kept for a copy
+- [B161](bug-161-dropped-packets-look-like-a-stall.md): a client whose packets the kernel dropped is evicted as if it had stalled
+- [B162](bug-162-deletions-count-on-free-room.md): large deletions were let in against room that another program then took
+- [B163](bug-163-handover-on-one-disk.md): a primary handed over to a backup on its own full disk
+- [B164](bug-164-shrunk-node-on-full-disk.md): a node that started with far less memory on a full disk outgrew it
+- [B165](bug-165-slow-link-and-late-clock.md): a slow link and a late clock together ended a lock early
+- [B166](bug-166-haproxy-start-reads-from-backups.md): HAProxy's write port read from backups whenever HAProxy started
+- [B167](bug-167-block-runs-after-refused-watch.md): a block ran although its `WATCH` had been refused
+- [B168](bug-168-node-redis-stops-with-silent-sentinel.md): node-redis stopped while its first Sentinel was frozen or dead
+- [B169](bug-169-pops-after-lrem.md): after one large `LREM`, every pop logged the list's whole table of runs
+- [B170](bug-170-session-lacks-execute-command.md): the Python package's `session.execute_command` raised `AttributeError`
+- [B171](bug-171-recipe-keeps-neither-history.md): the recipe for two histories, read plainly, kept neither
+- [B172](bug-172-trust-passes-uncompared-node.md): `trust` took a node that was up, but had not been compared, for right
+- [B173](bug-173-search-skips-unheard-node.md): a node that the searcher did not hear counted as searched
+- [B174](bug-174-reports-changed-under-one-version.md): the peers' reports changed, and the protocol's version did not
+- [B175](bug-175-pauses-blamed-on-packets.md): a primary's own pauses passed for lost packets
+- [B176](bug-176-balancers-file-not-retried.md): the file that makes a restart wait for load balancers was tried only once
+- [B177](bug-177-compressed-block-outgrows-memory.md): one block took a node of 256 MiB to 2 GiB
+- [B178](bug-178-one-slow-backup-and-late-clock.md): one slow backup and a late clock ended a lock over a second early
+- [B179](bug-179-large-write-on-disk-just-filled.md): a large write committed on a disk that had filled since it was let in (open in part) (**open**)
+- [B180](bug-180-long-keys-never-swept.md): expired long keys could not be swept on a nearly full disk
+- [B181](bug-181-second-member-starts-as-primary.md): the second member can start as primary
+- [B182](bug-182-torn-write-waits-for-outsider.md): after a torn write, a member outside the sync set held up the election
+- [B183](bug-183-torn-search-reads-kept.md): after a torn write, the election waited for old bad sectors in `kept/`
+- [B184](bug-184-torn-write-on-full-disks.md): a torn write on full disks stopped the cluster
+- [B185](bug-185-slow-source-uses-up-restorations.md): a slow source used up a node's restorations
+- [B186](bug-186-deaf-backup-counts-as-prompt.md): a slow backup that did not hear the primary counted as prompt
+- [B187](bug-187-former-primary-tells-stale-clock.md): a former primary's clock let a successor step over the hidden lag
+- [B188](bug-188-restart-forgets-hidden-lag.md): a restart of all nodes forgets the hidden lag (**open**)
