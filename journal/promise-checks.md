@@ -5,6 +5,7 @@ The machine had 32 cores and a load of 30 to over 800, so the runs say little ab
 
 **No run on the mended builds lost a write.** The first series found [B94](bug-94-kept-logs-fill-shared-disk.md), which `a240445` has too. [The second](#the-second-series-b95-on) met slow and lossy links:
 backups showed keys slightly too long (B110), and there were outages (B112, B143, B144).
+[The third](#the-third-series-b162-on) found [B189](bug-189-successor-refuses-deadlines.md), which the mend of B178 had brought.
 
 ## What was added
 
@@ -221,3 +222,84 @@ The contract's 52 tests of failovers, refusals and clocks passed six times, the 
 | `6a26c2b` | 505 | 9, of `two_damaged_logs`, `cut_one_way`, `isolate` and `damaged_disk` | held |
 
 `pipelined_large_writes_deadlock.py` (B67) had one to three of its 600 clients evicted in two of six runs at a load average of about 100, and in one of four on 37dc8b3. It then failed a full run of the tests, and is [B161](bug-161-dropped-packets-look-like-a-stall.md).
+
+## The third series: B162 on
+
+The load was about 30 to 300. No run had a power cut, a balancer or a stock client other than redis-py.
+
+### A tester's nine runs
+
+They had 1,755,937 requests, 252,970 acknowledged writes, and 105 faults of 45 kinds. Most had faults of the tester's own, which are not in this repository:
+overlapping ones (`chaos`), wrong and drifting clocks, failing system calls, and full disks. The reports do not name the build, which is as the tester gave it.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e41302e` | 31001 | 150 s, etcd3, TLS none, sharded × 8, 256 MiB, flush 0, crowd 5000 | archive_at_failover, backups_without_etcd, cold_queue, cut_one_way, distant_backup, isolate, kill_all, old_value, operator_errs, rebuild, stutter, twin, two_old_disks | 319,007 | 13 | held |
+| `e41302e` | 31002 | 240 s, etcd3, TLS peers,http, serial × 8, 64 MiB, flush 0, crowd 2000 | damage_where_the_newest_writes_are, damaged_disk, down_to_two, etcd_member_and_primary, etcd_paused, etcd_value_lost, failover_with_a_backlog, halves, old_disk, primary_without_etcd, replace_member, sigterm, slow_backup, storm, stuck_primary, two_damaged_logs, two_distant_backups | 292,574 | 17 | held |
+| `e41302e` | 32001 | 150 s, etcd1, TLS none, graph × 2, 32 MiB, flush 1, crowd 2000 | chaos, churn, failed_handover, freeze_all, resets, sync_fails, wrong_clock_failovers | 192,901 | 10 | **failed** `http_primary` (11) |
+| `e41302e` | 33001 | 120 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 0, crowd 0 | churn, failed_handover, freeze, isolate, kill_primary | 145,842 | 11 | held |
+| `e41302e` | 33002 | 150 s, etcd1, TLS none, graph × 2, 700 MiB, flush 1, crowd 2000 | chaos, kill_all, kill_backup, rebuild | 125,259 | 14 | held |
+| `e41302e` | 34001 | 200 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 0, crowd 2000 | flaky_calls | 194,014 | 10 | held |
+| `e41302e` | 35001 | 220 s, etcd1, TLS peers,http, sharded × 2, 32 MiB, flush 0, crowd 2000 | chaos, distant_backup, distant_primary, freeze_all, kill_all, small_clock_error, two_damaged_logs, wrong_clock_failovers | 177,739 | 12 | held, without `http_primary` |
+| `e41302e` | 37001 | 170 s, etcd1, TLS none, sharded × 2, 64 MiB, flush 1, crowd 2000 | fill_disks | 195,143 | 7 | held |
+| `e41302e` | 38001 | 150 s, etcd1, TLS none, sharded × 8, 32 MiB, flush 0, crowd 2000 | chaos, churn, distant_primary, empty_disk, failed_handover, flaky_calls, freeze_all, kill_all, two_damaged_logs | 113,458 | 11 | held |
+
+That tester's `abreast-check run` passed, with 460,321 operations and 27 faults. So did the staged checks, but for `python_package` and `sentinel_library`, which lacked their libraries and set no scene.
+
+### What was added
+
+| | for | seen to fire |
+| --- | --- | --- |
+| faults `one_write_damaged_twice`, `torn_write` | B131, B182 to B184 | not run on a build with those bugs. `torn_write` has no full disk or sick member. |
+| fault `damaged_logs_apart` | B173 | no. That bug also needs an older disk, so its script is the sharper test. |
+| fault `greedy_neighbour`: a shared disk that another program keeps full | B162, B163, B179 | not run on a build with those bugs |
+| fault `hiccups` | B175 | the same. It judges the writes, and not who is blamed. |
+| fault `slow_link_and_late_clock` | B165, B178 | not in one run on `e41302e` |
+| staged checks `refused_watch`, `pops_after_lrem` | B167, B169 | on `e41302e` |
+| staged check `deadlines_after_a_distant_primary` | P114 | it found B189, and **fails in most runs until that is mended**, as `make promises` then does |
+| a command by its name, in `python_package` | B170 | not run on a build with that bug |
+
+Not added: HAProxy (B166, B176), node-redis (B168), an operator's recipes and `trust` (B171, B172), upgrades (B174), a restart with less memory (B164), blocks of millions (B177), long expired keys (B180), a slow source (B185), and three faults at once (B186 to B188).
+A seed again gives other faults than it did. Seed 601 ran before the additions.
+
+### The reviewer's runs
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e41302e` | 32001 | 50 s, etcd1, TLS none, graph × 2, 32 MiB, flush 1, crowd 2000 | the tester's churn and wrong_clock_failovers | 88,206 | 3 | **failed** `http_primary` (11) |
+| `e41302e` | 607 | 80 s, etcd1, TLS none, sharded × 8, 64 MiB, flush 0, crowd 2000 | damaged_logs_apart, slow_link_and_late_clock | 171,743 | 4 | held: it did not meet B173 or B178 |
+| `c3341b3` | 601 | 120 s, etcd3, TLS peers,http, sharded × 2, 32 MiB, flush 1, crowd 5000 | any | 160,423 | 11 | held |
+| `c3341b3` | 602 | 140 s, etcd1, TLS peers,http, sharded × 2, 64 MiB, flush 0, crowd 5000 | damaged_logs_apart, greedy_neighbour, hiccups, one_write_damaged_twice, slow_link_and_late_clock, torn_write | 183,030 | 7 | held |
+| `721f0b8` | 603 | 150 s, etcd3, TLS all, sharded × 2, 64 MiB, flush 0, crowd 0 | damaged_logs_apart, greedy_neighbour, hiccups, one_write_damaged_twice, slow_link_and_late_clock, torn_write | 187,046 | 8 | held |
+| `721f0b8` | 604 | 180 s, file, TLS none, sharded × 2, 64 MiB, flush 1, crowd 5000 | any | 286,181 | 13 | held |
+| `721f0b8` | 605 | 120 s, file, TLS none, serial × 8, 256 MiB, flush 1, crowd 2000 | damaged_logs_apart, greedy_neighbour, one_write_damaged_twice, torn_write | 238,651 | 9 | held |
+| `721f0b8` | 606 | 180 s, etcd1, TLS all, sharded × 8, 256 MiB, flush 0, crowd 0 | any | 375,322 | 13 | held |
+| `daae485` | 608 | 100 s, etcd1, TLS none, sharded × 8, 256 MiB, flush 0, crowd 5000 | damaged_logs_apart, greedy_neighbour, kill_all, one_write_damaged_twice, operator_errs, rebuild, torn_write, two_damaged_logs | 200,730 | 10 | held |
+| `8ed1067` | 609 | 120 s, file, TLS all, sharded × 8, 64 MiB, flush 0, crowd 0 | any | 210,741 | 9 | held |
+| `8ed1067` | 610 | 110 s, etcd1, TLS peers,http, graph × 8, 64 MiB, flush 0, crowd 2000 | damaged_logs_apart, greedy_neighbour, hiccups, one_write_damaged_twice, slow_link_and_late_clock, torn_write | 230,592 | 7 | held |
+| `8ed1067` | 611 | 105 s, etcd3, TLS none, sharded × 2, 64 MiB, flush 0, crowd 2000 | damaged_disk, down_to_two, etcd_member_and_primary, etcd_paused, freeze, old_value, primary_reaches_one_backup, primary_without_etcd, sigterm | 213,290 | 9 | held |
+| `0ce3465` | 612 | 50 s, etcd1, TLS peers,http, sharded × 8, 64 MiB, flush 0, crowd 5000 | isolate, kill_primary, slow_link_and_late_clock | 124,584 | 3 | held |
+
+| commit | options | operations | faults | result |
+| --- | --- | --- | --- | --- |
+| `721f0b8` | `--seed 21 --seconds 90` | | | could not be made: it was given no program |
+| `721f0b8` | `--seed 22 --seconds 80 --large` | 484,360 | 18 | passed |
+| `8ed1067` | `--seed 23 --seconds 80` | 792,378 | 19 | passed |
+
+| commit | scenes | result |
+| --- | --- | --- |
+| `c3341b3` | the 25 earlier ones, then `refused_watch` and `pops_after_lrem` | held |
+| `e41302e` | `refused_watch`, `pops_after_lrem` | both **failed**, as they should |
+| `e41302e` | `deadlines_after_a_distant_primary`, three times | held |
+| `721f0b8` | the same, three times | **all failed**: B189 |
+| `8ed1067` | all 28 | held, that one too |
+| `8ed1067` | that one, five more times | **four failed**: B189 |
+| `0ce3465` | that one three times, and `clocks` | **all three failed**: B189. `clocks` held |
+
+### The failure that was not the program's
+
+11. `http_primary` learns each answer's epoch from the times in the nodes' logs, and the tester's faults set those clocks up to an hour wrong. The first history was not kept, so it cannot be judged again.
+    But its report has epoch 48 half a second into the 25 switchovers of `churn`, in a run of 53 elections, which only a wrong time explains.
+    A shorter run with those faults failed in the same way, 843 times, and its logs had epoch 9 an hour after epoch 10. It was then judged with the recorder's clock alone:
+    its 2,622 answers of 200, in the order asked, came from 42 nodes in turn, exactly those of epochs 1 to 42. So no older primary answered after a newer one.
+    The check is unchanged. This repository's faults set a clock back by 1.9 s at most, and have not misled it.
