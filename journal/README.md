@@ -270,3 +270,6 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B186](bug-186-deaf-backup-counts-as-prompt.md): a slow backup that did not hear the primary counted as prompt
 - [B187](bug-187-former-primary-tells-stale-clock.md): a former primary's clock let a successor step over the hidden lag
 - [B188](bug-188-restart-forgets-hidden-lag.md): a restart of all nodes forgets the hidden lag (**open**)
+- [B189](bug-189-successor-refuses-deadlines.md): a distant primary's successor refuses deadlines, though all clocks are right (**open**)
+- [B190](bug-190-first-readings-count-as-prompt.md): a starting node's first readings count as prompt, and a lock ends early (**open**)
+- [B191](bug-191-trust-of-rebuilt-node.md): `trust` of a freshly rebuilt node clears a wrong one (**open**)

@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""What the second mend of B172 left. n0 has a wrong value at rest, and n2 is a copy of n0. `verify` stops n0, which is switched off.
+n2 is restarted before it has finished its digest, and so never gives it. n3 is restarted and rebuilt, so it has no state digest.
+It is then trusted. n2 has matched "each" of no digests, is cleared, and serves the wrong value.
+Should: n2 is put in doubt, as it is in the controls: `kept` (n3 is not rebuilt) and `other` (n1 is trusted).
+usage: trust_of_rebuilt_node_clears_all.py ABREAST [kept | other]   (exit 1: the bug shows; 2: the scene could not be set; needs cc, and to write /proc/PID/mem)"""
+
+import contextlib
+
+from rewind import *
+
+BASE, RIGHT, WRONG = 27360, b"1000000007654321", b"9000000007654321"
+SLOW_READS = r"""
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t size, off_t at) {
+    if (access(getenv("SLOW"), F_OK) == 0) usleep(300000);
+    return syscall(SYS_pread64, fd, to, size, at);
+}
+"""
+
+
+def flip(pid):
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for line in open(f"/proc/{pid}/maps").readlines():
+            span, mode = line.split()[:2]
+            start, end = (int(it, 16) for it in span.split("-"))
+            if mode.startswith("rw") and "/" not in line:
+                memory.seek(start)
+                data, at = b"", -1
+                with contextlib.suppress(OSError):  # It may have been unmapped since.
+                    data = memory.read(min(end - start, 256 << 20))
+                while (at := data.find(RIGHT, at + 1)) >= 0:
+                    memory.seek(start + at)
+                    memory.write(WRONG)
+
+
+def plant(cl):
+    """Leaves n0 leading, with a wrong value at rest that no digest has shown. The value is changed in its memory, and what
+    the nodes conclude from the next checkpoint is deleted. A node that has a kept store does not rebuild itself meanwhile."""
+    os.makedirs(f"{cl.dir}/n0/kept/store-earlier")
+    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
+    time.sleep(0.5)
+    flip(cl.p[0].pid)
+    assert cl.cli("verify", 0)[0] != 0
+    position = max(readable(cl, i) for i in range(cl.n))
+    time.sleep(1)
+    for i in range(cl.n):
+        cl.kill(i)
+    shutil.rmtree(f"{cl.dir}/n0/kept")
+    for i in range(cl.n):
+        if os.path.exists(health := f"{cl.dir}/n{i}/store/health.json"):
+            os.remove(health)
+        with open(f"{cl.dir}/n{i}/store/digests.json", "w") as digests:
+            digests.write(f'{{"overruled": {position}}}')
+        cl.start(i)
+    assert cl.cli("switchover", cl.ready(), "--to", "n0")[0] == 0
+    time.sleep(1)
+
+
+def readable(cl, i):
+    return int(cl.conn(i)("INFO", "replication").split(b"readable_position:")[1].split()[0])
+
+
+def until(holds):
+    end = time.time() + 60
+    while True:
+        with contextlib.suppress(OSError, ValueError):
+            if holds():
+                return
+        assert time.time() < end
+        time.sleep(0.01)
+
+
+def shows():
+    cl = Cluster(sys.argv[1], BASE, n=4, extra=["--scrub-slice", "1KiB"])
+    assert cl.ready() == 0
+    for n in range(80):
+        save(cl, os.urandom(1 << 18), f"picture:{n}")
+    assert cl.cli("verify", 0)[0] == 0
+    plant(cl)
+    assert cl.cli("rebuild", 0, "n2")[0] == 0
+    until(lambda: cl.conn(2)("GET", "balance") == WRONG)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=SLOW_READS.encode(), check=True)
+    os.environ.update(LD_PRELOAD=f"{cl.dir}/shim.so", SLOW=f"{cl.dir}/slow")
+    cl.kill(2), cl.start(2)
+    del os.environ["LD_PRELOAD"]
+    cl.ready()
+    until(lambda: cl.cli("switchover", 0, "--to", "n1")[0] == 0)
+    time.sleep(1)
+    open(f"{cl.dir}/slow", "w").close()
+    threading.Timer(2, cl.kill, [2]).start()
+    print(cl.cli("verify", 1)[1])
+    until(lambda: "its digest differs" in cl.cli("status", 1)[1] and not cl.alive(2))
+    cl.kill(0), cl.start(2)
+    wait_for_sync_set(cl, 1, 2, 3)
+    cl.kill(3), cl.start(3), cl.ready()
+    if "kept" not in sys.argv:
+        assert cl.cli("rebuild", 1, "n3")[0] == 0
+        until(lambda: "n3 was copied" in cl.cli("status", 1)[1])
+        cl.ready()
+    time.sleep(1)
+    print("before:", cl.conn(2)("GET", "balance"))
+    print(cl.cli("trust", 3, "n1" if "other" in sys.argv else "n3"))
+    first = cl.conn(2)("GET", "balance")
+    time.sleep(10)
+    print(cl.cli("status", 1)[1])
+    print("n2 answers", first, "and later", answer := cl.conn(2)("GET", "balance"))
+    return answer == WRONG
+
+
+judge(shows)
