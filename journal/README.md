@@ -273,3 +273,4 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B189](bug-189-successor-refuses-deadlines.md): a distant primary's successor refuses deadlines, though all clocks are right (**open**)
 - [B190](bug-190-first-readings-count-as-prompt.md): a starting node's first readings count as prompt, and a lock ends early (**open**)
 - [B191](bug-191-trust-of-rebuilt-node.md): `trust` of a freshly rebuilt node clears a wrong one (**open**)
+- [B192](bug-192-deaf-backup-refuses-deadlines.md): one clock that is ahead and a one-way cut refuse all deadlines (**open**)

@@ -32,3 +32,5 @@ We did not ask for a match of all keys. That takes a `verify`, so a repair after
 See also `trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute` in the cluster's `scrub` tests.
 
 **Its cost.** A right node that is over a second behind, or missed one of those digests through a restart or a rebuild, is doubted too.
+
+**Last attack.** The second mend held for a late node after one rebuild, two rebuilds and an earlier `trust`. It left [B191](bug-191-trust-of-rebuilt-node.md).

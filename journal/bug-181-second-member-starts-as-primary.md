@@ -12,3 +12,5 @@ With each of the first member's syncs taking 0.25 s it won 4 times of 4, and wit
 **Test.** `the_first_member_starts_as_primary_though_it_is_slow_to_stand` in the simulator's `defects.rs`, which failed without the fix, and `second_member_starts_as_primary.py`.
 
 **Cost.** If the first member answers but cannot stand, a new cluster has its first primary 10 s later. One whose disk is stuck, or that is far from the others, still does not rank first.
+
+**Attack.** It held in 14 starts with a first member that was plain, slow, late, paused or killed.

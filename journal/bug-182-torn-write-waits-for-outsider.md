@@ -12,3 +12,5 @@ There was no primary until it was stopped, and `status` gave no hint. A member t
 **Test.** `torn_write_waits_for_outsider.py hung`, and `a_torn_write_waits_for_no_member_outside_the_sync_set` in `sim/tests/last_copies.rs`. All three modes of the script have a primary after 1.2 s.
 
 **Cost.** None. A log that is known to be damaged still waits for such a member, which may have the only copy.
+
+**Attack.** 39 power cuts lost nothing, and had a primary within 2.8 s. Outsiders with full disks or in a crash loop cost 1.2 s.

@@ -11,3 +11,5 @@
 **Test.** `torn_search_reads_old_bad_sectors.py` fails if the sectors are read. The restart takes 0.8 s.
 
 **Cost.** A flag in a search's first message (protocol 9).
+
+**Attack.** Its script was run again, and nothing else was tried.

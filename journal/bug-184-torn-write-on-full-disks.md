@@ -11,3 +11,5 @@
 **Test.** `torn_write_on_full_disks.py`, and `a_write_that_may_not_wait_draws_on_the_reserve_and_then_fails` in `cluster/src/reserve.rs`. The restart takes 1.5 s.
 
 **Cost.** A search may use most of the reserve. A node that has found more of a damaged log than it can append then waits for room at its start, as any node does whose reserve is gone.
+
+**Attack.** It held on three full disks.

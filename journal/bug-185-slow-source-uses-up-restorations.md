@@ -12,3 +12,5 @@ Waiting for any node that has sent a batch was dropped: one that hangs afterward
 **Test.** `slow_sender_uses_up_restorations.py` has four holes, and counts the starts. The tester's 20 holes take one restoration.
 
 **Cost.** Beside a node that hangs, a search may take three times as long as its answers did.
+
+**Attack.** Twelve holes with slow and quick reads in turn took two restorations.

@@ -17,3 +17,5 @@ The first second is exempt, since every node that starts or comes back begins wi
 
 ## Cost
 While one of three nodes sends but does not hear, and one of the other two wall clocks is ahead by over 0.6 s, deadlines can be refused. Nothing tells that from this bug's scene.
+
+**Attack.** With right clocks, 22 ordinary faults refused no deadline. The tester found [B190](bug-190-first-readings-count-as-prompt.md) and [B192](bug-192-deaf-backup-refuses-deadlines.md).

@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""n2's wall clock is 5 s ahead, and for 5 s n1 hears nothing from the primary, though it goes on sending. All three nodes are up.
+Should: deadlines are taken (P33, P114). With `right` all clocks are right.
+usage: deaf_backup_refuses_deadlines.py ABREAST [right]   (exit 1: the bug shows; needs gcc)"""
+
+from links import *
+
+try:
+    cl = Linked(sys.argv[1], late={} if "right" in sys.argv else {2: -5})
+    cl.lead(0)
+    time.sleep(1)
+    client, refused, end = cl.conn(0), [], time.monotonic() + 5
+    delays[0, 1] = 1000
+    while time.monotonic() < end:
+        if "clocks" in client("SET", "key", 1, "PX", 5000):
+            refused.append(time.monotonic())
+        time.sleep(0.01)
+    span = refused[-1] - refused[0] if refused else 0
+    print(f"{len(refused)} deadlines were refused, over {span:.1f} s")
+    code = int(span > 1)
+except Exception as error:
+    print("could not set the scene:", repr(error))
+    code = 2
+sys.exit(code)
