@@ -11,6 +11,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh python3-matplotlib
+# --redraw is off by default, since it measures nothing. Give it after a change to the plots alone,
+# which saves the quarter of an hour. No journal entry covers it.
 if [[ ${1:-} != --redraw ]]; then
   [[ -n ${ABREAST:-} ]] || make build
   mkdir -p target

@@ -18,6 +18,8 @@ ABREAST = os.environ.get("ABREAST", Path(__file__).parents[2] / "target/release/
 # Long enough for sixteen workers to be timed, with nothing but replay running.
 ALONE = "--no-checkpoints --records 2000000"
 # On a shared machine, others can only slow a run down, so the fastest of several is reported.
+# That is off by default, since it multiplies the time. Set it on a busy machine. The gain was not
+# measured, and no journal entry covers it.
 REPEATS = int(os.environ.get("REPEATS", 1))
 
 

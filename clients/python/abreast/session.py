@@ -80,6 +80,9 @@ class Block(CoreCommands):
         self._commands.append(((name, *args[1:]), options))
         return self
 
+    # `on_primary` is off by default, so that the backups take the reads. Turn it on for a read that
+    # must not miss others' writes of the last 2 s. It costs a `ROLE`, and load on the primary;
+    # neither was measured. See journal/bug-17-python-on-primary.md.
     def execute(self, *, on_primary: bool = False) -> Result:
         """Runs the commands, and returns the list of their values.
 

@@ -23,6 +23,8 @@ pub(crate) enum Command {
     Status {
         #[command(flatten)]
         node: Target,
+        // Off by default, since people read the usual output. Turn it on for a script. It has no
+        // gain to measure, and no journal entry covers it.
         /// Print it as one line of JSON.
         #[arg(long)]
         json: bool,

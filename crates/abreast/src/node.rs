@@ -63,6 +63,8 @@ pub(crate) struct Args {
     /// Threads that replay the log [default: a quarter of the cores]
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
+    // `serial` and `graph` are off by default, and gain no speed. `Strategy` has the figures, and
+    // says when to choose them. See journal/replay-analyser.md.
     /// serial, graph or sharded.
     #[arg(long, value_name = "STRATEGY", default_value = "sharded", env = "ABREAST_REPLAY")]
     replay: Strategy,

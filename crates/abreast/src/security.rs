@@ -19,7 +19,7 @@ const MIN_PEER_SECRET_BYTES: usize = 16;
 pub(crate) struct Security {
     // Passwords, users and the peer secret keep strangers out. They are off by default, since only
     // the operator can supply them, and a node listens on loopback unless told otherwise. Set them
-    // before it listens anywhere else. Their cost was measured only together with TLS, below. See
+    // before it listens anywhere else. Their cost was measured only together with `--tls`. See
     // journal/security.md.
     /// A file that holds the password of the user `default`, an admin. Or use ABREAST_PASSWORD.
     #[arg(long, value_name = "FILE", env = "ABREAST_PASSWORD_FILE")]
@@ -27,10 +27,6 @@ pub(crate) struct Security {
     /// A file of lines `NAME read-only|read-write|admin PASSWORD`. Or use ABREAST_USERS.
     #[arg(long, value_name = "FILE", env = "ABREAST_USERS_FILE")]
     users_file: Option<PathBuf>,
-    // Off by default, since it needs the operator's certificates. It keeps whoever is on the path
-    // from reading or altering traffic, so turn it on wherever the network is not trusted. Users
-    // and TLS between peers took 345,749 writes a second to 324,511, in one rough run each. TLS for
-    // clients was not measured. See journal/security.md.
     /// A file that holds the secret that all nodes share. Or use ABREAST_PEER_SECRET.
     #[arg(long, value_name = "FILE", env = "ABREAST_PEER_SECRET_FILE")]
     peer_secret_file: Option<PathBuf>,
@@ -54,6 +50,10 @@ pub(crate) struct Security {
 /// The TLS options that a node shares with the commands that talk to it.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Tls {
+    // Off by default, since it needs the operator's certificates. It keeps whoever is on the path
+    // from reading or altering traffic, so turn it on wherever the network is not trusted. Users
+    // and TLS between peers took 345,749 writes a second to 324,511, in one rough run each. TLS for
+    // clients was not measured. See journal/security.md.
     /// Use TLS: on all ports, or as in --tls=peers,http on some.
     #[arg(long, value_name = "PORTS", env = "ABREAST_TLS", help_heading = "Security")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "all")]

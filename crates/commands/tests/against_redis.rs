@@ -253,6 +253,9 @@ fn replies_match_after_long_histories() {
     }
 }
 
+// Off by default, since it empties a cluster. It checks the server and the real store too, so run
+// it after a change to those. That gain was not measured. No journal entry covers it; see
+// docs/compatibility.md.
 #[test]
 #[ignore = "needs SERVER, the HOST:PORT of a primary that it may empty"]
 fn replies_match_from_a_running_cluster() {

@@ -18,6 +18,8 @@ struct Options {
     /// How many to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<usize>,
+    // Off by default, since it prints every step of one seed. Turn it on to study a seed that has
+    // failed. It has no gain to measure. journal/simulator.md has the seeds that did.
     /// Run only this seed, and print what happens.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds", "threads"])]
     trace: Option<u64>,

@@ -194,6 +194,8 @@ fn the_sum_never_changes() {
     let sequencer = &Sequencer::new(nodes[0].store.readable(), Epoch(1));
     open_accounts(&nodes[0].store, sequencer);
     let (stop, started) = (&AtomicBool::new(false), Instant::now());
+    // Off by default, to keep the test short. Set it for a longer search after a change here. That
+    // gain was not measured, and no journal entry covers it.
     let at_least = std::env::var("STRESS_SECONDS").map_or(0, |seconds| seconds.parse().unwrap());
     let mut checkpoints = 0;
     std::thread::scope(|scope| {

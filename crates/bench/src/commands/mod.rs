@@ -39,6 +39,9 @@ pub struct Args {
     servers: Vec<String>,
     #[command(flatten)]
     sign_in: SignIn,
+    // The weaker waits are off by default, so that another server is timed at Abreast's durability.
+    // Choose one to see what that durability costs it. The gain was not recorded.
+    // journal/load-generator.md says how the default is made fair.
     /// What a pipeline of writes ends with [default: none on Abreast, aof elsewhere]
     #[arg(long)]
     wait: Option<Wait>,
@@ -61,6 +64,8 @@ pub struct Args {
     /// The requests that each sends together
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u16).range(1..=4096))]
     pipeline: u16,
+    // Off by default, since people read the usual output. Turn it on for a script. It has no gain
+    // to measure, and no journal entry covers it.
     /// End with the results as one line of JSON
     #[arg(long)]
     json: bool,

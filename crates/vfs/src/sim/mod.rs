@@ -238,6 +238,9 @@ impl fmt::Debug for SimDisk {
 
 /// Whether mutation testing has taken out the sync that is called from `caller`.
 fn is_skipped(caller: &Location<'_>) -> bool {
+    // Off by default, since it takes a sync out, and the crash tests should then fail. It saves a
+    // build for each sync, which was not measured. Only scripts/mutate-syncs.sh should set it. See
+    // journal/crash-tests.md.
     static SKIPPED: LazyLock<Option<String>> =
         LazyLock::new(|| std::env::var("ABREAST_SKIP_SYNC").ok());
     SKIPPED.as_ref().is_some_and(|site| *site == format!("{}:{}", caller.file(), caller.line()))
