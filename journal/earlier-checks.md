@@ -104,3 +104,43 @@ a missing picture that had just been edited, until a reviewer found this and it 
 
 Two promises were each tried once, on `2217d07`. A primary whose disk was capped [handed over](../docs/failover.md#a-failover) after 11 s, with a gap
 of 84 ms, and stalls of up to 1.5 s until then. And 1,237,838 commands and blocks that [`CLIENT MAX-DELAY`](../docs/clients.md#more-requests-than-a-node-can-answer) refused left no trace.
+
+## The gap in writes
+
+This is the time between acknowledgements, at the client, in milliseconds. These figures are of builds before 0.1. On five virtual machines (four nodes of 2 cores; clients and etcd on the fifth), at about
+7,000 checked operations and 3 MiB of bulk writes a second, with real power loss:
+
+| fault | times | least | median | 90% | worst | reads refused by healthy backups |
+| --- | --- | --- | --- | --- | --- | --- |
+| the primary loses power | 73 | 584 | 711 | 731 | 766 | 0 |
+| the primary is cut off, frozen or destroyed | 51 | 867 | 924 | 979 | 1,031 | 0 |
+| switchover | 160 | 13 | 33 | 53 | 378 | 0 |
+| the primary's disk is full | 2 | 30 | | | 30 | 0 |
+| the primary's disk hangs | 2 | 3,098 | | | 3,099 | 13 |
+| the primary loses power while the network is split in halves, for 3 s more | 1 | | | | 3,482 | 324 |
+| every node loses power for 0.5 to 1 s, mostly with the primary's disk lost too | 25 | 1,359 | | | 3,614 | |
+
+Those runs also had slow disks, lost packets, two machines replaced by empty ones, and faults that
+changed no primary. On one machine that was busy with other work, in 38 runs:
+
+| fault | times | least | worst | reads refused by other nodes |
+| --- | --- | --- | --- | --- |
+| the primary is killed | 40 | 548 | 992 | 33, all in one run |
+| the primary is frozen | 38 | 871 | 1,550 | 0 |
+| the primary is cut off, one way or both | 82 | 863 | 1,026 | 0 |
+| switchover | 42 | 18 | 1,652 | 1 |
+
+The aims are 1 s after a kill, 1.5 s after a freeze or a cut, and 200 ms for a switchover. The worst
+freeze on the busy machine missed its aim, and so did the slowest switchovers in both places. So, in later runs on the
+busy machine, did the worst kill (1,106), the worst cut (1,709) and the slowest switchovers (217 to 351). Writes torn within a 4 KiB block were not produced by the power losses.
+
+## Tried by hand
+
+`abreast-check` does not judge these promises, so up to `a240445` they were tried by hand from outside, mostly once.
+
+| promise | what was seen |
+| --- | --- |
+| A store from another history is never served or elected; a wrong value at rest is found, and overwrites nothing | 0.1 broke this: a backup with another cluster's store served it for 135 s and, made primary, had the right nodes rebuilt. That store is now set aside at the start. The rest is tested only from inside, in `crates/cluster/tests/cluster/{foreign,scrub}.rs`. |
+| A nearly full disk refuses writes, also after a restart or handover, and takes deletions, whose room comes back | Three runs under load. In one, merges took the room for a moment, and 46 deletions were refused. |
+| A rebuild goes in rounds, and does not send a table twice | A store of 496 MiB took two rounds, and 635 MB. |
+| A write is held back for 3 s at most; foreign folders and other formats are left untouched; a restore never overwrites | Not checked from outside. |
