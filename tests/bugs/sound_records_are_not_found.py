@@ -7,6 +7,7 @@ torn: each log has a flipped bit in the records of its last group, in different 
 unnoted: the same, and neither disk has noted yet that the group was committed.
 sudden: the same, and the coordinator's watermark is as old, so nothing shows that it was.
 riddled: the two copies of a batch have garbage in turns, at forty places.
+noise: a value is random bytes, and so are a hundred of its sectors, each in one of the two logs.
 neighbours: two batches in a row have a flipped bit in their headers, in each log at another byte.
 mute: n0 has a hole, and can open no connections. n1's disk is an older copy, which has the record that n0 lacks.
 late: as mute, and n1 takes half a second more to call back.
@@ -17,7 +18,7 @@ stuck: as mute, but n0 can call, and n1's reads hang. Here `status` should name 
 hung: the logs of n1 and n2 have holes in turns. n0 is outside the sync set, has nothing that they lack, and its reads hang.
 slow: the logs have holes in turns, and each node takes over two minutes to read its log for the other, as it does with a MiB of bad sectors.
 Should: the last write is there. With `control` n1's log is spared, or the fault is left out. The last eight need cc.
-usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|sudden|riddled|neighbours|mute|late|reset|resets|endless|stuck|hung|slow [control]   (exit 1: the bug shows)"""
+usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|sudden|riddled|noise|neighbours|mute|late|reset|resets|endless|stuck|hung|slow [control]   (exit 1: the bug shows)"""
 
 import glob
 
@@ -134,6 +135,16 @@ def riddled():
     start(cl, 0, 1)
 
 
+def noise():
+    save(cl, marks[0] + os.urandom(110_000)), save(cl, "newer"), save(cl, "new")
+    stop(cl, 0, 1)
+    for place, choice in enumerate(os.urandom(100)):
+        (path,) = [path for path in glob.glob(f"{cl.dir}/n{0 if is_control else choice % 2}/log/*.log") if marks[0] in open(path, "rb").read()]
+        with open(path, "r+b") as log:
+            os.pwrite(log.fileno(), os.urandom(512), (log.read().index(marks[0]) // 512 + 4 + 2 * place) * 512)
+    start(cl, 0, 1)
+
+
 def neighbours():
     for value in *marks[:2], "newer", "new":
         save(cl, value)
@@ -229,7 +240,7 @@ def slow():
 
 def shows():
     cl.ready()
-    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, sudden, riddled, neighbours, mute, late, reset, resets, endless, stuck, hung, slow)}
+    scenes = {scene.__name__: scene for scene in (batch, last, headers, torn, sudden, riddled, noise, neighbours, mute, late, reset, resets, endless, stuck, hung, slow)}
     {**scenes, "unnoted": lambda: torn(is_noted=False)}[sys.argv[2]]()
     if "stuck" in sys.argv:
         return not is_named()

@@ -155,6 +155,10 @@ impl BatchHeader {
         xxh3_64(body) == self.body_checksum
     }
 
+    pub(crate) fn body_checksum(&self) -> u64 {
+        self.body_checksum
+    }
+
     pub(crate) fn encoded_size(&self) -> usize {
         Self::SIZE + self.body_len as usize
     }

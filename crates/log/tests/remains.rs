@@ -290,6 +290,66 @@ fn a_large_batch_is_joined_in_spite_of_much_damage_unless_it_was_cut_or_torn() {
     }
 }
 
+fn batch_with(value: &[u8]) -> Batch {
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"k", field: b"", value: Some(value) });
+    Batch::new([record.record()], batch(1, 1).end(), Point::Plain)
+}
+
+fn noise(rng: &mut StdRng, size: usize) -> Vec<u8> {
+    (0..size).map(|_| rng.random()).collect()
+}
+
+/// Of two logs with `first`, whose records `damage` is given to change.
+fn joined_after(first: &Batch, damage: impl FnOnce(&mut [Vec<u8>; 2])) -> Vec<Batch> {
+    let mut bodies = [(); 2].map(|()| first.bytes()[88..].to_vec());
+    damage(&mut bodies);
+    joined(&bodies.map(|body| {
+        let vfs = SimDisk::new(0).vfs();
+        let mut writer = open(&vfs);
+        writer.append(std::slice::from_ref(first)).unwrap();
+        append(&mut writer, 1, 2..=2);
+        overwrite(&vfs, 1, BLOCK + 32 + 88, &body);
+        vfs
+    }))
+}
+
+/// The sizes end the checksum's last row in every way. A byte that is wrong in both leaves no right choice.
+#[test]
+fn copies_with_dozens_of_wrong_bytes_are_joined_unless_one_is_wrong_in_both() {
+    for (seed, count) in (0..64).map(|seed| (seed, if seed % 16 == 0 { 40 } else { 26 })) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let first = batch_with(&noise(rng, 1000 + seed as usize));
+        let (slot, is_hopeless) = ((first.bytes().len() - 88) / count, seed % 8 == 1);
+        let found = joined_after(&first, |bodies| {
+            for place in 0..count {
+                let at = bodies[0].len() - 1 - place * slot - rng.random_range(0..slot - 1);
+                bodies[place % 2][at] ^= rng.random_range(1..0x80);
+                bodies[1 - place % 2][at] ^= if is_hopeless && place == 9 { 0x80 } else { 0 };
+            }
+        });
+        assert!(found == Vec::from_iter((!is_hopeless).then_some(first)), "{seed}");
+    }
+}
+
+#[test]
+fn copies_with_wide_garbage_in_many_places_are_joined_if_it_is_unlike_the_records() {
+    type Make = fn(&mut StdRng, usize) -> Vec<u8>;
+    let fill: Make = |rng, size| vec![rng.random(); size];
+    let text: Make = |rng, size| (0..size).map(|_| rng.random_range(b'a'..=b'z')).collect();
+    let cases = [(noise as Make, fill), (noise, text), (text, noise), (text, fill), (noise, noise)];
+    for (case, (records, garbage)) in cases.into_iter().enumerate() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let first = batch_with(&records(rng, 100 << 10));
+        let found = joined_after(&first, |bodies| {
+            for at in (0..100).map(|place| place << 10) {
+                bodies[rng.random_range(0..2)][at..at + 512].copy_from_slice(&garbage(rng, 512));
+            }
+        });
+        assert!(found == Vec::from_iter((case < 4).then_some(first)), "{case}");
+    }
+}
+
 /// A log of small segments, with cuts, restarts and reused files, and its records.
 fn random_log(rng: &mut StdRng) -> (Arc<dyn Vfs>, Vec<(u64, u64)>) {
     let vfs = SimDisk::new(rng.random()).vfs();

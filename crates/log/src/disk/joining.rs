@@ -1,12 +1,15 @@
 //! Makes one sound batch of copies that are damaged in different places.
 //!
 //! Where the copies differ, one of them is right. So it tries the choices until the batch's own
-//! checksums hold: first that of its header, and then that of its records.
+//! checksums hold: first that of its header, and then that of its records. Each place
+//! doubles the choices, so for two copies that differ in many it has two ways to do with fewer tries:
+//! by [`likeness`] for wide garbage, and by the checksum's [`columns`] for small places.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::{Range, RangeInclusive};
 
+use super::{columns, likeness};
 use crate::{Batch, BatchHeader};
 
 /// Of each kind. Every try adds to the odds that a checksum holds by chance, so a header, whose
@@ -36,8 +39,28 @@ fn join_all(copies: &[&[u8]], is_wanted: impl Fn(&BatchHeader) -> bool) -> Optio
     let mut copies = resized(header.encoded_size());
     copies.iter_mut().for_each(|copy| copy[..front.len()].copy_from_slice(&front));
     let tries = (EFFORT / header.encoded_size()).clamp(*TRIES.start(), *TRIES.end());
-    let bytes = mix(&copies, tries, |it| header.is_of(&it[BatchHeader::SIZE..]))?;
+    let bytes = mix(&copies, tries, |it| header.is_of(&it[BatchHeader::SIZE..])).or_else(|| {
+        let [one, other] = &copies[..] else { return None };
+        let body = mix_riddled(&one[front.len()..], &other[front.len()..], tries, &header)?;
+        Some([front, body].concat())
+    })?;
     Batch::decode(bytes.into()).ok()
+}
+
+/// Sound records, from two copies that differ in more places than `tries` cover.
+fn mix_riddled(one: &[u8], other: &[u8], tries: usize, header: &BatchHeader) -> Option<Vec<u8>> {
+    let by_likeness = || {
+        let (mut bytes, stretches) = likeness::guess(one, other)?;
+        let choices = tries.ilog2() as usize;
+        let doubtful = (stretches.len() > choices).then(|| &stretches[..choices])?;
+        let is_sound = header.is_of(&bytes)
+            || subsets(doubtful).any(|stretch| {
+                stretch.clone().for_each(|at| bytes[at] ^= one[at] ^ other[at]);
+                header.is_of(&bytes)
+            });
+        is_sound.then_some(bytes)
+    };
+    by_likeness().or_else(|| columns::join(one, other, header.body_checksum()))
 }
 
 /// Sound bytes, of which each part is that of some copy.
