@@ -17,6 +17,9 @@ A node of 256 MiB took full records of 8.3 million `RPUSH k v`, of 9.4 million w
 Commands and replies still have no bound in the size of their record. Seven million `INCRBY`s with replies of 150 MB are refused, as an `MGET` of as much is, with an error and nothing written.
 A block's commands must be kept in case it runs again, and its replies until it has committed. Only spilling both to the disk would take every such block within a bound on memory.
 
+A later try counted only what a reply's buffer gains as it grows, and not the old one beside it. `replies` then passed, but twelve million commands were refused as before, after the primary had reached 439 MiB.
+The allocator does hold both buffers while it copies, so that count is false, and every large reply could overdraw the budget. It only moved the limit, and was dropped.
+
 ## Test
 `tests/bugs/block_of_millions_refused.py` passes, and is expected to fail with `replies`. See also `millions_of_commands_take_little_memory_and_come_back_as_they_were` in `jobs.rs`,
 and `a_reply_grows_to_nearly_half_of_what_a_request_may_use_from_any_start` in the budget's tests.

@@ -43,18 +43,49 @@ That left a last group which neither disk had noted as committed (`unnoted`, and
 
 Taking the watermark for `seen.json`'s note was thought through and dropped. It misses `sudden`, and two lagging backups with torn writes would count as two lost disks.
 
+## Third fix
+
+That left two copies that take more than 8 to 16 turns (`riddled`), since each turn doubles the tries. Two more ways now propose a join, once the others have failed. The batch's checksum still judges it.
+
+- **Small places** (`columns.rs`). This entry used to say that no search could do much better, which was wrong. XXH3 is a sum of four terms, each of every fourth 16 bytes, under a last step that can be undone.
+  So the choices of two such columns are looked up among those of the other two, and 40 places take about 2^21 steps. The join is taken only if no other choice passes too.
+- **Wide garbage** (`likeness.rs`). Each stretch is taken from the copy whose bytes are more like those on which the two agree. The 8 to 16 most doubtful are tried both ways.
+
+Of ten batches, so many were joined, with damage in turns at 24, 32, 40 and 100 places. The earlier ways were given one batch of each kind, and joined none. No join was wrong.
+
+| damage at each place | 3 KB of text | 256 KiB of text, packed | 1 KB of noise | 256 KiB of noise |
+| --- | --- | --- | --- | --- |
+| a bit | 10, 10, 10, 0 | 10, 10, 8, 0 | 10, 10, 10, 0 | 10, 10, 3, 0 |
+| 4 bytes of noise | 10, 10, 10, 10 | 10, 9, 0, 0 | 10, 8, 0, - | 10, 6, 0, 0 |
+| 32 bytes of noise | 10, 10, 10, - | 1, 0, 0, 0 | 0, -, -, - | 0, 0, 0, 0 |
+| 512 bytes of noise | - | 9, 7, 4, 0 | - | 0, 0, 0, 0 |
+| 512 bytes of `0xff` | - | 10, 10, 10, 10 | - | 10, 10, 10, 10 |
+| 512 bytes of a batch like it | - | 0, 0, 0, 0 | - | 0, 0, 0, 0 |
+
 ## What remains
 
-- Two copies, with no third, have garbage in turns at more than 8 to 16 places, by the batch's size (`riddled`). Garbage that meets is joined only up to 128 bytes to 32 KiB in the same way. Sectors that read as zeros have no limit.
-  One checksum covers the batch, so each turn doubles the tries, and no search can do much better. Only a checksum for each sector would, which is a new format for logs, links and archives. That was not tried.
-  The cluster stops and says so, unless it is the last group.
+Two copies, with no third, take more than 8 to 16 turns, and the damage is of one of these kinds. The cluster stops and says so, unless it is the last group.
+
+- Wide garbage that looks like the records: noise in noise (`noise`), short noise in packed records, or an older batch. It lies in every column, and nothing tells its side.
+- Over 30 to 40 small places, by the batch's size and by how they fall into columns. A batch of up to 240 bytes has no columns, and one of many MiB gains little by them.
+- Garbage that meets the other copy's. One such seam is found, in up to 128 bytes to 32 KiB of damage. Sectors that read as zeros have no limit.
+
+**With the bytes that a log has, no search can mend all of it.** If records and garbage are both noise, only the checksum says anything about a choice. With n places, 2^n - 1 wrong joins each pass it by odds of 2^-64.
+The hundred of `noise` leave some 2^36 that pass, and any is as likely as the right one. To take one would be a wrong answer. The limit of 40 places keeps those odds to 2^-24, where no choice is right.
+
+Nothing else has the bytes. A store or an archive has only checkpoints, and a sound store that is past the batch is used already (`Restoration::From`).
+
+A checksum for each sector, in the segment alone, was worked through and not built. It would mend `noise`, but not `riddled`, where both copies are damaged in the same sectors, and nothing that is already written.
+Whatever the unit, b bits of checksum decide no more than about b turns within it, and nothing mends a byte that is lost in both. Nor is it small: a group's padding may be empty, so the sums would change its size.
+That is a second version of segments and folders, and new rules wherever a search finds a batch by the zeros before it. It would put every write at risk, for two disks that each spoil many sectors of one batch and report none.
 
 ## Test
 
-- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers`, `torn`, `unnoted`, `sudden` and `neighbours` fail without the fix. `riddled` is expected to fail.
+- `tests/bugs/sound_records_are_not_found.py batch`, `last`, `headers`, `torn`, `unnoted`, `sudden`, `neighbours` and `riddled` fail without the fix. `noise` is expected to fail.
 - `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
 - `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
 - For the second fix: `a_last_group_that_passes_for_torn_…` in `crash_tests::folder`, the two stories with `Loss::Torn` in `sim/tests/last_copies.rs`, and every pattern of four damaged headers in two logs in `log/tests/remains.rs`.
+- For the third: `copies_with_dozens_of_wrong_bytes_…` and `copies_with_wide_garbage_…` in `log/tests/remains.rs`.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
 ## Attack
@@ -85,6 +116,7 @@ With B182 to B185 mended, 30 such restarts lost nothing and took 0.9 to 6.4 s, b
 ## Cost
 
 A new message in a search (protocol 8). No file changes its format. A join that fails hashes up to about 1 GiB for each two copies, or a batch of over 1 MiB about 800 times. A search keeps up to 16 MiB of other nodes' damaged bytes.
+The third fix adds a third to that, and up to 4 GiB if the copies differ in at most 40 small places. The slowest of the table's took 0.7 s more, and they need up to 12 MiB and one more copy of the batch.
 After a power cut that tore a write, the first election waits for one search, in which each node of the sync set reads its last segments. If part of that write is sound and no other log has it, the node starts once more.
 If the search keeps failing, that election needs an operator. `loss.json` has a new value for this, and the segment's link holds its room until there is a primary.
 A node whose last group is damaged may now report a loss, where it used to be silent.
