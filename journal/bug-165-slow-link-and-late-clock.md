@@ -22,3 +22,5 @@ When such a link clears, deadlines are refused for 5 s after a delay of 0.35 s, 
 
 ## Attack
 A tester broke the first fix with a delay of over 0.6 s from one backup: B178.
+
+**Later.** The mend of [B188](bug-188-restart-forgets-hidden-lag.md) put the allowance in the deadline, in place of a lag that is remembered and slewed off. The refusals after a link clears went with it.

@@ -26,3 +26,5 @@ With links of 200 ms, a primary that was paused refuses deadlines for 4.7 s, aga
 
 ## Attack
 A tester broke it with a third fault: [B186](bug-186-deaf-backup-counts-as-prompt.md), [B187](bug-187-former-primary-tells-stale-clock.md) and B188. In 55 ordinary faults no deadline was refused.
+
+**Later.** The mend of [B188](bug-188-restart-forgets-hidden-lag.md) put the allowance in the deadline, in place of a lag that is remembered and slewed off. The refusals after a link clears went with it.

@@ -19,3 +19,5 @@ A former primary also forgets its own once it hears that a peer has followed a p
 Readings have one more field (protocol 9). If nodes differ, the successor slews off the hidden lag and refuses deadlines meanwhile, as it does when its predecessor is dead.
 
 **Attack.** It held with an early heal, a late heal and a frozen predecessor: keys ended at most 0.12 s early.
+
+**Later.** The mend of [B188](bug-188-restart-forgets-hidden-lag.md) put the allowance in the deadline, in place of a lag that is remembered and slewed off. The refusals after a link clears went with it.

@@ -1,4 +1,4 @@
-# B188: a restart of all nodes forgets the hidden lag (open)
+# B188: a restart of all nodes forgets the hidden lag
 
 The mend of [B178](bug-178-one-slow-backup-and-late-clock.md) left it, and a tester then staged it.
 
@@ -10,8 +10,23 @@ It lasted 2.86 s if only the primary restarted, and 3.01 s with right clocks or 
 The hidden lag is kept only in memory, so the nodes step over it as they start.
 
 ## Fix
-None was tried, for want of time. The lag would have to be saved before a deadline is set by it, which changes a format.
-To assume the most at every start would need no such change. But deadlines would then be refused for up to 10 s after every restart of all nodes.
+One rule mends this and [B189](bug-189-successor-refuses-deadlines.md): a time to live counts from no more than 0.1 s before the utmost that the time can be.
+The allowance is then in the deadline itself, which is logged. So any node may step to a time that has truly come, whatever it has forgotten.
+All that B165, B178 and B187 had added to remember the hidden lag, to tell peers of it and to say who set deadlines last is gone.
+
+A stall lengthens one round trip, and should move no deadline. So for the first 0.15 s of a slow link the utmost from before still holds, run on at 105%.
+
+New seeded schedules of slow links, one-way cuts, restarts and one wrong wall clock then ended keys early in two more ways, both mended:
+
+- Late readings set a holdover clock back and made it sure of itself, and a node that restarted adopted it. Holdover clocks now allow for the delay of a slow link.
+- A node that had never heard a primary kept a lead that it had slewed to, and brought it to an election. It now drops it, as one that was cut off does.
+
+After that no key ended early in 5,000 schedules.
 
 ## Test
-`tests/bugs/restart_forgets_hidden_lag.py` is expected to fail.
+`tests/bugs/restart_forgets_hidden_lag.py`, and in `clock/agreement/tests/jumps/schedules.rs` `a_restart_of_all_nodes_does_not_step_over_the_hidden_lag` and `no_schedule_with_one_wrong_wall_clock_ends_a_key_early`.
+
+## Cost
+Readings lose three fields and gain one (protocol 10).
+Right clocks and a slow way out to every backup look like a hidden lag. A time to live that is set then lasts longer by the delay less 0.1 s, and by 0.5 s at most, and a backup's `PTTL` shows that.
+On quick links no deadline moves.

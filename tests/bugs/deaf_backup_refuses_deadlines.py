@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """n2's wall clock is 5 s ahead, and for 5 s n1 hears nothing from the primary, though it goes on sending. All three nodes are up.
-Should: deadlines are taken (P33, P114). With `right` all clocks are right.
-usage: deaf_backup_refuses_deadlines.py ABREAST [right]   (exit 1: the bug shows; needs gcc)"""
+Should: deadlines are taken (P33, P114). With `right` all clocks are right. With `wholly` n1 hears nothing from n2 either.
+usage: deaf_backup_refuses_deadlines.py ABREAST [right] [wholly]   (exit 1: the bug shows; needs gcc)"""
 
 from links import *
 
@@ -10,7 +10,7 @@ try:
     cl.lead(0)
     time.sleep(1)
     client, refused, end = cl.conn(0), [], time.monotonic() + 5
-    delays[0, 1] = 1000
+    delays[0, 1], delays[2, 1] = 1000, 1000 * ("wholly" in sys.argv)
     while time.monotonic() < end:
         if "clocks" in client("SET", "key", 1, "PX", 5000):
             refused.append(time.monotonic())

@@ -36,10 +36,15 @@
 //! as far as the round trip to each peer leaves room for it. The clock then slews there, and no
 //! deadline is set while it may lag. It does not step, since that wall clock may be the wrong one.
 //!
-//! If a wall clock is behind too, the lag shows only when the link clears. The round trips say how
-//! much can be *hidden* like that. A primary lets that be no more than [`MAX_DELAY`], and tells its peers
-//! of it. No node steps over it, but as far as the clock that set the deadlines has surely come.
-//! A peer that has not heard the primary for some time gives no round trip, and can be any amount late.
+//! If a wall clock is behind too, the lag shows only when the link clears. So each reading and its
+//! round trip bound that node's wall clock, and one of any two clocks is right. That gives the *utmost*
+//! that the time can be, and **a time to live counts from no more than [`MAX_LAG`] before the utmost**.
+//! The allowance is then part of the deadline, so whichever node steps later need know nothing of it.
+//! A primary keeps within [`MAX_DELAY`] of the utmost, or sets no deadline.
+//!
+//! A reading with no echo has no round trip, and can be any amount late. Two other bounds still hold.
+//! Each node tells the utmost by its own links. And while a link has only just begun or changed, the
+//! utmost from before runs on.
 //!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
@@ -47,8 +52,9 @@
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
 //!   by that much, and an outage of both can count that much too little.
-//! - A step can take [`MAX_LAG`] off a time to live. It can take the hidden lag off too, if every node
-//!   that knew of that restarts before the clock has caught up.
+//! - A step can take [`MAX_LAG`] off a time to live. If the way out to every peer is slow, it looks
+//!   like a hidden lag, and a time to live lasts longer by that delay less [`MAX_LAG`].
+//! - If a peer hears nobody and one of the other two wall clocks is ahead, it cannot be outvoted.
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - For some seconds after a link has slowed, the log's time may be held back by [`MAX_DELAY`]. A key
@@ -62,7 +68,7 @@ use abreast_view::ClockAccuracy;
 use serde::{Deserialize, Serialize};
 
 use super::holdover::Holdover;
-use super::witnesses::{MAX_UNPROVEN, Stamp, Witnesses};
+use super::witnesses::{MAX_UNPROVEN, SLOW, Stamp, Witnesses};
 
 /// A time or a duration, in microseconds.
 pub(crate) type Micros = i64;
@@ -135,12 +141,8 @@ pub(crate) struct Reading {
     is_primary: bool,
     /// How long ago its cluster clock was last a primary's, or a copy of one.
     age: Option<Micros>,
-    /// See [`Agreement::hidden_lag`].
-    hidden_lag: Micros,
-    /// See [`Agreement::led`].
-    led: Option<Micros>,
-    /// See [`Agreement::led_from`].
-    led_from: Option<Micros>,
+    /// The latest that the time of day can be, by the wall clocks that it hears and its own.
+    utmost: Micros,
 }
 
 impl Reading {
@@ -158,9 +160,7 @@ impl Reading {
         let holdover = self.holdover.after(elapsed, elapsed);
         let age = self.age.map(|age| age + elapsed);
         let (wall, cluster) = (self.wall + elapsed, self.cluster + elapsed);
-        let hidden_lag = (self.hidden_lag - elapsed.max(0) / DRIFT_DIVISOR).max(0);
-        let led = self.led.map(|time| time + elapsed);
-        Self { wall, holdover, cluster, age, hidden_lag, led, ..self }
+        Self { wall, holdover, cluster, age, utmost: self.utmost + elapsed, ..self }
     }
 }
 
@@ -199,13 +199,12 @@ pub(crate) struct Agreement {
     overshoot: Micros,
     /// It has slewed for this much of that time, and so does not for as long again.
     overslewed: Micros,
-    /// How much lag late readings can have hidden from a primary that set deadlines, less what can
-    /// have been slewed off since.
-    hidden_lag: Micros,
-    /// If it was the last to set deadlines, as far as it has heard: their clock, run on since.
-    led: Option<Micros>,
-    /// When the last node that it knows to have set deadlines began to. It tells them apart.
-    led_from: Option<Micros>,
+    /// The latest that the time of day can be, as of the last update at which a peer had a vote.
+    utmost: Micros,
+    /// The same as of the last stamp, run on as fast as any clock may.
+    earlier_utmost: Micros,
+    /// How far ahead of `time` times to live count from. It is at most [`MAX_DELAY`].
+    allowance: Micros,
 }
 
 impl Agreement {
@@ -226,9 +225,9 @@ impl Agreement {
             copy_delay: 0,
             overshoot: Micros::MIN,
             overslewed: 0,
-            hidden_lag: 0,
-            led: None,
-            led_from: None,
+            utmost: UNBOUNDED,
+            earlier_utmost: UNBOUNDED,
+            allowance: 0,
         }
     }
 
@@ -247,6 +246,11 @@ impl Agreement {
     /// log back, for all that can be told. Times to live may then count from that time.
     pub(crate) fn excused_limit(&self) -> Micros {
         self.time + self.witnesses.unexcused().map_or(MAX_STRIDE, |it| MAX_UNPROVEN - it)
+    }
+
+    /// What a time to live must count from, if a slow link may hide that [`Self::time`] lags.
+    pub(crate) fn count_from(&self) -> Option<Micros> {
+        (self.allowance > 0).then_some(self.time + self.allowance)
     }
 
     /// Which deadlines can be kept if they are set now.
@@ -273,9 +277,7 @@ impl Agreement {
             offset: self.offset,
             is_primary,
             age: self.copied_at.map(|at| self.local.monotonic - at),
-            hidden_lag: self.hidden_lag,
-            led: self.led,
-            led_from: self.led_from,
+            utmost: self.wall_bounds().get(1).map_or(UNBOUNDED, |(most, _)| *most),
         }
     }
 
@@ -283,34 +285,48 @@ impl Agreement {
         self.heard.get(&peer).map(|(reading, _)| *reading)
     }
 
-    pub(crate) fn hear(&mut self, local: LocalClocks, from: Name, reading: Reading) {
-        self.heard.insert(from, (reading, local.monotonic));
-        self.update(local);
-    }
-
     pub(crate) fn stamp(&self, to: Name) -> Stamp {
         self.witnesses.stamp(self.local, to)
     }
 
-    /// Takes in the stamp that came with the reading that it has just heard.
-    pub(crate) fn witness(&mut self, from: Name, stamp: Stamp) {
-        let excess = self.witnesses.hear(self.local.monotonic, from, stamp);
-        if self.reading_of(from).is_some_and(|reading| reading.is_primary) {
+    /// Nothing is concluded from a `reading` before its `stamp` has said how late it can be.
+    pub(crate) fn hear_stamped(
+        &mut self,
+        local: LocalClocks,
+        from: Name,
+        reading: Reading,
+        stamp: Stamp,
+    ) {
+        self.heard.insert(from, (reading, local.monotonic));
+        let elapsed = self.advance(local);
+        let excess = self.witnesses.hear(local.monotonic, from, stamp);
+        if reading.is_primary {
             self.copy_delay = self.witnesses.round_trip(from).min(MAX_SKEW);
         }
-        if excess == 0 {
-            return;
+        if excess != 0 {
+            self.take_back(excess, from);
         }
+        self.settle(elapsed);
+        self.earlier_utmost = self.utmost;
+    }
+
+    /// The same for a link whose delay is taken to be nothing.
+    #[cfg(test)]
+    fn hear(&mut self, local: LocalClocks, from: Name, reading: Reading) {
+        self.heard.insert(from, (reading, local.monotonic));
+        self.update(local);
+    }
+
+    /// Undoes a jump of the monotonic clock, which the last message `from` a peer has shown up.
+    fn take_back(&mut self, excess: Micros, from: Name) {
         // The holdover clock keeps it: if the only peer is the wrong one, deadlines must be refused.
         self.overshoot = self.overshoot.max(self.time);
         (self.time, self.overslewed) = (self.time - excess, self.overslewed + excess);
         self.pause.iter_mut().for_each(|(origin, _)| *origin -= excess);
-        self.led = self.led.map(|time| time - excess);
         // The others' readings may have been aged by the jump, and would bring it back.
         for (_, (reading, _)) in self.heard.iter_mut().filter(|(name, _)| **name != from) {
             *reading = reading.after(-excess);
         }
-        self.update(self.local);
     }
 
     pub(crate) fn note_log(&mut self, local: LocalClocks, log: LogState) {
@@ -327,24 +343,25 @@ impl Agreement {
 
     pub(crate) fn update(&mut self, local: LocalClocks) {
         let elapsed = self.advance(local);
+        self.settle(elapsed);
+    }
+
+    /// Sets the clock by what it has heard, with the slewing that `elapsed` allows.
+    fn settle(&mut self, elapsed: Micros) {
         let skipped = self.overslewed.min(elapsed);
         self.overslewed -= skipped;
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
         let range = range.map(|range| self.allow_for_slow_links(range));
-        let utmost = range.map_or(self.time, |range| self.utmost(range));
-        let range = range.map(|it| TimeRange { latest: it.latest.max(utmost - MAX_DELAY), ..it });
+        let range = range.map(|range| self.allow_for_hidden_lag(range));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if self.log.is_primary || primary.is_some() {
-            self.copied_at = Some(local.monotonic);
+            self.copied_at = Some(self.local.monotonic);
         } else {
             self.drop_drift();
         }
         if let Some(primary) = primary.filter(|_| !self.log.is_primary) {
-            (self.offset, self.hidden_lag) = (primary.offset, primary.hidden_lag);
-            if primary.led.is_some() {
-                (self.led, self.led_from) = (None, primary.led_from);
-            }
+            self.offset = primary.offset;
             // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
             self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
         } else if let Some(range) = range {
@@ -366,14 +383,9 @@ impl Agreement {
         } else {
             ClockAccuracy::TimeOfDay
         };
-        // A jump lengthens round trips too, from when it is counted until well after it is taken back.
-        let has_jumped = self.time > self.excused_limit() || self.overslewed > 0;
-        if self.log.is_primary && self.accuracy >= ClockAccuracy::Durations && !has_jumped {
-            self.hidden_lag = self.hidden_lag.max((utmost - self.time).min(self.slowest()));
-            if self.led.replace(self.time).is_none() {
-                self.led_from = Some(self.time);
-            }
-        }
+        let sets_deadlines = self.log.is_primary && self.accuracy >= ClockAccuracy::Durations;
+        let lag = self.utmost + self.log.offset - self.time;
+        self.allowance = if sets_deadlines { (lag - MAX_LAG).max(0) } else { 0 };
     }
 
     /// How far this clock is ahead of a majority of the wall clocks, if that is worth reporting.
@@ -391,8 +403,10 @@ impl Agreement {
             self.heard.retain(|_, (_, at)| *at == local.monotonic);
         }
         let elapsed = if (0..=MAX_STRIDE).contains(&stride) { stride } else { 0 };
+        // Either clock may have missed a pause.
+        let most = stride.max(local.wall - self.local.wall).max(0);
+        self.earlier_utmost = (self.earlier_utmost + most + most / DRIFT_DIVISOR).min(UNBOUNDED);
         (self.local, self.time) = (local, self.time + elapsed);
-        self.led = self.led.map(|time| time + elapsed);
         self.holdover = self.holdover.after(stride, elapsed);
         self.witnesses.count(elapsed);
         self.heard.retain(|_, (_, at)| (0..MAX_SILENCE).contains(&(local.monotonic - *at)));
@@ -410,26 +424,38 @@ impl Agreement {
     /// So it goes back to the clock of a peer that followed the primary for longer.
     fn drop_drift(&mut self) {
         let newest = self.peers().filter_map(|peer| Some((peer.age?, peer.cluster))).min();
-        let Some(((age, time), own)) = newest.zip(self.copied_at) else { return };
+        let Some((age, time)) = newest else { return };
         let copied_at = self.local.monotonic - age;
-        if copied_at > own + MAX_SILENCE {
+        if self.copied_at.is_none_or(|own| copied_at > own + MAX_SILENCE) {
             (self.time, self.copied_at) = (self.time.min(time), Some(copied_at));
-            self.led = None;
         }
     }
 
     /// Brings the holdover clock up to date, and says where the true time of day lies.
     fn agree(&mut self) -> Option<TimeRange> {
         let (walls, mut holdover) = (self.walls()?, self.holdover);
-        self.peers().for_each(|peer| holdover.adopt_if_refuted(peer.holdover));
-        holdover.stay_among(walls, self.local.wall);
+        // Late readings must not set it back, nor make it sure of a time that lags.
+        let most = self.latest_if_late(|peer| peer.wall, self.local.wall)?;
+        for (peer, delay) in self.peers_and_delays() {
+            holdover.adopt_if_refuted(peer.holdover.late_by(if_slow(delay)));
+        }
+        holdover.stay_among(TimeRange { latest: most, ..walls }, self.local.wall);
         let holdovers = self.peers().map(|peer| peer.holdover.time).chain([holdover.time]);
         let range = TimeRange::of_majority(holdovers)?;
         let range = range.map(|time| time.clamp(walls.earliest, walls.latest));
         let oldest = self.heard.values().map(|(_, at)| *at).min()?;
-        holdover.confirm(range, self.local.monotonic - oldest);
+        let latest = self.latest_if_late(|peer| peer.holdover.time, holdover.time)?;
+        let wide = TimeRange { latest: latest.clamp(range.latest, most), ..range };
+        holdover.confirm(wide, self.local.monotonic - oldest);
         self.holdover = holdover;
         Some(range)
+    }
+
+    /// The earliest time that a majority of one kind of `clock` have not passed, however late their
+    /// readings are.
+    fn latest_if_late(&self, clock: impl Fn(Reading) -> Micros, own: Micros) -> Option<Micros> {
+        let peers = self.peers_and_delays().map(|(peer, delay)| clock(peer) + if_slow(delay));
+        Some(TimeRange::of_majority(peers.chain([own]))?.latest)
     }
 
     /// Raises `range` to the time that this node's wall clock and any one peer's have both reached,
@@ -452,53 +478,49 @@ impl Agreement {
         TimeRange { latest: range.latest.max(possible), ..range }
     }
 
-    /// Where `range` could end, if each reading is as late as its round trip allows.
-    fn utmost(&self, range: TimeRange) -> Micros {
-        let peers = self.heard.iter().map(|(name, (reading, at))| {
-            let wall = reading.wall + self.local.monotonic - at;
-            (wall + self.max_delay(*name), wall)
-        });
-        let mut walls: Vec<_> = peers.chain([(self.local.wall, self.local.wall)]).collect();
-        walls.sort_unstable();
-        let [(first, _), (second, _), ..] = walls[..] else { return range.latest };
+    /// Finds the utmost, and raises the end of `range` to within [`MAX_DELAY`] of it.
+    fn allow_for_hidden_lag(&mut self, range: TimeRange) -> TimeRange {
+        let slowest = self.heard.keys().map(|name| self.max_delay(*name)).fold(0, Micros::max);
+        let latest = range.latest - self.log.offset;
+        self.utmost = self.bound().clamp(latest, latest + slowest);
+        // Only a primary sets deadlines, and so has to fear the worst.
+        if slowest == UNBOUNDED && !self.log.is_primary {
+            return range;
+        }
+        TimeRange { latest: range.latest.max(self.utmost + self.log.offset - MAX_DELAY), ..range }
+    }
+
+    /// The least of the bounds on the time of day.
+    fn bound(&self) -> Micros {
+        let walls = self.wall_bounds();
+        let [(first, _), (second, _), ..] = walls[..] else { return UNBOUNDED };
         // One of any two is right. So is the first, if some other is surely the wrong one.
         let is_one_ahead = walls.iter().any(|(_, least)| *least > second + MAX_LAG);
-        let bound = if is_one_ahead { first } else { second } + self.log.offset;
-        bound.clamp(range.latest, range.latest + self.slowest())
+        let own = if is_one_ahead { first } else { second };
+        let told = self.peers_and_delays().map(|(peer, delay)| peer.utmost + delay);
+        // It would miss a pause that both clocks miss, so it serves only for a moment.
+        let is_changing = self.heard.keys().any(|name| self.witnesses.is_changing(*name));
+        told.chain(is_changing.then_some(self.earlier_utmost)).fold(own, Micros::min)
     }
 
-    /// How late the reading of `peer` can be. Only a primary sets deadlines, and so fears the worst.
+    /// The most and the least that each wall clock can read now, in order.
+    fn wall_bounds(&self) -> Vec<(Micros, Micros)> {
+        let peers = self.peers_and_delays().map(|(peer, delay)| (peer.wall + delay, peer.wall));
+        let mut walls: Vec<_> = peers.chain([(self.local.wall, self.local.wall)]).collect();
+        walls.sort_unstable();
+        walls
+    }
+
+    /// How late the reading of `peer` can be.
     fn max_delay(&self, peer: Name) -> Micros {
-        let is_unbounded = self.log.is_primary && self.witnesses.is_deaf(peer);
-        if is_unbounded { UNBOUNDED } else { self.witnesses.round_trip(peer) }
-    }
-
-    /// The most of that, among the peers that have a vote.
-    fn slowest(&self) -> Micros {
-        self.heard.keys().map(|name| self.max_delay(*name)).fold(0, Micros::max)
-    }
-
-    /// The clock of the peer that last set deadlines, unless nodes differ on which that is.
-    /// One that was cut off has not heard of its successor.
-    fn peer_led(&self) -> Option<Micros> {
-        let leader = self.peers().find(|peer| peer.led.is_some())?;
-        let mut known = self.peers().filter_map(|peer| peer.led_from).chain(self.led_from);
-        leader.led.filter(|_| self.led.is_none() && known.all(|it| Some(it) == leader.led_from))
+        if self.witnesses.is_deaf(peer) { UNBOUNDED } else { self.witnesses.round_trip(peer) }
     }
 
     /// Steps to the start of `range`, or slews by at most `slew` towards its end.
     fn steer(&mut self, range: TimeRange, slew: Micros) {
-        if !self.log.is_primary {
-            let told = self.peers().map(|peer| peer.hidden_lag);
-            self.hidden_lag = told.fold(self.hidden_lag, Micros::max);
+        if !self.log.is_primary || range.latest > self.time + MAX_LAG {
+            self.time = self.time.max(range.earliest);
         }
-        let led = self.peer_led();
-        let hidden =
-            led.map_or(self.hidden_lag, |it| (range.earliest - it).clamp(0, self.hidden_lag));
-        if !self.log.is_primary || range.latest > self.time + MAX_LAG + hidden {
-            self.time = self.time.max(range.earliest - hidden);
-        }
-        self.hidden_lag = (self.hidden_lag - slew).max(0);
         // A slow network makes every peer seem behind, so a small lead may be no lead at all.
         let own = self.holdover.time + self.log.offset;
         let is_near = (0..MAX_DELAY).contains(&(own - range.latest));
@@ -513,10 +535,22 @@ impl Agreement {
         TimeRange::of_majority(self.peers().map(|peer| peer.wall).chain([self.local.wall]))
     }
 
+    /// [`Self::peers`], each with how late it can be.
+    fn peers_and_delays(&self) -> impl Iterator<Item = (Reading, Micros)> {
+        self.heard.iter().map(|(name, (reading, at))| {
+            (reading.after(self.local.monotonic - at), self.max_delay(*name))
+        })
+    }
+
     /// What the peers' clocks read now.
     fn peers(&self) -> impl Iterator<Item = Reading> {
         self.heard.values().map(|(reading, at)| reading.after(self.local.monotonic - at))
     }
+}
+
+/// Holdover clocks do not allow for the delay of a quick link, or they would creep ahead by it.
+fn if_slow(delay: Micros) -> Micros {
+    if delay > SLOW { delay } else { 0 }
 }
 
 #[cfg(test)]

@@ -14,6 +14,8 @@ use super::agreement::{
 use super::pauses::{Clocks, PauseWatch};
 use super::witnesses::Stamp;
 
+const NO_ALLOWANCE: Micros = Micros::MIN;
+
 /// The time that keys expire by. No single node's wall clock can move it or stop it.
 #[derive(Debug)]
 pub struct ClusterClock {
@@ -25,6 +27,8 @@ pub struct ClusterClock {
     limit: AtomicI64,
     /// See [`Agreement::excused_limit`].
     excused_limit: AtomicI64,
+    /// [`Agreement::count_from`] less the monotonic clock, or [`NO_ALLOWANCE`].
+    count_origin: AtomicI64,
     /// A [`ClockAccuracy`].
     accuracy: AtomicU8,
     /// The latest that the true time can be before the next update.
@@ -59,7 +63,8 @@ impl ClockTrust {
 
     fn before(self, time_ms: u64) -> Self {
         let doubtful_until_ms = self.doubtful_until_ms.max(time_ms);
-        Self { doubtful_until_ms, count_from_ms: time_ms, is_held: true, ..self }
+        let count_from_ms = self.count_from_ms.max(time_ms);
+        Self { doubtful_until_ms, count_from_ms, is_held: true, ..self }
     }
 
     /// Times to live must count from no earlier than this, which the clock may not have reached.
@@ -93,9 +98,17 @@ impl ClusterClock {
     pub(crate) fn new(end: Mark) -> Self {
         let agreement = Agreement::new(local_clocks(), log_state(end, false)).into();
         let (origin, limit, excused_limit, accuracy, latest, copy_delay) = Default::default();
-        let pauses = PauseWatch::new();
-        let clock =
-            Self { agreement, origin, limit, excused_limit, accuracy, latest, copy_delay, pauses };
+        let clock = Self {
+            agreement,
+            origin,
+            limit,
+            excused_limit,
+            count_origin: NO_ALLOWANCE.into(),
+            accuracy,
+            latest,
+            copy_delay,
+            pauses: PauseWatch::new(),
+        };
         clock.change(Agreement::update);
         clock
     }
@@ -140,7 +153,11 @@ impl ClusterClock {
         let latest = if accuracy == Unknown { self.latest.load(Ordering::Acquire) } else { 0 };
         let [doubtful_until_ms, delay_ms] =
             [latest, self.copy_delay.load(Ordering::Acquire)].map(|it| (it / MILLISECOND) as u64);
-        ClockTrust { accuracy, doubtful_until_ms, count_from_ms: 0, is_held: false, delay_ms }
+        let count_from_ms = match self.count_origin.load(Ordering::Acquire) {
+            NO_ALLOWANCE => 0,
+            origin => ((monotonic() + origin) / MILLISECOND) as u64,
+        };
+        ClockTrust { accuracy, doubtful_until_ms, count_from_ms, is_held: false, delay_ms }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -176,10 +193,7 @@ impl ClusterClock {
     }
 
     pub(crate) fn hear(&self, from: Name, (reading, stamp): (Reading, Stamp)) {
-        self.change(|agreement, local| {
-            agreement.hear(local, from, reading);
-            agreement.witness(from, stamp);
-        });
+        self.change(|agreement, local| agreement.hear_stamped(local, from, reading, stamp));
     }
 
     /// Call it at every tick, and when the node's role or the log's clock offset changes.
@@ -207,6 +221,8 @@ impl ClusterClock {
         self.origin.store(agreement.time() - local.monotonic, Ordering::Release);
         self.limit.store(agreement.limit(), Ordering::Release);
         self.excused_limit.store(agreement.excused_limit(), Ordering::Release);
+        let count_origin = agreement.count_from().map_or(NO_ALLOWANCE, |it| it - local.monotonic);
+        self.count_origin.store(count_origin, Ordering::Release);
         self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
         self.copy_delay.store(agreement.copy_delay(), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);

@@ -29,6 +29,11 @@ impl Holdover {
         Self { time: self.time + stride, max_error: self.max_error.map(|error| error + doubt) }
     }
 
+    /// As it is known to a peer, whose copy can be late by `delay`.
+    pub(super) fn late_by(self, delay: Micros) -> Self {
+        Self { max_error: self.max_error.map(|error| error + delay), ..self }
+    }
+
     /// Follows a step that a majority of the wall clocks have made, if this node's has too.
     pub(super) fn stay_among(&mut self, walls: TimeRange, own_wall: Micros) {
         self.time = self.time.clamp(walls.earliest.min(own_wall), walls.latest.max(own_wall));

@@ -26,7 +26,7 @@ pub(super) const MAX_UNPROVEN: Micros = 150 * MILLISECOND;
 /// A silence is measured by the clock in question, so it must also outlast this many other messages.
 const MAX_MISSED: u32 = 20;
 /// A round trip of over this is slow. After a jump they seem so for a heartbeat or two.
-const SLOW: Micros = MAX_UNPROVEN / 3;
+pub(super) const SLOW: Micros = MAX_UNPROVEN / 3;
 
 /// What a node says of its clocks to one peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,11 +76,17 @@ impl Witnesses {
         self.0.get(&to).map_or(0, |witness| witness.round_trip)
     }
 
-    /// Whether `peer` goes on sending though it does not hear this node, so that nothing bounds the
-    /// delay. One that has only just started or come back is given time to hear.
+    /// Whether the last message of `peer` had no echo, so that nothing bounds its delay.
     pub(super) fn is_deaf(&self, peer: Name) -> bool {
-        let deaf_for = self.0.get(&peer).and_then(|it| Some(it.heard_at - it.deaf_since?));
-        deaf_for.is_some_and(|it| it > MAX_SILENCE)
+        self.0.get(&peer).is_some_and(|it| it.deaf_since.is_some())
+    }
+
+    /// Whether `peer` has only just become deaf or slow, as after any start or stall.
+    pub(super) fn is_changing(&self, peer: Name) -> bool {
+        self.0.get(&peer).is_some_and(|it| {
+            it.deaf_since.is_some_and(|since| it.heard_at - since <= MAX_SILENCE)
+                || it.slow_since.is_some_and(|since| it.last.monotonic - since <= MAX_UNPROVEN)
+        })
     }
 
     pub(super) fn count(&mut self, elapsed: Micros) {
@@ -110,7 +116,8 @@ impl Witnesses {
         let refuted = stamp.echo.map(|echo| (unproven - (now - echo).max(0)).max(0));
         self.0.values_mut().for_each(|witness| witness.missed = witness.missed.saturating_add(1));
         let round_trip = stamp.echo.map_or(0, |echo| (now - echo).max(0));
-        let since = self.0.get(&from).and_then(|witness| witness.deaf_since);
+        let recent = self.0.get(&from).filter(|witness| now - witness.heard_at < MAX_SILENCE);
+        let since = recent.and_then(|witness| witness.deaf_since);
         let deaf_since = stamp.echo.is_none().then(|| since.unwrap_or(now));
         let since = self.0.get(&from).and_then(|witness| witness.slow_since);
         let slow_since = (round_trip > SLOW).then(|| since.unwrap_or(stamp.monotonic));

@@ -27,7 +27,7 @@ use crate::callback::Flow;
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// No frame of the handshake is larger.
 const MAX_GREETING_SIZE: usize = 1 << 10;
@@ -340,6 +340,6 @@ mod tests {
     #[test]
     fn the_version_rises_when_heartbeats_gain_a_field() {
         let counts = [fields::<Report>(), fields::<Remarks>(), fields::<Room>()];
-        assert_eq!((VERSION, counts), (9, [29, 12, 12]));
+        assert_eq!((VERSION, counts), (10, [29, 12, 12]));
     }
 }

@@ -282,9 +282,7 @@ fn hear_late(world: &mut World, peers: &[&str], delay: Micros) {
         offset: Some(0),
         is_primary: false,
         age: None,
-        hidden_lag: 0,
-        led: None,
-        led_from: None,
+        utmost: then,
     };
     for peer in peers {
         world.nodes[0].as_mut().unwrap().hear(local, peer.parse().unwrap(), reading);

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use super::*;
 
+mod schedules;
+
 const TICK: Micros = 10 * MILLISECOND;
 
 /// A [`World`] whose messages carry stamps, and wait for a receiver that is stalled.
@@ -15,6 +17,8 @@ struct Stamped {
     delays: Vec<Micros>,
     /// A sender, a receiver, and how much longer messages take between those two.
     slow_link: (usize, usize, Micros),
+    /// More such links.
+    slow_links: HashMap<(usize, usize), Micros>,
     /// Senders and receivers between which messages are lost.
     cut: Vec<(usize, usize)>,
     stalled_until: Vec<Micros>,
@@ -33,6 +37,7 @@ impl Stamped {
             inboxes,
             delays: vec![0; size],
             slow_link: (0, 0, 0),
+            slow_links: HashMap::new(),
             cut: Vec::new(),
             stalled_until,
             is_idle: false,
@@ -64,12 +69,13 @@ impl Stamped {
         self.log(node);
         let sent_by = self.world.now - self.delays[node];
         let (slow_from, slow_to, more) = self.slow_link;
-        let more = |from| if (from, node) == (slow_from, slow_to) { more } else { 0 };
+        let mut links = self.slow_links.clone();
+        *links.entry((slow_from, slow_to)).or_default() += more;
+        let more = |from| links.get(&(from, node)).copied().unwrap_or(0);
         while let Some(at) = self.inboxes[node].iter().position(|it| it.0 + more(it.1) <= sent_by) {
             let (_, from, reading, stamp) = self.inboxes[node].remove(at).unwrap();
             let (local, clock) = (self.world.local(node), self.world.nodes[node].as_mut().unwrap());
-            clock.hear(local, name(from), reading);
-            clock.witness(name(from), stamp);
+            clock.hear_stamped(local, name(from), reading, stamp);
             self.log(node);
         }
         if (self.world.now + node as Micros * TICK) % STEP == 0 {
@@ -105,7 +111,8 @@ impl Stamped {
             return;
         }
         let (clock, now) = (self.world.node(node), self.world.now);
-        let (time, counts_from) = (clock.time().min(clock.limit()), clock.time());
+        let time = clock.time().min(clock.limit());
+        let counts_from = clock.count_from().unwrap_or(clock.time());
         if !self.is_idle {
             self.world.log.time = self.world.log.time.max(time);
         }
