@@ -178,6 +178,7 @@ fn the_successor_of_a_distant_primary_takes_deadlines_at_once() {
         nodes.delays[1..].fill(350 * MILLISECOND);
         nodes.run(4 * SECOND);
         (nodes.world.nodes[0], nodes.world.primary) = (None, None);
+        nodes.inboxes.iter_mut().for_each(VecDeque::clear);
         nodes.delays.fill(0);
         nodes.run(SECOND / 2);
         nodes.world.primary = Some(1);
