@@ -5,6 +5,7 @@
 //! those bytes, and the next start needs the index on disk.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering::Relaxed;
 
 use xxhash_rust::xxh3::Xxh3;
 
@@ -41,6 +42,23 @@ pub(super) fn check(
         Ok(()) => Ok(ControlFlow::Continue(())),
         Err(Stop::Asked) => Ok(ControlFlow::Break(())),
         Err(Stop::Failed(error)) => Err(error),
+    }
+}
+
+/// The same, but damage only marks the run, since no object may depend on it.
+pub(super) fn check_or_mark(
+    run: &Run,
+    blocks: Range<usize>,
+    has_index: bool,
+    pacer: &mut Pacer<'_>,
+) -> Result<ControlFlow<()>> {
+    match check(run, blocks, has_index, pacer) {
+        Err(Error::Corrupt(what)) => {
+            tracing::warn!(run = run.about.file_name(), "a run is damaged: {what}");
+            run.file.is_damaged.store(true, Relaxed);
+            Ok(ControlFlow::Continue(()))
+        }
+        outcome => outcome,
     }
 }
 

@@ -14,11 +14,15 @@
 //! filter, which may always say too much. As after a merge, the manifest names the old run or the new
 //! ones, and the extents that were cut off are free only once it no longer names the old.
 //!
+//! Nothing reads the blocks beneath a clear but the first and the last, so damage in the others is
+//! harmless. A cut makes new first and last blocks, and is therefore made only where all are sound.
+//!
 //! A run that is a file of its own has nowhere to put a new index, so it is pared whole or not at all.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use super::check::check_or_mark;
 use super::merge::Merge;
 use super::pool::{OnMiss, RunFile};
 use super::run::{Descriptor, Run};
@@ -76,12 +80,16 @@ impl<'a> Paring<'a> {
         Some(Self { tree, runs, first, piece, tail: tree.pool.create() })
     }
 
-    /// Gives `step` what it has read and written so far, and returns nothing if that breaks.
+    /// Gives `step` what it has read and written so far, and returns nothing if that breaks, or if
+    /// the run turns out to be damaged.
     pub(super) fn write(
         mut self,
         mut step: impl FnMut(u64, u64) -> ControlFlow<()>,
     ) -> Result<Option<Pared>> {
         let at = self.runs.len() - 1;
+        if self.first > 0 && !self.is_sound_near_cut(&self.runs[at])? {
+            return Ok(None);
+        }
         let mut merge = Merge::from_block(self.runs, &self.tree.hasher, self.first)?;
         while !merge.has_finished(at) && merge.next_key()? {
             if merge.is_cleared_by(at) {
@@ -103,6 +111,16 @@ impl<'a> Paring<'a> {
         let extent_bytes = self.tree.pool.extent_bytes();
         let stump = (self.first > 0).then(|| stump_of(&run, self.first, self.tail, extent_bytes));
         Ok(Some(Pared { stump: stump.transpose()?, run, piece }))
+    }
+
+    /// Checks an extent's worth on either side, which covers what the stump copies and what is read ahead.
+    fn is_sound_near_cut(&self, run: &Run) -> Result<bool> {
+        let (after, reach) =
+            (run.index.bytes_in(self.first..run.index.len()), self.tree.pool.extent_bytes());
+        let start = run.index.first_within(after + reach).saturating_sub(1);
+        let end = run.index.first_within(after.saturating_sub(reach));
+        _ = check_or_mark(run, start..end, false, &mut |_| ControlFlow::Continue(()))?;
+        Ok(!run.file.is_damaged())
     }
 }
 

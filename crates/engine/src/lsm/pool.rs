@@ -345,9 +345,10 @@ impl RunFile {
     }
 
     /// Puts its first `count` extents before those of `heir`, which nobody else holds. They can still be
-    /// read here, and are free once both files are dropped.
+    /// read here, and are free once both files are dropped. So damage that is found here counts there too.
     pub(super) fn bequeath(&self, count: usize, heir: &mut Arc<Self>) {
-        let its_place = &mut Arc::get_mut(heir).expect("it is new").place;
+        let Self { place: its_place, is_damaged, .. } = Arc::get_mut(heir).expect("it is new");
+        *is_damaged = Arc::clone(&self.is_damaged);
         let (Place::Extents { list, wipes }, Place::Extents { list: its_list, wipes: its_wipes }) =
             (&self.place, its_place)
         else {

@@ -2,14 +2,13 @@
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::bulk::BULKY_BYTES;
-use super::check::check;
+use super::check::check_or_mark;
 use super::merge::Merge;
 use super::partition::Partition;
 use super::{PARTITIONS, Tree};
-use crate::{Error, Hasher, KeyVisitor, ObjectVisitor, Pacer, Result, Snapshot, hashes_of};
+use crate::{Hasher, KeyVisitor, ObjectVisitor, Pacer, Result, Snapshot, hashes_of};
 
 pub(super) struct TreeSnapshot<'a> {
     /// Those that it covers.
@@ -76,14 +75,9 @@ impl Snapshot for TreeSnapshot<'_> {
             let Some(wanted) = within(number, &hashes) else { continue };
             let has_index = wanted.start == hashes_of(number, PARTITIONS).start;
             for run in &partition.as_ref().expect("only what it covers is read").runs {
-                match check(run, run.index.blocks_starting_in(&wanted), has_index, pacer) {
-                    Ok(ControlFlow::Continue(())) => {}
-                    Ok(ControlFlow::Break(())) => return Ok(()),
-                    Err(Error::Corrupt(what)) => {
-                        tracing::warn!(run = run.about.file_name(), "a run is damaged: {what}");
-                        run.file.is_damaged.store(true, Relaxed);
-                    }
-                    Err(error) => return Err(error),
+                let blocks = run.index.blocks_starting_in(&wanted);
+                if check_or_mark(run, blocks, has_index, pacer)?.is_break() {
+                    return Ok(());
                 }
             }
         }

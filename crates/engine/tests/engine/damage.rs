@@ -11,7 +11,7 @@ fn is_damage(error: Error) -> bool {
     matches!(error, Error::Corrupt(_))
 }
 
-fn flip(vfs: &dyn Vfs, path: &Path, offset: u64, bits: u8) {
+pub(crate) fn flip(vfs: &dyn Vfs, path: &Path, offset: u64, bits: u8) {
     let (file, mut byte) = (vfs.open(path, Open::Write).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ bits], offset).unwrap();
@@ -129,7 +129,7 @@ fn a_flipped_byte_beneath_a_clear_is_an_error_or_changes_nothing() {
 }
 
 /// Checks an engine in slices, as the scrub does, and names the files that it then knows to be damaged.
-fn damaged_files(engine: &dyn Engine) -> Vec<String> {
+pub(crate) fn damaged_files(engine: &dyn Engine) -> Vec<String> {
     for slice in 0..3 {
         let go_on = &mut |_| ControlFlow::Continue(());
         engine.snapshot().check(hashes_of(slice, 3), go_on).unwrap();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use abreast_vfs::sim::{Restart, for_each_seed};
 use parking_lot::Mutex;
 
+use super::damage::{damaged_files, flip};
 use super::full::compact_what_fits;
 use super::placed::{self, checkpoint, members};
 use super::*;
@@ -58,6 +59,70 @@ fn a_crash_at_any_operation_of_paring_loses_nothing() {
         compact_all(&*engine, true).unwrap();
         assert!(state_of(&*engine).unwrap() == before);
     }
+}
+
+/// One run with two collections, on a disk that has no room to merge it. The second is cleared.
+/// Returns the run's size too.
+fn half_cleared(disk: &SimDisk) -> (Arc<dyn Engine>, u64) {
+    let hasher = Arc::new(|key: &[u8]| u64::from(key[0]));
+    let engine = Lsm::with_tuning(disk.vfs(), TINY).open(DIR.as_ref(), hasher).unwrap();
+    let change = |key: u8, clears, count| Change {
+        key: (key.into(), vec![key]),
+        clears,
+        objects: members(0..count, Some(900), &mut seeded()),
+    };
+    ingest(&*engine, &[change(1, false, 100), change(2, false, 100)], 0, false, true).unwrap();
+    let size = runs_of(&*engine)[0].size;
+    ingest(&*engine, &[change(2, true, 0)], 1, false, true).unwrap();
+    disk.set_capacity(used_bytes(disk) + size / 3);
+    (engine, size)
+}
+
+/// Merges and scans pass over the blocks beneath a clear, but for the first and the last.
+#[test]
+fn damage_that_no_object_depends_on_stays_harmless_wherever_a_run_is_cut() {
+    let (engine, size) = half_cleared(&SimDisk::new(1));
+    let before = state_of(&*engine).unwrap();
+    for offset in (size / 100 * 55..size / 100 * 93).step_by(700) {
+        for is_unreadable in [false, true] {
+            let disk = SimDisk::new(1);
+            let (engine, _) = half_cleared(&disk);
+            match is_unreadable {
+                true => disk.spoil(POOL.as_ref(), offset),
+                false => flip(&*disk.vfs(), POOL.as_ref(), offset, 1),
+            }
+            if state_of(&*engine).is_err() {
+                assert!(is_unreadable, "a scan meets only a bad sector, by reading ahead");
+                continue;
+            }
+            for _ in 0..10 {
+                let outcome = engine.compact(true, &mut |_| ControlFlow::Continue(()));
+                assert!(matches!(outcome, Ok(_) | Err(Error::NoSpace)), "{offset}: {outcome:?}");
+                assert!(state_of(&*engine).is_ok_and(|state| state == before), "at {offset}");
+            }
+            disk.set_capacity(PLENTY);
+            compact_all(&*engine, false).unwrap();
+            assert!(damaged_files(&*engine).is_empty() && state_of(&*engine).unwrap() == before);
+        }
+    }
+}
+
+/// A check may have begun before the cut.
+#[test]
+fn a_stump_learns_of_damage_that_is_found_in_its_run() {
+    let disk = SimDisk::new(1);
+    let (engine, size) = half_cleared(&disk);
+    flip(&*disk.vfs(), POOL.as_ref(), size / 100 * 55, 1);
+    let snapshot = engine.snapshot();
+    // Two merges fail, and then comes the cut.
+    (0..3).for_each(|_| _ = engine.compact(true, &mut |_| ControlFlow::Continue(())));
+    assert!(runs_of(&*engine).iter().all(|run| run.size < size && !run.is_damaged()));
+    snapshot.check(ALL_HASHES, &mut |_| ControlFlow::Continue(())).unwrap();
+    assert!(runs_of(&*engine).iter().any(|run| run.is_damaged()));
+    drop(snapshot);
+    disk.set_capacity(PLENTY);
+    compact_all(&*engine, false).unwrap();
+    assert!(damaged_files(&*engine).is_empty());
 }
 
 /// Returns how many stumps it has seen.
