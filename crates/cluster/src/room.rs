@@ -51,6 +51,8 @@ pub(crate) struct Room {
     neighbours: u64,
     kept_by_neighbours: u64,
     least_held_by_neighbours: Option<u64>,
+    /// Deletions have [outrun the merges](Self::outrun) that give their room back.
+    awaits_merges: bool,
 }
 
 impl Room {
@@ -85,6 +87,9 @@ impl Room {
                 (room.compacting(written.min(compaction)), is_at_work || written > 0);
         }
         if pretended.is_none() {
+            if room.is_short() && !store.is_out_of_space() {
+                room = room.outrun(store.merges_due());
+            }
             let plan = room.plan(is_at_work, store.is_wipe_held_up());
             shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
         }
@@ -162,6 +167,14 @@ impl Room {
         Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
     }
 
+    /// For a disk that is short, whose merges fit so far and have `due_bytes` to read. Once deletions
+    /// have taken the `deletion_bytes` that are owed to them, more would take the room of those merges,
+    /// and then none would ever come back. A few merges end before that matters.
+    fn outrun(self, (due_bytes, deletion_bytes): (u64, u64)) -> Self {
+        let is_used_up = self.usable() + deletion_bytes < self.owed + self.for_deletions() / 2;
+        Self { awaits_merges: is_used_up && due_bytes > self.margin(), ..self }
+    }
+
     /// What must be freed before `bytes` more could be written without making the node short.
     pub(crate) fn lacks(self, bytes: u64) -> u64 {
         (self.owed + 2 * self.margin() + bytes).saturating_sub(self.usable())
@@ -218,7 +231,7 @@ impl Room {
     /// A deletion takes room before it gives any, and one that trims a long list takes much. So
     /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
     /// still go on, down to that of the longest key with a deadline. Then only `FLUSHALL` does, which counts
-    /// as no bytes. The very last is for elections.
+    /// as no bytes, and so it is while they wait for merges. The very last is for elections.
     ///
     /// Whatever filled the disk may have taken its free bytes by the time that a deletion is logged.
     /// So the share is no larger than that of the smallest reserve there.
@@ -228,7 +241,7 @@ impl Room {
         match self.available {
             _ if !self.is_short() => UNLIMITED,
             left if left < reserved / 16 => 0,
-            left if left < reserved / 4 => 1,
+            left if left < reserved / 4 || self.awaits_merges => 1,
             left => {
                 (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 240)
             }
@@ -296,6 +309,9 @@ fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
 }
 
 #[cfg(test)]
+mod endless_deletions;
+
+#[cfg(test)]
 mod tests {
     use std::path::Path;
 
@@ -316,6 +332,13 @@ mod tests {
         let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
         assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
         assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn deletions_wait_only_for_many_merges_whose_room_they_are_about_to_take() {
+        let cases = [(50_256, 4097), (50_255, 4096), (50_255, 4097), (31, 4097)];
+        let allowances = cases.map(|(left, due)| room(left).outrun((due, 10_000)).allowance());
+        assert_eq!(allowances, [2, 2, 1, 0]);
     }
 
     #[test]
