@@ -11,7 +11,7 @@ The journals of [B44](bug-44-checkpoint-outgrows-disk.md#what-remains) and [B46]
 - A checkpoint of small deletions does not fit. A `DEL` of 200 MB behind it is acknowledged, and frees nothing.
 - Half of a hash of 200 MB is deleted, with 40 MiB free. Nothing comes back.
 
-By [B45's calculation](bug-45-deletions-use-up-reserve.md#what-remains), endless small deletions on a disk that merges under about 30 MB a second lose the reserve too. That was not staged.
+Endless small deletions on a disk that merges slowly lost the reserve too, until [B45's second fix](bug-45-deletions-use-up-reserve.md#a-second-fix-slow-merges).
 `FLUSHALL` is the way out ([B100](bug-100-flushall-behind-backlog.md), and see what remains there), or more room, and `status` says how much is lacking.
 
 ## Cause
@@ -54,7 +54,7 @@ Cost: none until a partition's merges have failed twice in a row on a disk that 
 `large`, where 12 MB of deletions were unsaved when the reserve was lost. It is expected to fail. Smaller checkpoints would not mend it, since those deletions are one record.
 Nothing in the store is garbage until they are saved. Dropping the hash first, as the log allows, would leave a store that is the state at no position, and that is what every copy, archive and digest is made from.
 
-Paring needs a sixteenth of the run free, and an eighth of it to be garbage. It cannot cut a run that came in a copy and is still a file of its own. Otherwise the merge waits for room, as before.
+Paring needs a sixteenth of the run free, and an eighth of it to be garbage. It cannot cut a run that came in a copy and is still a file of its own, or one that is known to be damaged. Otherwise the merge waits for room, as before.
 
 ## Attack
 
@@ -62,6 +62,6 @@ In `stolen`, both nodes were also killed and restarted on their full disks befor
 One of those still exited with 1, with its store at 0 MiB. Its output had been cut short by a pipe, which is the likely cause.
 
 Paring held in about 510 cuts on real nodes, checked against a model, with 26 kills, 6 restored archives, 3 `FLUSHALL`s, bit flips, `verify`, `HSCAN` and two transfers in rounds.
-Leads that were not staged: paring may read a damaged block of a cleared collection that a merge would skip, and a stump loses a damage flag that is set during its cut, until the damage is read again.
+Two leads about paring beside damage were staged later, and were both right: [B193](bug-193-paring-beside-damage.md).
 While a transfer holds the old run, paring takes room and frees none: one `HDEL` was refused for 15 s.
 The test of a cut between rounds first had polls of 30 s, and failed once in 512 runs, after 66 s; that output was lost. We infer the same two polls as in [other tests](tests-that-raced.md), and it now has the real poll.

@@ -25,11 +25,22 @@ In the script, with a store of 3,688 MiB, 457 MiB of members were deleted withou
 
 The reserve is larger by a sixty-fourth of the data. A node that is short rewrites its store more often while deletions go on. Not measured. No format has changed.
 
-## What remains
+## A second fix: slow merges
 
-Small deletions are let in at about 1.3 MB of log a second whatever the room. By calculation, merges of under about 30 MB a second would not keep up with that for ever. That leads to [B103](bug-103-lost-reserve.md), and the README says so there.
-It was not staged. Such deletions stop with 8 MiB left, so `FLUSHALL` still works, and a merge that no longer fits is now [pared](bug-103-lost-reserve.md#a-second-fix-paring).
+Small deletions were let in at about 1.3 MB of log a second whatever the room. By calculation, merges of under about 30 MB a second would not keep up with that for ever.
+
+That was then staged with the real engine and the real allowance on a simulated disk that had only the reserve left, at a thirty-second of the size. A store of 1 GB kept up at 30 MB a second and not at 10, and one of 4 GB
+not even at 30. With 3% of the data deleted no merge fitted, that was too little garbage for [paring](bug-103-lost-reserve.md#a-second-fix-paring), and only `FLUSHALL` was taken from then on.
+
+Now deletions wait once they have used the room that is owed to them, so that what is left is the next merge's (`Room::outrun`). They wait only while merges are due and fit. If one finds the disk full, waiting would gain nothing, and
+a deletion may be what makes it fit. They do not wait for under 256 MiB of merges either, so small stores behave as before.
+
+Test: `deletions_wait_for_slow_merges_rather_than_take_their_room` (`cluster/src/room/endless_deletions.rs`), at 20 and 3 MB a second. It is deterministic, and fails without the fix.
+It stands in for `Room::measure` and for the store's threads, and no real slow disk was tried. The script still passes.
+
+Cost: on such a disk deletions get `TRYAGAIN` for a part of the time, and expired keys wait to be swept. With a first form of the rule that was a third of the time at 10 MB a second, for up to 9 s at once. It grows with the partitions' size.
+Protocol 10: `awaits_merges` in each node's room.
 
 ## Attack
 
-The script passed again. Nothing else was tried.
+After the first fix the script passed again. Nothing else was tried.
