@@ -22,7 +22,10 @@ The first try left the disk's last 256 MiB out of the spare room instead. It ref
 
 ## Test
 
-`deletions_that_are_let_in_fit_every_reserve_if_the_free_bytes_are_taken` in `room.rs`, and the script. Both fail without the fix. The test that CI ran is unchanged.
+`deletions_that_are_let_in_fit_every_reserve_if_the_free_bytes_are_taken` in `room.rs`, and the script, which showed the bug before the fix. The test that CI ran is unchanged.
+
+This entry used to say that the unit test failed without the fix, but nobody had run it so. A second reader has since taken the bound by the reserve out of `allowance`.
+The test then failed, and the other tests of `room.rs` did not notice. It sets the reserve's size itself, so only the script covers how that is measured.
 
 ## Cost
 

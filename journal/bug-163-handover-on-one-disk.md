@@ -18,6 +18,9 @@ A member on the same disk does not count as having more room, unless a quota is 
 
 `a_member_on_the_same_disk_is_no_way_out_of_a_shortage_but_for_a_quota` in `room.rs`. A disk that is resized counts as another, so a script that shrinks one can still see a handover.
 
+The test was not run without the fix at the time. A second reader has since taken the condition on the disk out of `is_tighter_than`, and it failed on its second assertion.
+It does not cover the call in `slow_disk.rs`. That is the only one, so the lint for dead code does.
+
 ## Cost
 
 Peers' remarks have a new field (protocol 9).

@@ -9,6 +9,7 @@
 **Fix.** Each check tries again until the file is there (`cluster/src/balancer.rs`).
 
 **Test.** `a_file_that_could_not_be_written_is_tried_again`, beside the code.
+It was not run without the fix at the time. A second reader has since put the code with the `Once` back, and it failed: there was no file after 1,000 checks.
 
 **Cost.** None. A node whose disk takes no file still passes the check, since it would otherwise refuse reads and deletions.
 
