@@ -33,4 +33,4 @@ See also `trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the
 
 **Its cost.** A right node that is over a second behind, or missed one of those digests through a restart or a rebuild, is doubted too.
 
-**Last attack.** The second mend held for a late node after one rebuild, two rebuilds and an earlier `trust`. It left [B191](bug-191-trust-of-rebuilt-node.md).
+**Last attack.** The second mend held for a late node after one rebuild, two rebuilds and an earlier `trust`. It left [B191](bug-191-trust-of-rebuilt-node.md), whose fix does ask for a match of all keys.

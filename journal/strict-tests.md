@@ -397,3 +397,24 @@ Read by a tester who wrote none of them. Most runs were on a machine with five t
 | `work.rs` sends `UNWATCH` after its refused `WATCH` | as strict: since B167 the next block would be aborted before it did the work that is judged. No assertion changed |
 | the story of a run that is cut between rounds timed out once, and came back with the real poll | it is new, and judges the same. The cause of that timeout was not checked by this reader |
 | `jumps.rs` can slow one link; `refusals.rs` has two more clients | as strict: the old tests get the same messages in the same order |
+
+## The scene that `95e3704` changed
+
+That commit gave `trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_dispute` another scene, in which n2 no longer restarts, and gave no reason.
+A reader who wrote neither scene restored the one of `5078427`. It failed 3 runs of 3, each time before it came to `trust`.
+
+**The test was wrong.** It stops all four nodes, starts three, and waits for one of them to serve. But the fourth is still in the sync set, and restarted nodes rightly elect nobody without it
+([failover.md](../docs/failover.md), rule 3): it may have the only sound copy of an acknowledged write. To make that scene pass would risk such writes, so the system is unchanged, and this has no bug number.
+
+**The replacement was weaker than it had to be,** since n2 went on running with all that it had heard. There are now three tests, whose names begin with `trust_compares_a_node_that_missed_a_digest_though_`:
+
+| the name ends with | the scene |
+| --- | --- |
+| `nobody_remembers_the_dispute` | that of `5078427`, but the stopped node leaves the sync set before the others restart |
+| `nobody_leads_or_remembers_the_dispute` | the very stops and starts of `5078427`. `trust` is run with no primary, and the fourth node is started after it |
+| `the_asked_node_has_restarted` | that of `95e3704` |
+
+All three judge the same first answer, and all three failed on it with `has_kept_up` taken out of `requests.rs`.
+
+With [B191](bug-191-trust-of-rebuilt-node.md), the first digest of `a_store_must_have_matched_the_trusted_ones_last_digests_though_no_difference_is_known` is of all keys, where it was of ten buckets.
+The test took a match of so few keys for enough, which is that bug. Its assertions are the same, and `the_few_digests_of_a_fresh_copy_clear_nobody` requires the opposite of a short history.

@@ -3,7 +3,8 @@
 n2 is restarted before it has finished its digest, and so never gives it. n3 is restarted and rebuilt, so it has no state digest.
 It is then trusted. n2 has matched "each" of no digests, is cleared, and serves the wrong value.
 Should: n2 is put in doubt, as it is in the controls: `kept` (n3 is not rebuilt) and `other` (n1 is trusted).
-usage: trust_of_rebuilt_node_clears_all.py ABREAST [kept | other]   (exit 1: the bug shows; 2: the scene could not be set; needs cc, and to write /proc/PID/mem)"""
+With `old`, n3 is not rebuilt either, but 70 slices of the scrub have followed the `verify` before it is restarted.
+usage: trust_of_rebuilt_node_clears_all.py ABREAST [old | kept | other]   (exit 1: the bug shows; 2: the scene could not be set; needs cc, and to write /proc/PID/mem)"""
 
 import contextlib
 
@@ -95,8 +96,11 @@ def shows():
     until(lambda: "its digest differs" in cl.cli("status", 1)[1] and not cl.alive(2))
     cl.kill(0), cl.start(2)
     wait_for_sync_set(cl, 1, 2, 3)
+    for to in [3, 1] * 35 if "old" in sys.argv else []:  # Each election is followed by a slice.
+        until(lambda: cl.cli("switchover", 1, "--to", f"n{to}")[0] == 0)
+        time.sleep(0.15)
     cl.kill(3), cl.start(3), cl.ready()
-    if "kept" not in sys.argv:
+    if not {"kept", "old"} & set(sys.argv):
         assert cl.cli("rebuild", 1, "n3")[0] == 0
         until(lambda: "n3 was copied" in cl.cli("status", 1)[1])
         cl.ready()

@@ -157,6 +157,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
                 false => println!("Rebuilding {}.", rebuilt.join(", ")),
             }
             println!("Any member that is down will be compared before it serves again.");
+            println!("So will any that has not lately matched {name} on all keys.");
         }
         Command::AcceptLoss { node, yes } => {
             let report = node.report()?;

@@ -331,7 +331,7 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         _ = command(shared, Command::Doubt { names }).await;
     }
     // These are serving, and would otherwise learn of it only after `trust` has answered.
-    for name in uncompared.into_iter().filter(|_| has_coordinator) {
+    for &name in uncompared.iter().filter(|_| has_coordinator) {
         _ = ask(shared, name, Request::Command(Command::Doubt { names: vec![name] })).await;
     }
     // The primary goes last, so that no other wrong store takes over from it.
@@ -354,7 +354,22 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         };
         ask(shared, name, request).await?;
     }
+    await_stop(shared, uncompared).await;
     Ok(wrong.into_iter().map(|(name, _)| name).collect())
+}
+
+/// Waits until each of the members has stopped, or the grace is over. Without the coordinator they
+/// learn that they were passed over only with the others' next digests.
+async fn await_stop(shared: &Shared, mut serving: Vec<Name>) {
+    let deadline = clock::now() + DIGEST_GRACE;
+    loop {
+        let members = members(shared);
+        serving.retain(|name| healths(&members).any(|it| it == (*name, StoreHealth::Sound)));
+        if serving.is_empty() || clock::now() >= deadline {
+            return;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Whether the member is empty though another is not, or is waiting for a copy for no fault of its store.
@@ -416,22 +431,18 @@ fn uncompared(shared: &Shared, status: &Status, trusted: Name, point: Position) 
     let digests = || shared.outlets.digests.lock();
     // One that has been passed over reports that a little later.
     let is_undisputed = |name| {
-        name == trusted
-            || sound.contains(&name)
-                && !is_doubted(shared, status, name)
-                && !differs(shared, name, trusted)
-                && digests().is_shown_alike(name, trusted, &stopped, shared.name)
+        sound.contains(&name)
+            && !is_doubted(shared, status, name)
+            && !differs(shared, name, trusted)
+            && digests().is_shown_alike(name, trusted, &stopped, shared.name)
     };
     let has_kept_up = |name| {
         report_of(name).is_some_and(|it| it.readable >= point)
             && digests_underway(shared, name).keys().all(|at| *at > point)
             && digests().has_matched_until(point, name, trusted, shared.name)
     };
-    // Unless all are undisputed, the digests are about to be forgotten. Nor need this node know which
-    // of them showed a fault. So a member must have matched them all.
-    let are_digests_kept = status.members.iter().all(|it| is_undisputed(it.name));
-    let is_alike =
-        |name| name == trusted || is_undisputed(name) && (are_digests_kept || has_kept_up(name));
+    // Even if all are sound, since the store that showed a fault may have been replaced.
+    let is_alike = |name| name == trusted || is_undisputed(name) && has_kept_up(name);
     // Its digests say nothing of the store that it is about to have.
     let may_copy_wrong_store = |name| {
         report_of(name).is_some_and(|it| it.rebuilding || it.copying)

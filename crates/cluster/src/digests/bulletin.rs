@@ -152,10 +152,8 @@ impl List {
         self.0.range(self.0.len().saturating_sub(ANNOUNCED)..).copied()
     }
 
-    /// What was the latest when the list reached `point`.
-    pub(super) fn latest_until(&self, point: Position) -> impl Iterator<Item = Entry> {
-        let end = self.0.partition_point(|entry| entry.at.position <= point);
-        self.0.range(end.saturating_sub(ANNOUNCED)..end).copied()
+    pub(super) fn between(&self, after: Position, last: Position) -> impl Iterator<Item = Entry> {
+        self.0.iter().copied().filter(move |it| after < it.at.position && it.at.position <= last)
     }
 
     pub(super) fn find(&self, at: LogId) -> Option<Digest> {

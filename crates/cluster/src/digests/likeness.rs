@@ -2,8 +2,9 @@
 //!
 //! That two stores are not known to differ says little: one may be behind, or have missed the digest
 //! that matters. **A store is like the trusted one only if it has shown the same digest wherever any
-//! two stores differ.** The node that is asked may not know where that is: it has restarted, say, and
-//! the wrong store is gone. So the store must have matched each of the trusted one's last digests too.
+//! two stores differ.** No node can be sure where that is, since restarts, rebuilds and the scrub
+//! make all of them forget. So the two must have matched on every key, and no earlier than the last
+//! digest of it that any store is known to have given. A history that is too short shows nothing.
 
 use abreast_log::{Position, Slice};
 use abreast_replication::Name;
@@ -44,8 +45,8 @@ impl Digests {
             && !stopped.iter().filter_map(|it| self.of(*it, me)).any(may_share_unknown_fault)
     }
 
-    /// Whether `name` has matched each of the last state digests that `trusted` gave up to `point`,
-    /// or later ones of the same keys, on the node `me`.
+    /// Whether `name` has matched `trusted` on every key, at the last state digest of it that any
+    /// store gave up to `point` or at a later one, on the node `me`.
     pub(crate) fn has_matched_until(
         &self,
         point: Position,
@@ -55,7 +56,12 @@ impl Digests {
     ) -> bool {
         let Some((own, right)) = self.of(name, me).zip(self.of(trusted, me)) else { return false };
         let matched = last_matches(own, right);
-        right.states.latest_until(point).all(|entry| covers(&matched, entry))
+        let oldest = matched.iter().copied().min().unwrap_or_default();
+        let stores = self.others.values().chain([&self.own]);
+        let mut later = stores
+            .flat_map(|it| [&it.states, &it.wholes])
+            .flat_map(|list| list.between(oldest, point));
+        oldest > Position::ZERO && later.all(|entry| covers(&matched, entry))
     }
 }
 

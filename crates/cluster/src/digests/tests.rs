@@ -535,12 +535,54 @@ fn a_store_must_have_matched_the_trusted_ones_last_digests_though_no_difference_
         [1, 2, 3].map(|it| digests.has_matched_until(Position(point), name(it), name(0), name(0)))
     };
     let mut nodes = Nodes::new();
-    nodes.scrub(1, 0..10, [1, 1, 1, 1]);
+    nodes.scan(1, [1, 1, 1, 1]);
     nodes.scrub(2, 10..20, [1, 1, 0, 0]);
     nodes.scrub(3, 20..30, [1, 1, 1, 0]);
     assert_eq!((matched(&nodes, 1), matched(&nodes, 3)), ([true; 3], [true, false, false]));
     nodes.scrub(4, 10..20, [1, 0, 1, 1]);
     assert_eq!(matched(&nodes, 3), [true, true, false]);
+}
+
+impl Nodes {
+    /// Who has matched `trusted` as far as any node has got, in its own view.
+    fn matched(&self, trusted: usize) -> [bool; 4] {
+        let (digests, me) = (&self.digests[trusted], name(trusted));
+        [0, 1, 2, 3]
+            .map(|it| it == trusted || digests.has_matched_until(Position::MAX, name(it), me, me))
+    }
+}
+
+#[test]
+fn the_few_digests_of_a_fresh_copy_clear_nobody() {
+    let mut nodes = Nodes::new();
+    nodes.copy(1, 3);
+    nodes.settle();
+    assert_eq!(nodes.matched(3), [false, false, false, true]);
+    nodes.scrub(6, 0..10, [1; 4]);
+    assert_eq!(nodes.matched(3), [false, false, false, true]);
+    nodes.scrub(7, 10..Slice::BUCKETS, [1, 1, 0, 1]);
+    assert_eq!(nodes.matched(3), [true, true, false, true]);
+}
+
+#[test]
+fn a_digest_that_was_missed_counts_however_many_slices_have_followed_it() {
+    let mut nodes = Nodes::new();
+    nodes.scan(1, [1; 4]);
+    nodes.scrub(2, 0..10, [1, 2, 0, 1]);
+    (10..200).for_each(|start| _ = nodes.scrub(start.into(), start..start + 1, [3; 4]));
+    assert_eq!(nodes.matched(0), [true, false, false, true]);
+    nodes.restart(0);
+    nodes.settle();
+    assert_eq!(nodes.matched(0), [true, false, false, false], "nobody can show it any more");
+}
+
+#[test]
+fn a_match_is_out_of_date_once_any_node_has_a_later_digest_of_those_keys() {
+    let mut nodes = Nodes::new();
+    nodes.scan(1, [1; 4]);
+    assert_eq!(nodes.matched(0), [true; 4]);
+    nodes.scrub(2, 0..10, [0, 2, 0, 0]);
+    assert_eq!(nodes.matched(0), [true, false, false, false]);
 }
 
 #[test]

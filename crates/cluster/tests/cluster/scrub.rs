@@ -274,6 +274,47 @@ fn trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_disput
     fail_to_verify(&cluster);
     await_suspects(&cluster, &[1, 3]);
     forget_digests(&mut cluster, 3);
+    // Restarted nodes elect nobody without a member of the sync set, so it must have left that.
+    cluster.kill(1);
+    cluster.settle();
+    [0, 2].into_iter().for_each(|index| cluster.kill(index));
+    [0, 2, 3].into_iter().for_each(|index| cluster.launch(index));
+    eventually(|| cluster.node(3).service());
+    eventually(|| cluster.node(0).status().member(&name(3)).filter(|it| it.reachable).map(drop));
+
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+}
+
+#[test]
+fn trust_compares_a_node_that_missed_a_digest_though_nobody_leads_or_remembers_the_dispute() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    [1, 3].into_iter().for_each(|index| plant(&mut cluster, index));
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    forget_digests(&mut cluster, 3);
+    (0..3).for_each(|index| cluster.kill(index));
+    [0, 2, 3].into_iter().for_each(|index| cluster.launch(index));
+    eventually(|| cluster.node(0).status().member(&name(3)).filter(|it| it.reachable).map(drop));
+
+    eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
+    cluster.launch(1);
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+}
+
+#[test]
+fn trust_compares_a_node_that_missed_a_digest_though_the_asked_node_has_restarted() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    [1, 3].into_iter().for_each(|index| plant(&mut cluster, index));
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    forget_digests(&mut cluster, 3);
     cluster.kill(1);
     cluster.launch(3);
     cluster.settle();
@@ -286,6 +327,78 @@ fn trust_compares_a_node_that_missed_a_digest_though_nobody_remembers_the_disput
     eventually(|| cluster.runtime.block_on(cluster.node(0).trust(name(0))).ok());
     let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
     assert!(first_answer == value(7));
+}
+
+/// Node 0 leads. Node 1 was stopped and is down. Node 3 shares its fault, missed that digest, and serves.
+fn start_with_unnoticed_fault() -> Cluster {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    [1, 3].into_iter().for_each(|index| plant(&mut cluster, index));
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1, 3]);
+    forget_digests(&mut cluster, 3);
+    cluster.kill(1);
+    cluster.launch(3);
+    cluster.settle();
+    cluster
+}
+
+/// Asks a node to trust itself, once it hears all that run. Node 3 must then serve no wrong value.
+#[track_caller]
+fn assert_trust_stops_the_fault(cluster: &Cluster, index: usize) {
+    let hears = |it| cluster.node(index).status().member(&name(it)).is_some_and(|it| it.reachable);
+    eventually(|| cluster.running().all(hears).then_some(()));
+    eventually(|| cluster.runtime.block_on(cluster.node(index).trust(name(index))).ok());
+    let first_answer = eventually(|| get(&*cluster.node(3).service()?, &WRONG_KEY));
+    assert!(first_answer == value(7));
+}
+
+#[test]
+fn trust_of_a_fresh_copy_clears_no_node_without_comparing_it() {
+    let mut cluster = start_with_unnoticed_fault();
+    cluster.kill(2);
+    cluster.launch(2);
+    cluster.settle();
+    copy_primary_to(&cluster, 2);
+    assert_trust_stops_the_fault(&cluster, 2);
+}
+
+#[test]
+fn trust_compares_a_node_though_every_node_has_forgotten_the_digest_in_dispute() {
+    let mut cluster = start_with_unnoticed_fault();
+    // As if the scrub had since pushed it out of those that are saved.
+    for index in [2, 0] {
+        switch_to(&cluster, 2 - index);
+        forget_digests(&mut cluster, index);
+        cluster.launch(index);
+        cluster.settle();
+    }
+    switch_to(&cluster, 0);
+    assert_trust_stops_the_fault(&cluster, 0);
+}
+
+#[test]
+fn trust_compares_a_node_that_missed_a_digest_though_the_stopped_one_has_been_rebuilt() {
+    let mut cluster = start_with_unnoticed_fault();
+    cluster.launch(1);
+    await_suspects(&cluster, &[1]);
+    copy_primary_to(&cluster, 1);
+    assert_trust_stops_the_fault(&cluster, 0);
+}
+
+#[test]
+fn trust_after_a_verify_leaves_the_nodes_that_agree_in_service() {
+    let mut cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    plant(&mut cluster, 1);
+    cluster.settle();
+    fail_to_verify(&cluster);
+    await_suspects(&cluster, &[1]);
+    let services = [0, 2, 3].map(|index| cluster.node(index).service().unwrap());
+
+    assert_eq!(trust(&cluster, 2), [name(1)]);
+    assert!(services.iter().all(|service| !service.progress().borrow().ended));
 }
 
 #[test]
