@@ -35,3 +35,5 @@ A client that was itself stopped for 7 s got that error, and wrote again within 
 
 B126's script runs eight clients in one process. With the first new settings it had found some of them silent for 15 s in one run of 18, on a machine with ten times more work than cores.
 The tester put that down to the load: it passed 36 runs of 36 with the new settings, and now has them.
+
+An attack on the second mend found [B198](bug-198-node-redis-returns-to-old-primary.md) and [B201](bug-201-node-redis-timeout-never-fires.md). No write was applied twice in 19 stalls.

@@ -11,8 +11,9 @@ from rewind import *
 CLIENT = """
 const [more, ...ports] = process.argv.slice(1), sentinelRootNodes = ports.map((port) => ({ host: "127.0.0.1", port: +port }));
 const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, maxCommandRediscovers: 0, scanInterval: 8000,
+  commandOptions: { timeout: 5000, rejectInFlight: true },
   sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
-  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 }, ...JSON.parse(more) });
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000, reconnectStrategy: false }, pingInterval: 1000 }, ...JSON.parse(more) });
 primary.on("error", () => {});
 const sleep = (ms) => new Promise((go) => setTimeout(go, ms));
 (async () => {
@@ -30,7 +31,7 @@ const sleep = (ms) => new Promise((go) => setTimeout(go, ms));
 def shows():
     cl = Cluster(sys.argv[1], 7400, n=3)
     old, is_control = cl.ready(), "control" in sys.argv
-    more = {"nodeClientOptions": {}} if "earlier" in sys.argv else {}
+    more = {"nodeClientOptions": {}, "commandOptions": {}} if "earlier" in sys.argv else {}
     ports = [str(7400 + (old + i) % 3) for i in (1, 2, 0)]
     node = subprocess.Popen(["node", "-e", CLIENT, json.dumps(more), *ports], stdin=-1, stdout=-1, text=True)
     atexit.register(node.kill)

@@ -10,8 +10,9 @@ from rewind import *
 CLIENT = """
 const [more, ...ports] = process.argv.slice(1), sentinelRootNodes = ports.map((port) => ({ host: "127.0.0.1", port: +port }));
 const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, maxCommandRediscovers: 0, scanInterval: 8000,
+  commandOptions: { timeout: 5000, rejectInFlight: true },
   sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
-  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 }, ...JSON.parse(more) });
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000, reconnectStrategy: false }, pingInterval: 1000 }, ...JSON.parse(more) });
 primary.on("error", () => {});
 (async () => {
   while (await primary.connect().then(() => false, () => true));
@@ -47,7 +48,7 @@ def shows():
     assert cl.ready() == 0
     frozen = int(sys.argv[2] == "backup")
     order = [2, 1, 0] if "control" in sys.argv else [frozen, 2, 3]
-    more = json.dumps({"scanInterval": 1000, "sentinelClientOptions": {}, "nodeClientOptions": {}} if "earlier" in sys.argv else {})
+    more = json.dumps({"scanInterval": 1000, "sentinelClientOptions": {}, "nodeClientOptions": {}, "commandOptions": {}} if "earlier" in sys.argv else {})
     node = subprocess.Popen(["node", "-e", CLIENT, more, *(str(7400 + i) for i in order)], stdout=-1, text=True)
     atexit.register(node.kill)
     lines = []

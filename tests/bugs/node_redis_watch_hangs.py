@@ -16,8 +16,9 @@ CLIENT = """
 const { setTimeout: sleep } = require("node:timers/promises"), mode = process.argv[1], last = [];
 const sentinelRootNodes = [7400, 7401, 7402].map((port) => ({ host: "127.0.0.1", port }));
 const settings = { maxCommandRediscovers: 0, scanInterval: 8000,
+  commandOptions: { timeout: 5000, rejectInFlight: true },
   sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
-  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 } };
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000, reconnectStrategy: false }, pingInterval: 1000 } };
 async function run(n) {
   const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, ...settings }).on("error", () => {});
   while (await primary.connect().then(() => false, () => true));

@@ -9,8 +9,9 @@ from cluster import *
 CLIENT = """
 const sentinelRootNodes = [7400, 7401, 7402].map((port) => ({ host: "127.0.0.1", port }));
 const settings = process.argv[1] ? {} : { maxCommandRediscovers: 0, scanInterval: 8000,
+  commandOptions: { timeout: 5000, rejectInFlight: true },
   sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
-  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 } };
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000, reconnectStrategy: false }, pingInterval: 1000 } };
 const primary = require("redis").createSentinel({ name: "abreast", sentinelRootNodes, ...settings }).on("error", () => {});
 require("readline").createInterface({ input: process.stdin }).on("line", async (line) => {
   try { console.log(JSON.stringify(await eval(line)) ?? "done"); } catch (error) { console.log("failed:", error.message); }

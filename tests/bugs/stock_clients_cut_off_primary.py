@@ -22,8 +22,9 @@ os.environ.setdefault("NODE_PATH", os.path.join(os.path.dirname(os.path.abspath(
 CLIENT = """
 const [library, ...ports] = process.argv.slice(1), nodes = ports.map((port) => ({ host: "127.0.0.1", port: +port }));
 const primary = library == "redis" ? require("redis").createSentinel({ name: "abreast", sentinelRootNodes: nodes, maxCommandRediscovers: 0, scanInterval: 8000,
+  commandOptions: { timeout: 5000, rejectInFlight: true },
   sentinelClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 2000 }, pingInterval: 500 },
-  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000 }, pingInterval: 1000 } })
+  nodeClientOptions: { socket: { connectTimeout: 2000, socketTimeout: 5000, reconnectStrategy: false }, pingInterval: 1000 } })
   : new (require(library))({ name: "abreast", sentinels: nodes, failoverDetector: true, sentinelCommandTimeout: 1000,
       autoResendUnfulfilledCommands: false, commandTimeout: 5000 });
 primary.on("error", () => {});

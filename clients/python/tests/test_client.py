@@ -157,6 +157,19 @@ class Resp2(unittest.TestCase):
                 self.assertEqual(block.execute(on_primary=True).value[0], "1")
             self.assertEqual(asked[-1], PRIMARY)
 
+    def test_a_write_is_known_by_the_first_word_of_its_name(self):
+        sent, ask = [], Node.ask
+
+        def noting(node, requests, writes=False):
+            sent.extend(requests)
+            return ask(node, requests, writes)
+
+        # With a `ROLE` that did not say `master`, the block would be sent again, though it has run.
+        with patch.object(Node, "ask", noting):
+            block = self.session.block().execute_command("INCR views")
+            self.assertEqual(block.execute(on_primary=True).value, [1])
+        self.assertNotIn(("ROLE",), sent[sent.index(("MULTI",)) :])
+
     def test_a_node_that_names_the_wrong_primary_is_not_believed_for_ever(self):
         self.session.set("a", 1)
         ask = Node.ask
