@@ -36,12 +36,19 @@ No format or protocol has changed.
 A node with an empty disk, or that was away until the primary's log was trimmed past its own, saves no writes until its copy has arrived. That is the script with `emptied`, which is expected to fail: none of 147 deletions was taken.
 It takes two failures among three nodes, or one among two, and loses no write.
 
-No code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
+At first no code was written for it. The node would have to begin a log after a gap. One that has a log would give up committed records for that before it has a replacement, which no node may do.
 An empty one could, but it would then report a position without holding one record before it, and elections and the evidence against old disks would have to be argued again for that.
 
 A second look found that the state itself is not new: it is that of a node which has installed a copy and then lost its store. So an empty node could begin its log at a mark of the primary's, and start again.
-It was still not written. The writes that it confirmed would outlive the primary's disk only if a stopped member had a store and had reached that mark, and among two nodes there is none.
+It was not written then. The writes that it confirmed would outlive the primary's disk only if a stopped member had a store and had reached that mark, and among two nodes there is none.
 It would also give up the half of a copy that it has, and its log would take the next one's room ([B148](bug-148-log-crowds-out-copy.md), [B160](bug-160-restarts-use-up-room-for-copy.md)). Both put off the second copy of all the data, to end an outage that loses nothing.
+
+It was then written, for the narrowest case. The primary announced the mark at which its log begins. An empty node whose copy had been turned down for room began its log there, and restarted. `emptied` passed, in its one run, with 145 of 145 deletions taken.
+It was not kept, and no loss was seen or looked for:
+
+- The node then counts as having caught up, though it has none of what it confirmed before its disk was emptied. That looks the same as a lost store, but the simulator has no such fault, and time did not allow one. A mistake there would lose writes.
+- It takes all the log that the primary has kept, and can trim none, on a disk that already lacks room for its copy.
+- The bug would stay open for a copy that fits and takes hours, and for a node with an old log, which are the usual cases.
 
 ## Attack
 

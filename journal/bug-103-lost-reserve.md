@@ -54,6 +54,9 @@ Cost: none until a partition's merges have failed twice in a row on a disk that 
 `large`, where 12 MB of deletions were unsaved when the reserve was lost. It is expected to fail. Smaller checkpoints would not mend it, since those deletions are one record.
 Nothing in the store is garbage until they are saved. Dropping the hash first, as the log allows, would leave a store that is the state at no position, and that is what every copy, archive and digest is made from.
 
+Lending a checkpoint 13 MiB in place of 8 was tried, which leaves just enough for `FLUSHALL` to be taken. `large` passed. With 18 MB of deletions in place of 12 it failed again, and now with 3 MiB left, where no other deletion is taken.
+That only moves the limit, at the cost of the last way out, so it was not kept. No rule can save deletions that are larger than all the room there is.
+
 Paring needs a sixteenth of the run free, and an eighth of it to be garbage. It cannot cut a run that came in a copy and is still a file of its own, or one that is known to be damaged. Otherwise the merge waits for room, as before.
 
 ## Attack

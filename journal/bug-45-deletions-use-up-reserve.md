@@ -34,6 +34,7 @@ not even at 30. With 3% of the data deleted no merge fitted, that was too little
 
 Now deletions wait once they have used the room that is owed to them, so that what is left is the next merge's (`Room::outrun`). They wait only while merges are due and fit. If one finds the disk full, waiting would gain nothing, and
 a deletion may be what makes it fit. They do not wait for under 256 MiB of merges either, so small stores behave as before.
+A merge that has found the disk full counts as such until its next try has ended, so deletions do not wait during that one.
 
 Test: `deletions_wait_for_slow_merges_rather_than_take_their_room` (`cluster/src/room/endless_deletions.rs`), at 20 and 3 MB a second. It is deterministic, and fails without the fix.
 It stands in for `Room::measure` and for the store's threads, and no real slow disk was tried. The script still passes.

@@ -60,3 +60,10 @@ Test: `room::a_full_backup_keeps_its_store_and_says_what_it_waits_for_and_once_e
 
 Each of the three things that `status` advises was done in the scene of `partly`. With the disk grown by just the 103 MiB that it named, the backup served reads after 3 s. With the data deleted down to the size that it named,
 after 35 s, though it was then short again. With its folder emptied, after 9 s, on a disk that its copy left short.
+
+## A third try
+
+Taking the missed log after all was written, and not kept. The backup went back to the log once the primary's store was smaller than its own, for as long as it had room beyond its reserve. That gives up no data, and `partly` passed.
+
+But the backup cannot know how much lies between it and the deletions. With 1,100 MB written in place of 800, it took the log until 6 MiB were left, and never reached them. When the data then shrank to 100 MB, no copy fitted,
+and it stayed out. Without the change it came back from that. So the change mends the script's sizes, and spends the room that the first fix needs at others. One run was made of each.
