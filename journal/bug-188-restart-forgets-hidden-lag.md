@@ -23,6 +23,9 @@ New seeded schedules of slow links, one-way cuts, restarts and one wrong wall cl
 
 After that no key ended early in 5,000 schedules.
 
+A trial also added pauses that both of one node's clocks miss, which [no node can notice](../docs/failover.md) until a later message comes. Keys ended early in 28 schedules of 700, against 65 before, but mostly in other ones.
+In the three that were traced, the deadline was set before such a message had come over a slow link. The old rules sometimes slewed over that by luck. Without either of the two new bounds on the utmost nearly all 28 remained.
+
 ## Test
 `tests/bugs/restart_forgets_hidden_lag.py`, and in `clock/agreement/tests/jumps/schedules.rs` `a_restart_of_all_nodes_does_not_step_over_the_hidden_lag` and `no_schedule_with_one_wrong_wall_clock_ends_a_key_early`.
 
