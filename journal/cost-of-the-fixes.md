@@ -13,7 +13,7 @@ Each bug's own entry has its costs in availability, formats and the protocol.
 | the primary's CPU, s | 125 (120 to 132) | 125 (122 to 129) |
 | a backup's CPU, s | 57 (54 to 65) | 58 (57 to 60) |
 
-No difference is larger than the noise. These runs are too short to meet the scrub, or to outgrow memory, and no ten-minute run has been made.
+No difference is larger than the noise. These runs are too short to meet the scrub, or to outgrow memory.
 
 The same on `a68de7a`, after the mends up to B149. Again all six were fresh, with no wrong answer, and one run of each met a busy host.
 
@@ -24,7 +24,35 @@ The same on `a68de7a`, after the mends up to B149. Again all six were fresh, wit
 | a backup's CPU, s | 52 (52 to 67) | 55 (54 to 57) |
 | on disk at the end, all four nodes, GiB | 6.2 (6.1 to 6.2) | **9.7** (9.7 to 9.7) |
 
-The quiet runs suggest 4 to 5% more CPU. The disk's growth was not traced; a node now keeps a checkpoint's log until its digest has matched (B21), and its reserve is larger.
+The quiet runs suggest 4 to 5% more CPU. The disk's growth passes: after a `verify` there is none, as below. A node now keeps a checkpoint's log until its digest has matched (B21).
+
+The same on `f9b4d84`, after the mends up to B187, now with the final `verify`. All six were fresh, with no wrong answer.
+
+| | a240445 | f9b4d84 |
+| --- | --- | --- |
+| 99% of acknowledgements, ms | 6.5 (6.1 to 6.6) | 6.7 (6.3 to 9.1) |
+| the primary's CPU, s | 136 (131 to 137) | 127 (122 to 138) |
+| a backup's CPU, s | 71 (68 to 73) | 63 (61 to 75) |
+| on disk after `verify`, GiB | 4.7 | 4.6 |
+
+Two more pairs, on another day, went the other way: 117 and 121 s against 128 and 139 for the primary, and 58 and 60 against 67 and 71 for a backup. Their p99 was 5.9 to 6.5 ms on both builds.
+
+## Ten minutes
+
+The same job with `--seconds 600`, **one run each**, on an AMD EPYC host. The data outgrew memory. Both were fresh, with no wrong answer, and `verify` found the four nodes identical after 120 million records.
+
+| | a240445 | f9b4d84 |
+| --- | --- | --- |
+| acknowledgements: p50 / p99 / p99.9 / max, ms | 4.2 / 9.3 / 19 / 123 | 4.2 / 8.2 / 14 / 205 |
+| lag | 4.7 / 12 / 23 / 76 | 4.7 / 9.6 / 13 / 32 |
+| reads | 1.4 / 5.2 / 9.2 / 68 | 1.4 / 4.7 / 7.2 / 50 |
+| the primary's CPU, with `verify`, s | 3,681 | 3,833 |
+| a backup's CPU, with `verify`, s | 2,116 | 2,190 |
+| the largest peak of resident memory, MiB | 14,097 | 14,077 |
+| on disk, all four nodes, GiB | 43 | 42 |
+| the whole run less its 600 s, mostly `verify`, s | 27 | **87** |
+
+So the fixes cost about 4% more CPU, and a `verify` that takes three times as long.
 
 ## Verify
 
