@@ -34,7 +34,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
     watch_room(shared)?;
     compare_digests(shared, &status)?;
     if let Some(own) = report_of(&status, shared.name).filter(|own| own.trusted) {
-        shared.folder.forget_loss()?;
+        shared.folder.settle()?;
         if own.lag.is_some_and(|lag| lag < INTERVAL) {
             // It is up to date, so it needs no copy any more.
             *shared.snag.lock() = None;

@@ -26,6 +26,7 @@ const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
 /// Which records the log had, before it was ended at its damage.
 const LOSS: &str = "loss.json";
+const RESTORED: &str = "restored.json";
 const STORE: &str = "store";
 /// A whole checkpoint that is taking the store's place.
 const NEW_STORE: &str = "store.new";
@@ -435,6 +436,26 @@ impl Folder {
         Ok(())
     }
 
+    /// Forgets a loss whose known records are all back. What was set aside may still have the rest
+    /// of a last group that left no trace, so the folder counts as restored until [`Self::settle`].
+    pub(crate) fn undo_loss(&self) -> io::Result<()> {
+        write_json(&self.vfs, &self.dir.join(RESTORED), &())?;
+        self.forget_loss()
+    }
+
+    pub(crate) fn is_restored(&self) -> io::Result<bool> {
+        self.has(RESTORED)
+    }
+
+    /// For a log that has all that its node ever confirmed.
+    pub(crate) fn settle(&self) -> io::Result<()> {
+        self.forget_loss()?;
+        if self.is_restored()? {
+            self.vfs.remove_file(&self.dir.join(RESTORED))?;
+        }
+        Ok(())
+    }
+
     fn keep_damaged_log(&self) -> io::Result<()> {
         if self.has(DAMAGED_LOG)? { self.keep(DAMAGED_LOG) } else { Ok(()) }
     }
@@ -521,7 +542,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             KEPT => |name| [STORE, DAMAGED_LOG, "node."].iter().any(|it| name.starts_with(it)),
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
             OWNER | SEEN | "seen.new" | LOSS | "loss.new" | reserve::FILE if has_lock => continue,
-            balancer::FILE if has_lock => continue,
+            RESTORED | "restored.new" | balancer::FILE if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,
             _ => return Ok(Some(entry.into())),

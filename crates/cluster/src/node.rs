@@ -87,7 +87,7 @@ impl Node {
             checkpoint: store.checkpointed().position,
             damaged: folder.has_loss()?,
             had: loss.as_ref().map(Loss::had).unwrap_or_default(),
-            torn: loss.as_ref().is_some_and(Loss::is_torn),
+            torn: loss.as_ref().is_some_and(Loss::is_open_ended),
             store: folder.health()?,
             seen,
             epoch_id: EpochId(rand::random()),

@@ -94,6 +94,9 @@ impl Loss {
             if let Some(earlier) = earlier.filter(|it| it.outline.end() >= loss.outline.end()) {
                 loss.outline = earlier.outline;
             }
+        } else if folder.has_torn_write()? {
+            // An earlier start has left that group behind, so the log's end no longer shows it.
+            loss.extent = Extent::Unknown;
         }
         Ok(loss)
     }
@@ -119,6 +122,11 @@ impl Loss {
         self.extent == Extent::Torn
     }
 
+    /// See [`Start::torn`](abreast_replication::Start::torn).
+    pub(crate) fn is_open_ended(&self) -> bool {
+        self.extent != Extent::All
+    }
+
     /// Adds what the files that were set aside show now.
     fn look_again(&mut self, folder: &Folder, after: Position) -> io::Result<()> {
         if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
@@ -136,7 +144,7 @@ impl Loss {
     /// The records to bring back: none of a fork, or in whose place a later primary has written.
     fn wanted(&self, config: &Config) -> Outline {
         let mut outline = self.outline.clone();
-        if let Some(epoch) = open_epoch(config).filter(|_| self.extent != Extent::All) {
+        if let Some(epoch) = open_epoch(config).filter(|_| self.is_open_ended()) {
             outline.leave_open(epoch);
         }
         outline.end_before(|epoch, id| config.epoch_ids.get(&epoch).is_some_and(|own| *own != id));
@@ -203,7 +211,7 @@ impl Loss {
         }
         let is_undone = self.is_undone_by(writer.end());
         tracing::warn!(end = %writer.end().position, is_whole = is_undone, "the log is restored");
-        Ok(if is_undone { folder.forget_loss() } else { folder.set_loss(&self) }?)
+        Ok(if is_undone { folder.undo_loss() } else { folder.set_loss(&self) }?)
     }
 }
 
@@ -214,11 +222,11 @@ fn open_epoch(config: &Config) -> Option<Epoch> {
     (epoch > Epoch(0) && config.loss_since(epoch).is_none()).then_some(epoch)
 }
 
-/// What was set aside of the log, and may have the records that a search wants. A node that lacks
-/// nothing has what it confirmed in its log, or in that log's torn end. So a search for a torn write
-/// leaves its older files alone, which may have bad sectors.
-fn set_aside(folder: &Folder, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
-    if is_for_torn && !folder.has_loss()? {
+/// What was set aside of the log, and may have the records that a search wants. A node that has
+/// caught up since its last damage has what it confirmed in its log, or in that log's torn end. So a
+/// search for a torn write leaves its older files alone, which may have bad sectors.
+pub(crate) fn set_aside(folder: &Folder, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
+    if is_for_torn && !folder.has_loss()? && !folder.is_restored()? {
         Ok(vec![folder.damaged_log()])
     } else {
         folder.old_logs()

@@ -75,7 +75,7 @@ pub struct Start {
     /// It looks for them when [`Node::search`](crate::Node::search) says so.
     pub had: Vec<Stamp>,
     /// A bad last write was dropped. It was probably torn, and so is no loss. But it may have been
-    /// confirmed and damaged, so the driver looks for it too.
+    /// confirmed and damaged, so the driver looks for it too. With `had`, the log may have gone on after that.
     pub torn: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,

@@ -126,6 +126,8 @@ pub enum Loss {
     Last(u64),
     /// The same, but the node sees what is left of it, and those of even (0) or odd (1) positions are sound.
     Torn(u64, u64),
+    /// The same, but only another node's search can tell what is left of it.
+    Traceless(u64, u64),
     /// With its log, and an empty store in the place of a damaged one.
     Store,
     /// Without the record of what its node had seen.
@@ -279,6 +281,10 @@ impl World {
             }
             Loss::Hole(position) => machine.disk.punch(&[position]),
             Loss::Torn(count, parity) => self.tear(index, count, parity),
+            Loss::Traceless(count, parity) => {
+                self.tear(index, count, parity);
+                self.machines[index].disk.torn = false;
+            }
             Loss::Holes { parity, spared } => self.make_holes(index, parity, spared),
             Loss::Store => {
                 (machine.disk.checkpoint, machine.disk.health) = Default::default();

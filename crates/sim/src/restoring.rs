@@ -56,14 +56,11 @@ impl World {
 
     pub(crate) fn search(&mut self, machine: usize, search: Search) {
         let (disk, config) = (&self.machines[machine].disk, self.config());
-        let torn = disk.torn.then(|| {
-            let mut had = outline([disk.end_stamp()].into_iter());
-            if config.loss_since(config.floor.epoch).is_none() {
-                had.leave_open(config.floor.epoch);
-            }
-            had
-        });
+        let torn = disk.torn.then(|| outline([disk.end_stamp()].into_iter()));
         let Some(mut had) = disk.loss.clone().or(torn) else { return };
+        if disk.torn && config.loss_since(config.floor.epoch).is_none() {
+            had.leave_open(config.floor.epoch);
+        }
         if self.now < self.machines[machine].searches_fail_until {
             return search
                 .peers

@@ -287,6 +287,25 @@ fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
 }
 
 #[test]
+fn a_hole_further_back_does_not_keep_a_bad_last_write_from_being_looked_for() {
+    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+        world.inject(Kill(2));
+        world.run_for(ms(200))?;
+        world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
+        // Machine 1 sees no trace of its last write, and is known to have all else that 0 had.
+        let hole = Position(committed(world, 0).0 - 25);
+        world.inject(LoseDisk(0, Loss::Torn(15, 0)));
+        world.inject(LoseDisk(1, Loss::Traceless(15, 1)));
+        world.inject(LoseDisk(0, Loss::Hole(hole)));
+        for machine in 0..3 {
+            world.inject(LoseDisk(machine, Loss::Seen));
+            world.inject(Start(machine));
+        }
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
 fn writes_that_were_really_torn_need_no_operator_and_are_called_no_loss() {
     story(None, |world| {
         (0..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Torn(0, 0))));

@@ -14,6 +14,7 @@ use abreast_vfs::{Open, Vfs};
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
 use crate::folder::Folder;
+use crate::restoring::set_aside;
 
 /// All that a start finds, and tells the state machine or an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -391,6 +392,43 @@ fn a_last_group_that_passes_for_torn_is_no_loss_and_can_be_restored_through_any_
         folder.forget_loss().unwrap();
         assert!(!folder.has_torn_write().unwrap() && folder.old_logs().unwrap().len() == 1);
     }
+}
+
+#[test]
+fn a_hole_further_back_hides_no_bad_last_group() {
+    // Its header is damaged or its records are. An earlier start may have taken it for torn.
+    for offsets in [[12_288, 12_292], [14_000; 2]] {
+        for is_noted in [false, true] {
+            let (mut member, disk) = stopped_at(10);
+            member.config.floor = mark(1).into();
+            offsets.iter().for_each(|at| spoil(&disk, "log/00000000000000000009.log", *at));
+            if is_noted {
+                drop(member.start(&disk.vfs()).unwrap());
+            }
+            spoil(&disk, "log/00000000000000000005.log", 6000);
+            crash_during_recovery(&disk, &(), |vfs, ()| {
+                assert!(member.start(vfs)?.folder.loss()?.unwrap().is_open_ended());
+                Ok(())
+            });
+            have_found(&member, &disk, &[5, 10].map(|at| batch(at, Point::Plain)), None);
+            assert_restores(&member, &disk, [0, 10], true);
+        }
+    }
+}
+
+#[test]
+fn what_a_restored_log_set_aside_is_searched_for_torn_writes_until_it_has_caught_up() {
+    let (member, disk) = stopped_at(10);
+    spoil(&disk, "log/00000000000000000005.log", 6000);
+    have_found(&member, &disk, &[batch(5, Point::Plain)], None);
+    crash_during_recovery(&disk, &(), |vfs, ()| {
+        let folder = member.start(vfs)?.folder;
+        assert!(!folder.has_loss()? && set_aside(&folder, true)?.len() == 2);
+        Ok(())
+    });
+    let folder = member.start(&disk.vfs()).unwrap().folder;
+    folder.settle().unwrap();
+    assert_eq!(set_aside(&folder, true).unwrap(), [folder.damaged_log()]);
 }
 
 #[test]

@@ -238,12 +238,11 @@ fn scan_last_segment(
     let (mended, next) = mended_groups(&bytes, segment.salt, offset as usize, end);
     let end = mended.last().map_or(end, Batch::end);
     // Only if something is left of the group. A log that has been ended here is not ended again.
-    let first = bytes.get(next + GROUP_HEADER_SIZE..).and_then(|it| BatchHeader::decode(it).ok());
-    let is_left = begun(next) || first.is_some_and(|first| first.first() == end.position.next());
+    let is_left = is_group_left(&bytes, segment.salt, next, end);
     if is_left && synced.is_some_and(|synced| end.falls_short_of(synced)) {
         return Err(DiskError::Damaged { path: segment_path(dir, segment.start), offset });
     }
-    found.torn = (is_left || has_later_batch(&bytes[next.min(bytes.len())..], end)).then_some(end);
+    found.torn = has_bad_group(&bytes, segment.salt, next, end).then_some(end);
     if mended.is_empty() {
         found.last_group = last.map(|(batches, _)| batches);
         return Ok(gap);
@@ -254,6 +253,19 @@ fn scan_last_segment(
     }
     found.last_group = Some(mended);
     Ok(gap)
+}
+
+/// Whether a segment, whose sound groups end at `offset` with `end`, shows any trace of one more.
+pub(super) fn has_bad_group(bytes: &[u8], salt: u64, offset: usize, end: Mark) -> bool {
+    is_group_left(bytes, salt, offset, end)
+        || has_later_batch(&bytes[offset.min(bytes.len())..], end)
+}
+
+/// Whether the group that follows `end` at `offset` still has its header, or that of its first batch.
+fn is_group_left(bytes: &[u8], salt: u64, offset: usize, end: Mark) -> bool {
+    let first = bytes.get(offset + GROUP_HEADER_SIZE..).and_then(|it| BatchHeader::decode(it).ok());
+    decode_group_header(&bytes[offset..], salt, offset as u64).is_some()
+        || first.is_some_and(|first| first.first() == end.position.next())
 }
 
 /// Whether the header of a later batch of `end`'s epoch lies within a group's reach of the front of `bytes`.

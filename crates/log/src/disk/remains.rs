@@ -21,7 +21,7 @@ use super::format::{
     decode_unsalted_group,
 };
 use super::joining::join;
-use super::recover::{first_of, list, mended_groups, whole_groups};
+use super::recover::{first_of, has_bad_group, list, mended_groups, whole_groups};
 use super::{Log, segment_path};
 use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
 
@@ -160,7 +160,9 @@ fn marks_of(
     let (mended, end) = mended_groups(&bytes, salt, end, marks[marks.len() - 1]);
     marks.extend(mended.iter().map(Batch::end));
     let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
-    let may_go_on = lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun);
+    let may_go_on = lost.contains(&(end as u64))
+        || (end..bytes.len()).step_by(BLOCK).any(begun)
+        || has_bad_group(&bytes, salt, end, marks[marks.len() - 1]);
     Ok((marks, !may_go_on))
 }
 

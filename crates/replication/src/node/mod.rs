@@ -159,8 +159,9 @@ impl Node {
             first if first.position <= start.checkpoint => (Footing::Whole, start.store),
             first => (Footing::LogOnly(first), StoreHealth::Wrong),
         };
-        let torn = start.torn.then(|| LogId { position: Position::MAX, ..start.history.end() });
-        let sought = start.had.last().map(|end| end.id).or(torn);
+        let had = start.had.last().map(|end| end.id);
+        let open = LogId { position: Position::MAX, ..had.unwrap_or(start.history.end()) };
+        let sought = if start.torn { Some(open) } else { had };
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,

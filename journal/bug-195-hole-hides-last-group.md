@@ -1,0 +1,19 @@
+# B195: a hole further back made a node give up its bad last group
+
+**Found by** a tester of the operator's tools, whose random damage met it 4 times in about 80 rounds.
+
+**How it showed.** The power failed just after an acknowledged write. n0's copy lost its first sector, n1's was damaged elsewhere, and n1 had a flipped bit further back.
+The cluster elected by itself, and served the value before. Without the flipped bit the write was found.
+
+**Cause.** The second fix for [B131](bug-131-sound-records-not-found.md) was complete only for a log with no other damage.
+
+- The outline of a damaged log knew a bad last group only by its salted header. A start also knows it by the header of a batch.
+- If it was known, the driver wanted whatever followed. But replication was told only the last record that could be read, so no election waited for the search.
+- By reading: a hole that a later start found replaced the note of a torn write.
+
+**Fix.** Both use one test (`has_bad_group` in `log/src/disk/recover.rs`). A loss that is not sure of its end, or that replaces a torn write's note, is sought without limit, as a torn write is (`Start::torn`).
+
+**Test.** `hole_hides_last_group.py header` and `record`, `a_hole_further_back_hides_no_bad_last_group` in `crash_tests::folder`, and `a_hole_further_back_does_not_keep_…` in `sim/tests/last_copies.rs`.
+
+**Cost.** A log with both a hole and a torn write counts as having lost data until it has caught up, as it already did if the group's header was sound. Two such logs need `accept-loss`, which loses nothing.
+With one, the first election waits for its search of every member.
