@@ -10,8 +10,6 @@ n0's search then found nothing, and the cluster served the value before, with no
 **Fix.** n1 now sees that group, if it has left any trace ([B195](bug-195-hole-hides-last-group.md)). That was not enough: a group that has lost its first sector may leave none, and the rest of it is still needed.
 So a restoration leaves `restored.json`, until the node has caught up with a primary. Meanwhile every search reads its `kept/` (`set_aside` in `cluster/src/restoring.rs`).
 
-To note the undone loss as a torn write was thought through and dropped. The next torn write would replace that note, and the damaged files would be deleted with it.
-
 **Test.** `hole_hides_last_group.py kept` and `traceless`, and `what_a_restored_log_set_aside_is_searched_…` in `crash_tests::folder`.
 
 **Cost.** A new file, which older builds ignore. Bad sectors in `kept/` slow a search for a torn write in the restart that has restored that log.

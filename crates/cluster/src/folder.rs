@@ -436,11 +436,13 @@ impl Folder {
         Ok(())
     }
 
-    /// Forgets a loss whose known records are all back. What was set aside may still have the rest
-    /// of a last group that left no trace, so the folder counts as restored until [`Self::settle`].
-    pub(crate) fn undo_loss(&self) -> io::Result<()> {
+    /// Forgets a loss whose known records are all back, but for a write that passes for `torn`. What
+    /// was set aside may still have part of a last group, even of one that left no trace, so the
+    /// folder counts as restored until [`Self::settle`].
+    pub(crate) fn undo_loss(&self, torn: Option<Loss>) -> io::Result<()> {
         write_json(&self.vfs, &self.dir.join(RESTORED), &())?;
-        self.forget_loss()
+        self.keep_damaged_log()?;
+        torn.map_or_else(|| self.forget_loss(), |torn| self.set_loss(&torn))
     }
 
     pub(crate) fn is_restored(&self) -> io::Result<bool> {

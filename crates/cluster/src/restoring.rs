@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_log::{Batch, DiskError, Epoch, Finds, Mark, Outline, Position, Remnant, Writer};
+use abreast_log::{
+    Batch, DiskError, Ending, Epoch, Finds, Mark, Outline, Position, Remnant, Writer,
+};
 use abreast_replication::{Config, Footing, Incarnation, Input, Name, Stamp, StoreHealth};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -57,11 +59,23 @@ pub(crate) struct Loss {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Extent {
     All,
+    /// All but a last group that passes for torn.
+    AllButTorn,
     /// The end of the log could not be read. It is among the files that were set aside.
     Unread,
     Unknown,
     /// Nothing is known to be lost. The outline ends before a last group that passes for torn.
     Torn,
+}
+
+impl From<Ending> for Extent {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Clean => Self::All,
+            Ending::Stray => Self::AllButTorn,
+            Ending::Unread => Self::Unread,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,15 +94,14 @@ impl Loss {
         checkpoint: Position,
         synced: Option<Mark>,
     ) -> io::Result<Self> {
-        let (mut outline, mut is_complete) =
-            Outline::read(&**folder.vfs(), &folder.log(), checkpoint)?;
-        is_complete &= !synced.is_some_and(|synced| outline.extend_to(synced));
-        let extent = if is_complete { Extent::All } else { Extent::Unread };
+        let (mut outline, ending) = Outline::read(&**folder.vfs(), &folder.log(), checkpoint)?;
+        let is_short = synced.is_some_and(|synced| outline.extend_to(synced));
+        let extent = if is_short { Extent::Unread } else { ending.into() };
         let mut loss = Self { outline, extent, due: None };
         if folder.has_loss()? {
             // As in an election, the log with the higher end has all that was committed in the other.
             let earlier = folder.loss()?;
-            if !is_complete || earlier.as_ref().is_none_or(|it| it.extent != Extent::All) {
+            if loss.is_open_ended() || earlier.as_ref().is_none_or(Self::is_open_ended) {
                 loss.extent = Extent::Unknown;
             }
             if let Some(earlier) = earlier.filter(|it| it.outline.end() >= loss.outline.end()) {
@@ -112,10 +125,13 @@ impl Loss {
             return Ok(());
         }
         folder.forget_loss()?;
-        let loss = Self { outline: Outline::of([end]), extent: Extent::Torn, due: None };
-        let aside = folder.note_loss(&loss)?;
+        let aside = folder.note_loss(&Self::torn_after(end))?;
         folder.vfs().hard_link(segment, &aside.join(segment.file_name().expect("it is a file")))?;
         folder.vfs().sync_dir(&aside)
+    }
+
+    fn torn_after(end: Mark) -> Self {
+        Self { outline: Outline::of([end]), extent: Extent::Torn, due: None }
     }
 
     pub(crate) fn is_torn(&self) -> bool {
@@ -130,12 +146,12 @@ impl Loss {
     /// Adds what the files that were set aside show now.
     fn look_again(&mut self, folder: &Folder, after: Position) -> io::Result<()> {
         if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
-            let (mut outline, is_complete) =
+            let (mut outline, ending) =
                 Outline::read(&**folder.vfs(), &folder.damaged_log(), after)?;
             if outline.end() >= self.outline.end() {
                 outline.learn(&self.outline);
                 self.outline = outline;
-                self.extent = if is_complete { Extent::All } else { Extent::Unread };
+                self.extent = ending.into();
             }
         }
         Ok(())
@@ -158,9 +174,12 @@ impl Loss {
     }
 
     fn is_undone_by(&self, end: Mark) -> bool {
-        self.extent == Extent::All
-            && self.outline.holds(end)
-            && self.outline.end() == (end.epoch, end.position)
+        let is_there = self.outline.holds(end) && self.outline.end() == (end.epoch, end.position);
+        match self.extent {
+            Extent::All => is_there,
+            Extent::AllButTorn => is_there || self.outline.clone().extend_to(end),
+            Extent::Unread | Extent::Unknown | Extent::Torn => false,
+        }
     }
 
     /// Has the next start append what it can, as a search does once it has found something.
@@ -211,7 +230,8 @@ impl Loss {
         }
         let is_undone = self.is_undone_by(writer.end());
         tracing::warn!(end = %writer.end().position, is_whole = is_undone, "the log is restored");
-        Ok(if is_undone { folder.undo_loss() } else { folder.set_loss(&self) }?)
+        let rest = self.is_open_ended().then(|| Self::torn_after(writer.end()));
+        Ok(if is_undone { folder.undo_loss(rest) } else { folder.set_loss(&self) }?)
     }
 }
 

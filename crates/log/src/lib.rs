@@ -19,7 +19,7 @@ pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
 pub use blocks::Blocks;
-pub use disk::{DiskError, Finds, History, Log, Outline, Remnant, Writer};
+pub use disk::{DiskError, Ending, Finds, History, Log, Outline, Remnant, Writer};
 pub use disk::{end_at_damage, is_log_file, save_finds};
 pub use packing::{Packer, pack, unpack};
 pub use position::{Epoch, EpochId, Mark, Position, Totals};

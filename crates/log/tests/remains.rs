@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use abreast_log::{
-    Batch, Epoch, EpochId, Finds, Mark, Outline, Point, Position, RecordBuilder, Write, Writer,
+    Batch, Ending, Epoch, EpochId, Finds, Mark, Outline, Point, Position, RecordBuilder, Write,
+    Writer,
 };
 use abreast_vfs::sim::SimDisk;
 use abreast_vfs::{Open, Vfs};
@@ -40,7 +41,8 @@ fn overwrite(vfs: &Arc<dyn Vfs>, first: u64, offset: u64, bytes: &[u8]) {
 }
 
 fn outline(vfs: &Arc<dyn Vfs>) -> (Outline, bool) {
-    Outline::read(&**vfs, DIR.as_ref(), Position::ZERO).unwrap()
+    let (outline, ending) = Outline::read(&**vfs, DIR.as_ref(), Position::ZERO).unwrap();
+    (outline, ending != Ending::Unread)
 }
 
 /// The epoch and the position of each batch.

@@ -411,7 +411,10 @@ fn a_hole_further_back_hides_no_bad_last_group() {
                 Ok(())
             });
             have_found(&member, &disk, &[5, 10].map(|at| batch(at, Point::Plain)), None);
-            assert_restores(&member, &disk, [0, 10], true);
+            // A group with no header of this log's passes for torn, and so is no loss.
+            let has_loss = is_noted || offsets[0] == offsets[1];
+            assert_restores(&member, &disk, [0, 10], has_loss);
+            assert!(member.start(&disk.vfs()).unwrap().folder.loss().unwrap().is_some());
         }
     }
 }

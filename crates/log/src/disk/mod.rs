@@ -44,7 +44,7 @@ use parking_lot::Mutex;
 
 use self::file::BlockFile;
 pub use self::recover::end_at_damage;
-pub use self::remains::{Finds, Outline, Remnant, save_finds};
+pub use self::remains::{Ending, Finds, Outline, Remnant, save_finds};
 use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, EpochId, Mark, Position};

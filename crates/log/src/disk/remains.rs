@@ -34,24 +34,35 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline(BTreeMap<Epoch, (EpochId, Position)>);
 
+/// What follows the last record that can be read of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Nothing that can be seen.
+    Clean,
+    /// Batches in no group of this log. They may be a tail that was cut in an earlier use of the
+    /// file, a torn write, or a confirmed one whose group has lost its header.
+    Stray,
+    /// A group that cannot be read, or that is not known.
+    Unread,
+}
+
 impl Outline {
-    /// Of the segments in `dir`, however damaged, from about the record `after` on. It also says whether that
-    /// is sure to be the end of all that was synced there.
-    pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, bool)> {
-        let (mut outline, mut is_complete, mut next) = (Self::default(), None, Position::MAX);
+    /// Of the segments in `dir`, however damaged, from about the record `after` on.
+    pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, Ending)> {
+        let (mut outline, mut ending, mut next) = (Self::default(), None, Position::MAX);
         for path in segments_from(vfs, dir, after)?.iter().rev() {
-            let (marks, is_whole) = marks_of(vfs, dir, path, after)?;
+            let (marks, its_ending) = marks_of(vfs, dir, path, after)?;
             // From where the next segment begins, it may have a tail that was cut.
             let uncut = Self::of(marks.iter().copied().filter(|mark| mark.position < next));
-            if is_complete != Some(true) && uncut.end() > outline.end() {
+            if ending.is_none_or(|it| it == Ending::Unread) && uncut.end() > outline.end() {
                 outline = uncut;
             } else {
                 outline.learn(&Self::of(marks));
             }
-            is_complete.get_or_insert(is_whole);
+            ending.get_or_insert(its_ending);
             next = first_of(path).unwrap_or(next);
         }
-        Ok((outline, is_complete == Some(true)))
+        Ok((outline, ending.unwrap_or(Ending::Unread)))
     }
 
     /// Of a log that has these records.
@@ -131,14 +142,13 @@ impl Outline {
     }
 }
 
-/// A segment's start and the ends of its batches, as far as they can be read. It also says whether
-/// nothing was synced there after them.
+/// A segment's start and the ends of its batches, as far as they can be read.
 fn marks_of(
     vfs: &dyn Vfs,
     dir: &Path,
     path: &Path,
     held: Position,
-) -> io::Result<(Vec<Mark>, bool)> {
+) -> io::Result<(Vec<Mark>, Ending)> {
     let file = BlockFile::open_to_read(vfs, path)?;
     let (bytes, lost) = file.read_with_losses(0, file.size()? as usize)?;
     let (salt, mut marks) = match SegmentHeader::decode(&bytes) {
@@ -155,15 +165,19 @@ fn marks_of(
         end = offset as usize + size;
     }
     let Some(salt) = salt.filter(|_| !marks.is_empty()) else {
-        return Ok((unsalted_marks(&bytes, first_of(path), held), false));
+        return Ok((unsalted_marks(&bytes, first_of(path), held), Ending::Unread));
     };
     let (mended, end) = mended_groups(&bytes, salt, end, marks[marks.len() - 1]);
     marks.extend(mended.iter().map(Batch::end));
     let begun = |at: usize| decode_group_header(&bytes[at..], salt, at as u64).is_some();
-    let may_go_on = lost.contains(&(end as u64))
-        || (end..bytes.len()).step_by(BLOCK).any(begun)
-        || has_bad_group(&bytes, salt, end, marks[marks.len() - 1]);
-    Ok((marks, !may_go_on))
+    let ending = if lost.contains(&(end as u64)) || (end..bytes.len()).step_by(BLOCK).any(begun) {
+        Ending::Unread
+    } else if has_bad_group(&bytes, salt, end, marks[marks.len() - 1]) {
+        Ending::Stray
+    } else {
+        Ending::Clean
+    };
+    Ok((marks, ending))
 }
 
 /// Without the salt, only their marks tell a segment's groups from those of an earlier use of its
