@@ -9,6 +9,8 @@ use std::process::Command;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use abreast_cluster::Error::{LogIsBack, LogIsStranded};
+
 /// Carries the number of restarts in a row from one run to the next.
 const RESTARTS: &str = "ABREAST_RESTARTS_FOR_DAMAGE";
 /// Each sets a store aside, so a disk that damages every copy must not go on for ever.
@@ -34,7 +36,7 @@ pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> any
     }
     let earlier = env::var(RESTARTS).ok().filter(|_| ran_for < SOUND_RUN);
     let earlier: u32 = earlier.and_then(|count| count.parse().ok()).unwrap_or(0);
-    let is_restoration = matches!(error.downcast_ref(), Some(abreast_cluster::Error::LogIsBack));
+    let is_restoration = matches!(error.downcast_ref(), Some(LogIsBack | LogIsStranded));
     if earlier >= if is_restoration { MAX_RESTORATIONS } else { MAX_RESTARTS } {
         return error
             .context("damage keeps coming back: check this disk, and run `abreast verify`");

@@ -81,6 +81,9 @@ pub enum Error {
     /// The next start appends records that damage had cost the log.
     #[error("sound copies were found of records that damage had cost the log, which is restored")]
     LogIsBack,
+    /// The next start undoes a restoration that began the log anew.
+    #[error("no store that reaches the log is left, so this node goes back to its own")]
+    LogIsStranded,
     /// The rules of replication say that this process must stop.
     #[error(transparent)]
     Halted(#[from] Halt),
@@ -95,7 +98,7 @@ impl Error {
         match self {
             Self::Log(error) => matches!(**error, DiskError::Damaged { .. }),
             Self::Store(error) => error.is_damage(),
-            Self::StoreIsBack | Self::LogIsBack => true,
+            Self::StoreIsBack | Self::LogIsBack | Self::LogIsStranded => true,
             _ => false,
         }
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::digests::{Case, Coverage, Lineage, Verdict};
-use crate::restoring::Loss;
+use crate::restoring::{Loss, WayBack};
 use crate::{Error, balancer, clock, format, reserve};
 
 /// Rises with the store's format too, or an older store would be set aside as damaged, and with
@@ -36,6 +36,7 @@ const VERDICT: &str = "verdict.json";
 const LINEAGE: &str = "lineage.json";
 const COVERAGE: &str = "scrub.json";
 const CASE: &str = "digests.json";
+const WAY_BACK: &str = "way_back.json";
 /// Inside the store too. Damage was found in it while it was open.
 const CONDEMNED: &str = "condemned";
 /// What is of no use after a restart.
@@ -281,6 +282,16 @@ impl Folder {
     /// It writes through `vfs`, since the folder's own waits for room on a full disk.
     pub(crate) fn set_coverage(&self, vfs: &Arc<dyn Vfs>, coverage: &Coverage) -> io::Result<()> {
         write_json(vfs, &self.store().join(COVERAGE), coverage)
+    }
+
+    /// None unless the log has been begun anew beyond the store.
+    pub(crate) fn way_back(&self) -> Result<Option<WayBack>, Error> {
+        let file = self.read_note::<Option<(WayBack, u64)>>(WAY_BACK)?.flatten();
+        Ok(file.filter(|(way, checksum)| *checksum == checksum_of(way)).map(|(way, _)| way))
+    }
+
+    pub(crate) fn set_way_back(&self, way: Option<&WayBack>) -> io::Result<()> {
+        write_json(&self.vfs, &self.store().join(WAY_BACK), &way.map(|it| (it, checksum_of(it))))
     }
 
     pub(crate) fn case(&self) -> Result<Case, Error> {
@@ -559,7 +570,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
 
 /// Whether a store has files of this name, or writes drafts under it.
 fn is_store_file(name: &str) -> bool {
-    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, CONDEMNED];
+    let known = ["manifest", "pool", HEALTH, VERDICT, LINEAGE, COVERAGE, WAY_BACK, CONDEMNED];
     let is_draft_of = |file: &&str| Path::new(file).with_extension("new") == Path::new(name);
     let is_id = |id: &str| id.len() >= 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
     let is_run = name.split('.').next().is_some_and(is_id);

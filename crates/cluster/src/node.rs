@@ -88,6 +88,7 @@ impl Node {
             damaged: folder.has_loss()?,
             had: loss.as_ref().map(Loss::had).unwrap_or_default(),
             torn: loss.as_ref().is_some_and(Loss::is_open_ended),
+            way_back: folder.way_back()?.is_some(),
             store: folder.health()?,
             seen,
             epoch_id: EpochId(rand::random()),

@@ -18,7 +18,7 @@ use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
 use crate::folder::Folder;
-use crate::restoring::Loss;
+use crate::restoring::{Loss, WayBack};
 
 /// The start of a node on a folder that it has claimed.
 pub(crate) struct Recovery<'a> {
@@ -79,6 +79,7 @@ impl Recovery<'_> {
     /// foreign or does not reach the checkpoint is set aside for an empty one. None if it is the
     /// store that is foreign.
     fn open_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
+        WayBack::take(self.folder, checkpoint)?;
         let Some((writer, proven)) = self.judge_log(checkpoint)? else { return Ok(None) };
         let Some(loss) = self.folder.loss()?.filter(Loss::is_due) else {
             return Ok(Some((writer, proven)));

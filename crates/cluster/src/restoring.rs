@@ -87,6 +87,35 @@ enum Restoration {
     From(Mark),
 }
 
+/// How to undo [`Restoration::From`], if the other node is lost before it has sent a copy of its store.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WayBack {
+    /// Of the log before it was begun anew.
+    outline: Outline,
+    is_due: bool,
+}
+
+impl WayBack {
+    /// Has the next start go back, and says whether there is a way.
+    pub(crate) fn choose(folder: &Folder) -> Result<bool, Error> {
+        let Some(way) = folder.way_back()? else { return Ok(false) };
+        folder.set_way_back(Some(&Self { is_due: true, ..way }))?;
+        Ok(true)
+    }
+
+    /// Goes back if that is due. The log is set aside as if damage had struck it at the `checkpoint`, so
+    /// a restoration brings back what follows that, and a later search can find the rest again.
+    pub(crate) fn take(folder: &Folder, checkpoint: Mark) -> Result<(), Error> {
+        let Some(way) = folder.way_back()?.filter(|way| way.is_due) else { return Ok(()) };
+        let mut loss = Loss::survey(folder, checkpoint.position, None)?;
+        loss.outline.learn(&way.outline);
+        loss.due = Some(Restoration::Extend);
+        folder.note_loss(&loss)?;
+        folder.keep_log()?;
+        Ok(folder.set_way_back(None)?)
+    }
+}
+
 impl Loss {
     /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
     pub(crate) fn survey(
@@ -211,6 +240,9 @@ impl Loss {
             let finds = Finds::search(&**folder.vfs(), &dirs, &wanted, start.position)?;
             let reach = finds.reach(start.position);
             if start != writer.end() && reach > start.position {
+                let mut outline = self.outline.clone();
+                folder.way_back()?.iter().for_each(|earlier| outline.learn(&earlier.outline));
+                folder.set_way_back(Some(&WayBack { outline, is_due: false }))?;
                 drop(writer);
                 folder.keep_log()?;
                 writer = open()?;
@@ -288,6 +320,9 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
     let (mut rest_until, mut failures, mut is_settled) = (None, 0, true);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        if let Err(error) = consider_going_back(shared) {
+            return shared.fail(error);
+        }
         let Some(due) = shared.driver.lock().machine.search() else { continue };
         let began = clock::now();
         if !due.is_awaited && rest_until.is_some_and(|until| began < until) {
@@ -316,6 +351,17 @@ pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
         due.peers.into_iter().for_each(|(_, process)| shared.handle(input(process)));
         rest_until = Some(clock::now() + PAUSE.max(clock::now() - began));
     }
+}
+
+/// The error ends the node, which then starts again from its store.
+fn consider_going_back(shared: &Shared) -> Result<(), Error> {
+    let is_due = || shared.is_running() && shared.driver.lock().machine.should_go_back();
+    if !is_due() {
+        return Ok(());
+    }
+    // No copy is installed meanwhile.
+    let _swapping = shared.swapping.lock();
+    if is_due() && WayBack::choose(&shared.folder)? { Err(Error::LogIsStranded) } else { Ok(()) }
 }
 
 /// A node that has found its own log starts again, and so ends the others' searches. That is no failure of theirs.

@@ -77,6 +77,9 @@ pub struct Start {
     /// A bad last write was dropped. It was probably torn, and so is no loss. But it may have been
     /// confirmed and damaged, so the driver looks for it too. With `had`, the log may have gone on after that.
     pub torn: bool,
+    /// A search has begun the log anew, beyond this node's store. The driver undoes that when
+    /// [`Node::should_go_back`](crate::Node::should_go_back) says so.
+    pub way_back: bool,
     /// The last [`Input::Store`], which the driver keeps on disk until a checkpoint is installed.
     pub store: StoreHealth,
     /// The last [`Output::Remember`] that reached the disk, or the default.

@@ -38,6 +38,8 @@ pub enum Weakening {
     ForceAtOnce,
     /// Force an election while a damaged log may yet be restored.
     ForceBeforeSearch,
+    /// Force an election while a node may yet go back to the store that a search has left behind.
+    ForceBeforeGoingBack,
     /// Let restarted nodes elect a log that is shorter than one that may yet be restored.
     ElectBeforeSearch,
     /// The same, once the search has failed.
@@ -112,7 +114,7 @@ pub enum Weakening {
 #[cfg(feature = "weakenings")]
 impl Weakening {
     /// Every one.
-    pub const ALL: [Self; 49] = [
+    pub const ALL: [Self; 50] = [
         Self::TrustRestarted,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
@@ -128,6 +130,7 @@ impl Weakening {
         Self::IgnoreDoubt,
         Self::ForceAtOnce,
         Self::ForceBeforeSearch,
+        Self::ForceBeforeGoingBack,
         Self::ElectBeforeSearch,
         Self::ElectAfterFailedSearch,
         Self::IgnoreOpening,

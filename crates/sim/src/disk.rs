@@ -57,6 +57,8 @@ pub(crate) struct Disk {
     pub(crate) loss: Option<Outline>,
     /// The log's last write was bad, and is in `aside` unless it was torn. It lasts until the node is trusted.
     pub(crate) torn: bool,
+    /// A search has begun the log anew, beyond the checkpoint.
+    pub(crate) way_back: bool,
     /// The sound records of every such log.
     pub(crate) aside: Vec<Record>,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.
@@ -109,7 +111,7 @@ impl Disk {
     pub(crate) fn reset_log(&mut self) {
         self.records.clear();
         (self.start, self.start_epoch_id) = (self.checkpoint.id, self.checkpoint.epoch_id);
-        self.synced = self.start.position;
+        (self.synced, self.way_back) = (self.start.position, false);
     }
 
     /// What a starting process does: sees to it that the log holds the checkpoint or starts after

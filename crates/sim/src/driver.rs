@@ -75,6 +75,7 @@ pub(crate) enum Step {
     Remember(Seen),
     Replay,
     Search(Search),
+    GoBack,
     Read(Expectation),
     Write,
 }
@@ -97,6 +98,7 @@ impl World {
             damaged: std::mem::take(&mut machine.disk.damaged) || machine.disk.loss.is_some(),
             had,
             torn: machine.disk.torn,
+            way_back: machine.disk.way_back,
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
@@ -181,6 +183,10 @@ impl World {
                 process.is_searching = false;
                 self.search(machine, search);
             }
+            Step::GoBack => {
+                process.is_searching = false;
+                self.go_back(machine);
+            }
             Step::Read(expectation) => self.serve_read(machine, expectation),
             Step::Write => self.serve_write(machine),
         }
@@ -188,6 +194,11 @@ impl World {
     }
 
     fn see_to_loss(&mut self, machine: usize) {
+        let process = self.process(machine);
+        if process.node.should_go_back() && !process.is_searching {
+            process.is_searching = true;
+            return self.after(ms(300), self.for_process(machine, Step::GoBack));
+        }
         if self.machines[machine].disk.loss.is_none() && !self.machines[machine].disk.torn {
             return;
         }

@@ -128,6 +128,8 @@ pub enum Loss {
     Torn(u64, u64),
     /// The same, but only another node's search can tell what is left of it.
     Traceless(u64, u64),
+    /// With only this many records of its log, as a search leaves one that it has begun anew.
+    Stranded(u64),
     /// With its log, and an empty store in the place of a damaged one.
     Store,
     /// Without the record of what its node had seen.
@@ -284,6 +286,10 @@ impl World {
             Loss::Traceless(count, parity) => {
                 self.tear(index, count, parity);
                 self.machines[index].disk.torn = false;
+            }
+            Loss::Stranded(count) => {
+                machine.disk.trim(Position(machine.disk.synced.0 - count));
+                machine.disk.way_back = true;
             }
             Loss::Holes { parity, spared } => self.make_holes(index, parity, spared),
             Loss::Store => {

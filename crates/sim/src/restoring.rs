@@ -54,6 +54,21 @@ impl World {
         disk.torn = true;
     }
 
+    /// Sets the log aside for an empty one after the checkpoint, if that is still due.
+    pub(crate) fn go_back(&mut self, machine: usize) {
+        if !self.process(machine).node.should_go_back() {
+            return;
+        }
+        self.inject(Fault::Kill(machine));
+        let disk = &mut self.machines[machine].disk;
+        let log = disk.between(disk.start.position, disk.synced).to_vec();
+        let ends = [disk.checkpoint.stamp(), disk.start_stamp()];
+        disk.loss = Some(outline(log.iter().map(|record| record.stamp()).chain(ends)));
+        disk.aside.extend(log);
+        disk.reset_log();
+        self.within(self.settings.transfer, Event::Fault(Fault::Start(machine)));
+    }
+
     pub(crate) fn search(&mut self, machine: usize, search: Search) {
         let (disk, config) = (&self.machines[machine].disk, self.config());
         let torn = disk.torn.then(|| outline([disk.end_stamp()].into_iter()));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, Trouble, Weakening};
+use abreast_replication::{Command, Footing, Trouble, Weakening};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
 
@@ -301,6 +301,47 @@ fn a_hole_further_back_does_not_keep_a_bad_last_write_from_being_looked_for() {
             world.inject(LoseDisk(machine, Loss::Seen));
             world.inject(Start(machine));
         }
+        world.run_until_whole().map(drop)
+    });
+}
+
+/// Machine 0 has a sound store, and a log that only the store of machine 1 reaches.
+fn strand_a_store(world: &mut World) -> Outcome {
+    world.inject(Kill(2));
+    world.run_until(|world| world.config().sync_set.len() == 2)?;
+    world.run_until(|world| (100..200).contains(&(committed(world, 0).0 % 300)))?;
+    world.inject(Kill(1));
+    world.inject(LoseDisk(0, Loss::Stranded(20)));
+    Ok(())
+}
+
+#[test]
+fn no_loss_is_accepted_before_a_stranded_store_is_back_in_use() {
+    story(Some((Weakening::ForceBeforeGoingBack, &[Promise::Saved])), |world| {
+        strand_a_store(world)?;
+        (1..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
+        (0..3).for_each(|machine| world.inject(Start(machine)));
+        let offer = |world: &World| world.status(1)?.troubles.iter().find_map(Trouble::loss_after);
+        world.run_until(|world| {
+            let status = world.status(1);
+            offer(world).is_some() && status.unwrap().members.iter().all(|it| it.reachable)
+        })?;
+        // Only what the store lacks may be lost, whatever the operator is shown.
+        world.forgive_after(world.status(1).unwrap().members[0].report.unwrap().readable);
+        world.inject(Command(1, Command::AcceptLoss { after: offer(world).unwrap() }));
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
+fn a_node_that_has_gone_back_to_its_store_costs_nothing_if_the_other_returns() {
+    story(None, |world| {
+        strand_a_store(world)?;
+        [0, 2].into_iter().for_each(|machine| world.inject(Start(machine)));
+        world.run_for(ms(15_000))?;
+        let report = world.status(0).and_then(|status| status.members[0].report).unwrap();
+        assert_eq!(report.footing, Footing::Whole);
+        world.inject(Start(1));
         world.run_until_whole().map(drop)
     });
 }

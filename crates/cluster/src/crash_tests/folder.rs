@@ -14,7 +14,7 @@ use abreast_vfs::{Open, Vfs};
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
 use crate::folder::Folder;
-use crate::restoring::set_aside;
+use crate::restoring::{WayBack, set_aside};
 
 /// All that a start finds, and tells the state machine or an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -440,6 +440,24 @@ fn a_log_can_be_restored_from_where_another_node_ends() {
     spoil(&disk, "log/00000000000000000005.log", 6000);
     have_found(&member, &disk, &[], Some(mark(7)));
     assert_restores(&member, &disk, [7, 10], false);
+}
+
+#[test]
+fn such_a_log_can_go_back_to_its_store_and_forth_again_through_any_crash() {
+    let (member, disk) = stopped_at(10);
+    spoil(&disk, "log/00000000000000000005.log", 6000);
+    for _ in 0..2 {
+        have_found(&member, &disk, &[], Some(mark(7)));
+        let folder = member.start(&disk.vfs()).unwrap().folder;
+        assert!(!folder.has_loss().unwrap() && WayBack::choose(&folder).unwrap());
+        drop(folder);
+        assert_restores(&member, &disk, [3, 4], true);
+    }
+    crash_during_recovery(&disk, &(), |vfs, ()| {
+        let loss = member.start(vfs)?.folder.loss()?.unwrap();
+        assert_eq!(loss.had().pop(), Some(mark(10).into()));
+        Ok(())
+    });
 }
 
 #[test]

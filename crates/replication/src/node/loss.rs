@@ -80,12 +80,12 @@ impl Node {
     /// Whether there is a backup, and every member that does not answer has had time to. So must
     /// a damaged log have had, to be restored.
     pub(super) fn has_heard_all_there_are(&self) -> bool {
-        let has_answered_or_gone =
-            |peer: &Peer| self.live_report(peer).is_some() || self.is_gone(peer);
-        (self.usable_reports().len() >= 2
-            && self.peers.iter().all(has_answered_or_gone)
-            && !self.is_search_awaited())
+        (self.usable_reports().len() >= 2 && self.has_waited_for_all() && !self.is_search_awaited())
             || self.is_weakened(Weakening::ForceAtOnce)
+    }
+
+    pub(super) fn has_waited_for_all(&self) -> bool {
+        self.peers.iter().all(|peer| self.live_report(peer).is_some() || self.is_gone(peer))
     }
 
     pub(super) fn is_gone(&self, peer: &Peer) -> bool {

@@ -117,6 +117,8 @@ pub struct Node {
     had: Vec<Stamp>,
     /// How far a search may take the log. None once it is trusted.
     sought: Option<LogId>,
+    /// See [`Start::way_back`].
+    way_back: bool,
     /// See [`Report::searching`].
     searching: Option<LogId>,
     /// See [`Report::search_failed`].
@@ -194,6 +196,7 @@ impl Node {
             lost: start.damaged,
             had: start.had,
             sought,
+            way_back: start.way_back,
             searching: sought,
             search_failed: false,
             search_held_up_by: None,

@@ -7,11 +7,14 @@
 //!
 //! A torn last write is looked for in the same way, since one that was confirmed and then damaged looks
 //! no different. But its node does not count as having lost data.
+//!
+//! A search may begin a log anew where another node's ends. If that node is then lost, the log is of no
+//! use, so its node goes back to its own store and the log that it had. No election is forced before that.
 
 use super::Node;
 use super::peers::Peer;
 use crate::weakening::Weakening;
-use crate::{Incarnation, Search};
+use crate::{Footing, Incarnation, LogId, Search};
 
 /// Whether the driver has looked on a peer for what damage has cost the log. It only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +35,20 @@ impl Node {
                 is_awaited: live().any(|peer| peer.searched == Searched::NotYet),
             }
         })
+    }
+
+    /// Whether to start again from the store, since no node that could go on with the log is there.
+    pub fn should_go_back(&self) -> bool {
+        self.is_stranded_in_vain() && self.has_waited_for_all()
+    }
+
+    fn is_stranded_in_vain(&self) -> bool {
+        if !(self.way_back && matches!(self.footing, Footing::LogOnly(_)) && self.is_leaderless()) {
+            return false;
+        }
+        let voices = self.live_reports();
+        voices.iter().any(|(name, it)| *name == self.name && it.durable == LogId::default())
+            && self.quorum(&voices).is_err()
     }
 
     /// The peers to search. If a write that looks torn was confirmed, the whole sync set has had it.
@@ -75,6 +92,11 @@ impl Node {
         // A node that sees a quorum all the same will not look, and so must not be waited for.
         if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
             self.searching = None;
+        }
+        if self.is_stranded_in_vain() && !self.is_weakened(Weakening::ForceBeforeGoingBack) {
+            // It will have no better log than now, so only a forced election waits.
+            self.searching.get_or_insert_default();
+            self.search_failed = false;
         }
     }
 

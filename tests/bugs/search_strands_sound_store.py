@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""n0's last checkpoint is held up, so n1's is ahead, of a record that is then damaged in both logs. The power fails with one unacknowledged write on n0.
+n0's search finds that the record is in no log, so n0 begins its log anew at the end of n1's, which strands its sound store. n1's disk then dies before n0 has a copy.
+Should: `accept-loss` goes on from n0's store and its log up to the damage. Needs cc.
+usage: search_strands_sound_store.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
+
+import glob
+
+from rewind import *
+
+HOLD = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int rename(const char *from, const char *to) {
+    while (strstr(to, "n0/store/manifest") && !access(SIGN, F_OK)) usleep(10000);
+    return syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+cl, marks = Cluster(sys.argv[1], 27240, n=2, memory="256MiB"), [os.urandom(1000) for _ in range(2)]
+
+
+def logs_with(i, mark):
+    return [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if mark[:64] in open(path, "rb").read()]
+
+
+def wait_until(is_so):
+    end = time.time() + 15
+    while not is_so():
+        assert time.time() < end
+        time.sleep(0.01)
+
+
+def shows():
+    cl.ready(), stop(cl, 0, 1)
+    subprocess.run(["cc", f'-DSIGN="{cl.dir}/hold"', "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=HOLD.encode(), check=True)
+    os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
+    start(cl, 0, 1), cl.ready(), cl.cli("switchover", 0, "--to", "n0")
+    save(cl, "saved long ago")
+    assert cl.cli("verify", 0)[0] == 0
+    open(f"{cl.dir}/hold", "w").close()
+    save(cl, marks[0], "picture")
+    for _ in range(40):
+        save(cl, os.urandom(1 << 20), "ballast")
+    time.sleep(2)
+    assert cl.primary() == 0
+    cl.p[1].send_signal(signal.SIGSTOP)
+    cl.conn(0).s.sendall(enc(("SET", "picture", marks[1])))
+    wait_until(lambda: logs_with(0, marks[1]))
+    stop(cl, 0, 1), os.remove(f"{cl.dir}/hold")
+    for i in 0, 1:
+        with open(logs_with(i, marks[0])[0], "r+b") as log:
+            os.pwrite(log.fileno(), bytes(512), log.read().index(marks[0][:64]))
+    start(cl, 0, 1)
+    wait_until(lambda: "the log is restored" in cl.log(0, 99))
+    stop(cl, 1)
+    shutil.rmtree(f"{cl.dir}/n1")
+    cl.start(1)
+    if served(cl, 5) is None:
+        print(cl.cli("accept-loss", 0, "--yes")[1])
+    value = served(cl)
+    print("served:", value)
+    assert value is not None
+    return value != b"saved long ago"
+
+
+judge(shows)
