@@ -79,7 +79,7 @@ impl Recovery<'_> {
     /// foreign or does not reach the checkpoint is set aside for an empty one. None if it is the
     /// store that is foreign.
     fn open_log(&self, checkpoint: Mark) -> Result<Option<(Writer, bool)>, Error> {
-        WayBack::take(self.folder, checkpoint)?;
+        WayBack::take(self.folder, self.config, checkpoint)?;
         let Some((writer, proven)) = self.judge_log(checkpoint)? else { return Ok(None) };
         let Some(loss) = self.folder.loss()?.filter(Loss::is_due) else {
             return Ok(Some((writer, proven)));
@@ -184,7 +184,7 @@ impl Recovery<'_> {
             let aside = match &aside {
                 Some(aside) => aside,
                 None => {
-                    let loss = Loss::survey(self.folder, checkpoint.position, synced)?;
+                    let loss = Loss::survey(self.folder, self.config, checkpoint.position, synced)?;
                     &*aside.insert(self.folder.note_loss(&loss)?)
                 }
             };

@@ -105,9 +105,9 @@ impl WayBack {
 
     /// Goes back if that is due. The log is set aside as if damage had struck it at the `checkpoint`, so
     /// a restoration brings back what follows that, and a later search can find the rest again.
-    pub(crate) fn take(folder: &Folder, checkpoint: Mark) -> Result<(), Error> {
+    pub(crate) fn take(folder: &Folder, config: &Config, checkpoint: Mark) -> Result<(), Error> {
         let Some(way) = folder.way_back()?.filter(|way| way.is_due) else { return Ok(()) };
-        let mut loss = Loss::survey(folder, checkpoint.position, None)?;
+        let mut loss = Loss::survey(folder, config, checkpoint.position, None)?;
         loss.outline.learn(&way.outline);
         loss.due = Some(Restoration::Extend);
         folder.note_loss(&loss)?;
@@ -120,10 +120,16 @@ impl Loss {
     /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
     pub(crate) fn survey(
         folder: &Folder,
+        config: &Config,
         checkpoint: Position,
         synced: Option<Mark>,
     ) -> io::Result<Self> {
-        let (mut outline, ending) = Outline::read(&**folder.vfs(), &folder.log(), checkpoint)?;
+        let floor = open_epoch(config).and_then(|epoch| {
+            let (position, epoch_id) = (config.floor.position, *config.epoch_ids.get(&epoch)?);
+            Some(Mark { position, epoch, epoch_id, ..Mark::default() })
+        });
+        let (mut outline, ending) =
+            Outline::read_knowing(&**folder.vfs(), &folder.log(), checkpoint, floor)?;
         let is_short = synced.is_some_and(|synced| outline.extend_to(synced));
         let extent = if is_short { Extent::Unread } else { ending.into() };
         let mut loss = Self { outline, extent, due: None };

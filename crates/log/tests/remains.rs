@@ -132,6 +132,22 @@ fn without_its_header_a_segment_is_read_by_the_order_of_its_groups() {
 }
 
 #[test]
+fn without_its_header_a_segment_still_shows_a_leaders_first_record_if_that_is_committed() {
+    let vfs = SimDisk::new(0).vfs();
+    let mut writer = open(&vfs);
+    append(&mut writer, 1, 1..=2);
+    append(&mut writer, 2, 3..=4);
+    [0, 4 * BLOCK].iter().for_each(|offset| overwrite(&vfs, 1, *offset, &[0; 32]));
+    let (floor, forked) = (batch(2, 3).end(), Mark { epoch_id: EpochId(0), ..batch(2, 3).end() });
+    for (committed, last) in [(None, (1, 2)), (Some(forked), (1, 2)), (Some(floor), (2, 4))] {
+        let read = Outline::read_knowing(&*vfs, DIR.as_ref(), Position::ZERO, committed);
+        let mut outline = read.unwrap().0;
+        outline.leave_open(Epoch(2));
+        assert_eq!(found(&vfs, &outline).pop(), Some(last));
+    }
+}
+
+#[test]
 fn a_cut_holds_though_the_segment_that_made_it_has_lost_its_header() {
     let vfs = SimDisk::new(0).vfs();
     let mut writer = open(&vfs);

@@ -49,9 +49,19 @@ pub enum Ending {
 impl Outline {
     /// Of the segments in `dir`, however damaged, from about the record `after` on.
     pub fn read(vfs: &dyn Vfs, dir: &Path, after: Position) -> io::Result<(Self, Ending)> {
+        Self::read_knowing(vfs, dir, after, None)
+    }
+
+    /// The same, for a caller who knows that a record is `committed`, and so was never cut.
+    pub fn read_knowing(
+        vfs: &dyn Vfs,
+        dir: &Path,
+        after: Position,
+        committed: Option<Mark>,
+    ) -> io::Result<(Self, Ending)> {
         let (mut outline, mut ending, mut next) = (Self::default(), None, Position::MAX);
         for path in segments_from(vfs, dir, after)?.iter().rev() {
-            let (marks, its_ending) = marks_of(vfs, dir, path, after)?;
+            let (marks, its_ending) = marks_of(vfs, dir, path, after, committed)?;
             // From where the next segment begins, it may have a tail that was cut.
             let uncut = Self::of(marks.iter().copied().filter(|mark| mark.position < next));
             if ending.is_none_or(|it| it == Ending::Unread) && uncut.end() > outline.end() {
@@ -148,6 +158,7 @@ fn marks_of(
     dir: &Path,
     path: &Path,
     held: Position,
+    committed: Option<Mark>,
 ) -> io::Result<(Vec<Mark>, Ending)> {
     let file = BlockFile::open_to_read(vfs, path)?;
     let (bytes, lost) = file.read_with_losses(0, file.size()? as usize)?;
@@ -165,7 +176,7 @@ fn marks_of(
         end = offset as usize + size;
     }
     let Some(salt) = salt.filter(|_| !marks.is_empty()) else {
-        return Ok((unsalted_marks(&bytes, first_of(path), held), Ending::Unread));
+        return Ok((unsalted_marks(&bytes, first_of(path), held, committed), Ending::Unread));
     };
     let (mended, end) = mended_groups(&bytes, salt, end, marks[marks.len() - 1]);
     marks.extend(mended.iter().map(Batch::end));
@@ -183,7 +194,13 @@ fn marks_of(
 /// Without the salt, only their marks tell a segment's groups from those of an earlier use of its
 /// file. It begins with the record that the file is named for, or with the one at `held`, and then
 /// takes what comes later in both epoch and position. What was trimmed or cut does not.
-fn unsalted_marks(bytes: &Bytes, first: Option<Position>, held: Position) -> Vec<Mark> {
+fn unsalted_marks(
+    bytes: &Bytes,
+    first: Option<Position>,
+    held: Position,
+    committed: Option<Mark>,
+) -> Vec<Mark> {
+    let name = |mark: Mark| (mark.epoch, mark.epoch_id, mark.position);
     let (mut marks, mut sure) = (Vec::<Mark>::new(), 0);
     let group_at = |offset| decode_unsalted_group(&bytes.slice(offset..), offset);
     for batch in (BLOCK..bytes.len()).step_by(BLOCK).filter_map(group_at).flat_map(|it| it.0) {
@@ -195,8 +212,11 @@ fn unsalted_marks(bytes: &Bytes, first: Option<Position>, held: Position) -> Vec
         if last.map_or(Some(header.first()) == first || header.end.position == held, is_later) {
             marks.push(header.end);
             // A leader's first record may be one that was cut, and have followed other records.
-            // So it counts only once a second of its epoch has come.
-            if header.records > 1 || last.is_some_and(|last| last.epoch == header.end.epoch) {
+            // So it counts only once a second of its epoch has come, or if it is committed.
+            if header.records > 1
+                || last.is_some_and(|last| last.epoch == header.end.epoch)
+                || committed.map(name) == Some(name(header.end))
+            {
                 sure = marks.len();
             }
         }
