@@ -68,10 +68,12 @@ Two copies, with no third, take more than 8 to 16 turns, and the damage is of on
 
 - Wide garbage that looks like the records: noise in noise (`noise`), short noise in packed records, or an older batch. It lies in every column, and nothing tells its side.
 - Over 30 to 40 small places, by the batch's size and by how they fall into columns. A batch of up to 240 bytes has no columns, and one of many MiB gains little by them.
+- Over ten small places in one lane of one block of the checksum, or two choices that both pass. These are refused on purpose since B203 and B204. The table is from before that.
 - Garbage that meets the other copy's. One such seam is found, in up to 128 bytes to 32 KiB of damage. Sectors that read as zeros have no limit.
 
 **With the bytes that a log has, no search can mend all of it.** If records and garbage are both noise, only the checksum says anything about a choice. With n places, 2^n - 1 wrong joins each pass it by odds of 2^-64.
 The hundred of `noise` leave some 2^36 that pass, and any is as likely as the right one. To take one would be a wrong answer. The limit of 40 places keeps those odds to 2^-24, where no choice is right.
+That reckoning holds only for damage with no pattern. Flips of one bit in many rows pass far more often, which was [B203](bug-203-join-takes-first-choice.md) and [B204](bug-204-join-solves-for-wrong-value.md).
 
 Nothing else has the bytes. A store or an archive has only checkpoints, and a sound store that is past the batch is used already (`Restoration::From`).
 

@@ -368,6 +368,56 @@ fn copies_with_wide_garbage_in_many_places_are_joined_if_it_is_unlike_the_record
     }
 }
 
+/// Flips the top bit of the checksum's fourth lane in `rows` of each copy, as a bad data line would.
+/// It gives what each of the two nodes joins.
+fn joined_after_flips(first: &Batch, rows: [&[usize]; 2]) -> [Vec<Batch>; 2] {
+    [rows, [rows[1], rows[0]]].map(|rows| {
+        joined_after(first, |bodies| {
+            for (body, rows) in bodies.iter_mut().zip(rows) {
+                rows.iter().for_each(|row| body[64 * row + 31] ^= 0x80);
+            }
+        })
+    })
+}
+
+/// In these counters, some of the flips cancel. The second case has a row that is struck in both.
+#[test]
+fn no_wrong_join_is_made_of_many_flips_in_one_lane_of_the_checksum() {
+    let counters: String = (317_463..317_663).map(|count| format!("{count},")).collect();
+    let mut record = RecordBuilder::default();
+    record.push(Write::Object { key: b"album", field: b"", value: Some(counters.as_bytes()) });
+    let first = Batch::new([record.record()], batch(1, 1).end(), Point::Plain);
+    assert_eq!(first.bytes()[88 + 12..][..7], *b"317463,");
+    for (count, in_both) in [(16, None), (21, Some(8))] {
+        let even: Vec<_> = (0..count).step_by(2).collect();
+        let odd: Vec<_> = (1..count).step_by(2).chain(in_both).collect();
+        assert!(joined_after_flips(&first, [&even, &odd]).iter().all(Vec::is_empty), "{count}");
+    }
+}
+
+/// The value is made so that flips in rows 1 and 2 cancel. Each copy has one of them and one more.
+#[test]
+fn no_join_is_made_if_two_choices_pass() {
+    // What XXH3 mixes into the low half of that lane in those rows.
+    const SECRET: [u32; 2] = [0x4ee6_79cb, 0x7dd0_5a82];
+    for (cancels, others) in [(false, 0), (true, 0), (false, 0xff), (true, 0xff)] {
+        let mut value = noise(&mut StdRng::seed_from_u64(0), 1000);
+        let front = batch_with(&value).bytes().len() - 88 - value.len();
+        for (row, secret) in [1, 2].into_iter().zip(SECRET) {
+            // With a low half of zero, the high half has no part in the product.
+            let word = &mut value[64 * row + 24 - front..][..8];
+            word[..4].copy_from_slice(&(secret ^ u32::from(!cancels) << row).to_le_bytes());
+            word[7] = 0;
+            // If the other flips clear their bits, the wrong choice is also the guess for bad sectors.
+            value[64 * (row + 4) + 31 - front] = others;
+        }
+        let first = batch_with(&value);
+        let expected = Vec::from_iter((!cancels).then(|| first.clone()));
+        let found = joined_after_flips(&first, [&[1, 5], &[2, 6]]);
+        assert!(found.iter().all(|it| *it == expected), "{cancels} {others}");
+    }
+}
+
 /// A log of small segments, with cuts, restarts and reused files, and its records.
 fn random_log(rng: &mut StdRng) -> (Arc<dyn Vfs>, Vec<(u64, u64)>) {
     let vfs = SimDisk::new(rng.random()).vfs();

@@ -11,12 +11,13 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-const ROW: usize = 64;
+use super::lanes::{self, ROW};
+
 const COLUMNS: usize = 4;
 /// Up to this size XXH3 works in another way.
 const SHORT: usize = 240;
-/// Each doubles the odds that a wrong join passes, if no choice is right. So many leave 24 of the
-/// checksum's 64 bits, as the tries for a header do of its 32.
+/// Each doubles the odds that a wrong join passes by chance, if no choice is right. So many leave 24 of
+/// the checksum's 64 bits. Places that share a lane leave fewer, and [`lanes`] bounds those.
 const MAX_PLACES: usize = 40;
 /// Bounds on the work: the bytes that are hashed, and the sums that are looked up.
 const MAX_HASHED: u64 = 4 << 30;
@@ -25,9 +26,9 @@ const MAX_SUMS: u64 = 1 << 25;
 /// Neighbouring bytes that differ, and go to the same columns.
 type Place = Range<usize>;
 
-/// The bytes that have `checksum`, and are in each place those of `one` or of `other`. None unless
-/// there is exactly one such choice.
-pub(super) fn join(one: &[u8], other: &[u8], checksum: u64) -> Option<Vec<u8>> {
+/// The bytes that have `checksum`, and are in each place those of `one` or of `other`. If there are
+/// several such choices, it gives at least two. None if they cannot all be tried.
+pub(super) fn joins(one: &[u8], other: &[u8], checksum: u64) -> Option<Vec<Vec<u8>>> {
     let (mut columns, shared) = places(one, other)?;
     columns.sort_by_key(Vec::len);
     let [least, less, more, most] = &columns;
@@ -65,22 +66,23 @@ pub(super) fn join(one: &[u8], other: &[u8], checksum: u64) -> Option<Vec<u8>> {
         ways.extend(found.into_iter().map(|choices| (outer, choices)));
         change(&mut bytes, &shared, outer, 0);
     }
-    let [(outer, choices)] = ways[..] else { return None };
-    change(&mut bytes, &shared, 0, outer);
-    for (places, choice) in halves.as_flattened().iter().zip(choices) {
-        change(&mut bytes, places, 0, choice);
-    }
-    (xxh3_64(&bytes) == checksum).then_some(bytes)
+    let join = |(outer, choices): (usize, [usize; COLUMNS])| {
+        let mut bytes = one.to_vec();
+        change(&mut bytes, &shared, 0, outer);
+        for (places, choice) in halves.as_flattened().iter().zip(choices) {
+            change(&mut bytes, places, 0, choice);
+        }
+        (xxh3_64(&bytes) == checksum).then_some(bytes)
+    };
+    ways.into_iter().take(2).map(join).collect()
 }
 
 /// Those of each column, and those that go to two. None if there are too many.
 fn places(one: &[u8], other: &[u8]) -> Option<([Vec<Place>; COLUMNS], Vec<Place>)> {
     let size = Some(one.len()).filter(|size| *size > SHORT)?;
-    // The last row ends where the input does, so it may overlap the one before.
     let columns_of = |at: usize| {
-        let regular = (at < (size - 1) / ROW * ROW).then_some(at % ROW);
-        let in_rows = regular.into_iter().chain(at.checked_sub(size - ROW));
-        in_rows.fold(0_u8, |columns, within| columns | 1 << (within * COLUMNS / ROW))
+        let in_rows = lanes::readings(at, size);
+        in_rows.fold(0_u8, |columns, (_, within)| columns | 1 << (within * COLUMNS / ROW))
     };
     let mut all = Vec::<Place>::new();
     for at in (0..size).filter(|at| one[*at] != other[*at]) {
@@ -93,6 +95,9 @@ fn places(one: &[u8], other: &[u8]) -> Option<([Vec<Place>; COLUMNS], Vec<Place>
         if all.len() > MAX_PLACES {
             return None;
         }
+    }
+    if !lanes::can_judge(&all, size) {
+        return None;
     }
     let take = |column| all.extract_if(.., |it| columns_of(it.start) == 1_u8 << column).collect();
     Some((std::array::from_fn(take), all))

@@ -26,6 +26,7 @@ mod columns;
 mod file;
 mod format;
 mod joining;
+mod lanes;
 mod likeness;
 mod recover;
 mod remains;
