@@ -19,6 +19,9 @@ const REMEMBERED_OFFICES: usize = 1024;
 /// How many floors it keeps, beside the present one. They must span the latest epochs.
 const REMEMBERED_FLOORS: usize = 64;
 
+/// How many accepted losses it keeps apart. Earlier ones count as one with the oldest of them.
+const REMEMBERED_LOSSES: usize = 64;
+
 /// A member's name. Made with `parse`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name(ArrayString<63>);
@@ -141,6 +144,9 @@ pub struct Config {
     /// The last that an operator has accepted.
     #[serde(default)]
     pub accepted_loss: Option<AcceptedLoss>,
+    /// The epoch of each accepted loss, with the position after which it may have lost writes.
+    #[serde(default)]
+    pub losses: BTreeMap<Epoch, Position>,
     /// The members that have refused to start on this value, each with the later one that it had
     /// seen. While there are any, nobody leads.
     #[serde(default)]
@@ -174,6 +180,7 @@ impl Config {
             floor: LogId::default(),
             earlier_floors: Vec::new(),
             accepted_loss: None,
+            losses: BTreeMap::new(),
             outdated_by: BTreeMap::new(),
             sync_set: BTreeSet::new(),
             members: Vec::new(),
@@ -192,6 +199,32 @@ impl Config {
     /// The loss that an operator has accepted since `epoch`, if any.
     pub fn loss_since(&self, epoch: Epoch) -> Option<AcceptedLoss> {
         self.accepted_loss.filter(|loss| loss.epoch > epoch)
+    }
+
+    /// Notes that the present epoch was raised to go on from `kept`, which may lack any write
+    /// after `after`.
+    pub(crate) fn accept_loss(&mut self, kept: LogId, after: Position) {
+        self.accepted_loss = Some(AcceptedLoss { epoch: self.epoch, kept });
+        self.losses.insert(self.epoch, after);
+        if self.losses.len() > REMEMBERED_LOSSES
+            && let Some((_, oldest)) = self.losses.pop_first()
+            && let Some(next) = self.losses.values_mut().next()
+        {
+            *next = oldest.min(*next);
+        }
+    }
+
+    /// The last position that accepted losses have left alone, since a log that ends in `epoch`
+    /// was last known to be the cluster's.
+    ///
+    /// The floors do not tell. A forced leader may have had another history, which parted from
+    /// this log long before that leader's first record.
+    pub(crate) fn spared_since(&self, epoch: Epoch) -> Position {
+        let office = self.floors().map(|floor| floor.epoch).filter(|it| *it <= epoch).last();
+        // A later loss has changed neither this log nor what clients were served.
+        let latest = self.floor.epoch.max(epoch);
+        let since = self.losses.iter().filter(|(it, _)| Some(**it) > office && **it <= latest);
+        since.map(|(_, after)| *after).min().unwrap_or(Position::MAX)
     }
 
     /// Gives the next epoch to `leader`.
@@ -255,7 +288,8 @@ impl Config {
     /// None if the record does not tell.
     ///
     /// It is part of its last leader's log, which had all that was acknowledged before. But later
-    /// leaders may have put other writes in the place of its tail.
+    /// leaders may have put other writes in the place of its tail. Forced ones may have replaced
+    /// more: see [`Self::spared_since`].
     pub(crate) fn whole_through(&self, end: LogId) -> Option<Position> {
         // A leader that was forced and never took office is the one that lacked some.
         let was_forced = |loss: AcceptedLoss| loss.epoch.min(end.epoch) > self.floor.epoch;
@@ -322,5 +356,30 @@ mod tests {
         (7..1000).for_each(|epoch| config.raise_floor(id(epoch, epoch * 100)));
         assert_eq!(config.earlier_floors.len(), REMEMBERED_FLOORS);
         assert_eq!(config.whole_through(id(5, 99)), None);
+    }
+
+    #[test]
+    fn every_loss_since_a_logs_last_office_counts_against_it() {
+        let lose = |config: &mut Config, epoch, after| {
+            config.epoch = Epoch(epoch);
+            config.accept_loss(LogId::default(), Position(after));
+        };
+        let first = |epoch| LogId { epoch: Epoch(epoch), position: Position(500) };
+        let spared =
+            |config: &Config| [1, 2, 3, 4, 5].map(|epoch| config.spared_since(Epoch(epoch)).0);
+        let (mut config, all) = (Config::empty(), Position::MAX.0);
+        config.raise_floor(first(1));
+        // Its leader never takes office.
+        lose(&mut config, 2, 10);
+        assert_eq!(spared(&config), [all, 10, 10, 10, 10]);
+        for (epoch, after) in [(3, 30), (4, 20), (5, 40)] {
+            lose(&mut config, epoch, after);
+            config.raise_floor(first(epoch));
+        }
+        assert_eq!(spared(&config), [10, 10, 20, 40, all]);
+
+        (6..1000).for_each(|epoch| lose(&mut config, epoch, 99));
+        config.raise_floor(first(999));
+        assert_eq!((config.losses.len(), spared(&config)), (REMEMBERED_LOSSES, [10; 5]));
     }
 }

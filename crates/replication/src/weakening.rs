@@ -89,6 +89,8 @@ pub enum Weakening {
     ForgetFloors,
     /// Tell the operator of the loss by the logs that answer, though another history may be out of sight.
     NameVisibleLoss,
+    /// Name a loss by the floors alone, though an earlier one may have gone to another history.
+    ForgetLosses,
     /// Force an election though the loss has grown since it was accepted.
     ForceGreaterLoss,
     /// Give all records one epoch id, so that logs are matched by their numbers alone.
@@ -155,6 +157,7 @@ impl Weakening {
         Self::ElectAmongHistories,
         Self::ForgetFloors,
         Self::NameVisibleLoss,
+        Self::ForgetLosses,
         Self::ForceGreaterLoss,
         Self::MatchByNumbers,
         Self::KeepSlowBackup,

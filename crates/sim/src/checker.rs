@@ -148,9 +148,10 @@ impl Checker {
         self.linearized = self.linearized.min(position);
     }
 
-    /// The history that was last given up is the one to keep after all.
+    /// The history that was last given up is the one to keep after all, and this one is given up.
     pub(crate) fn unforgive(&mut self) {
-        (self.ledger, self.acknowledged) = std::mem::take(&mut self.unforgiven);
+        std::mem::swap(&mut self.ledger, &mut self.unforgiven.0);
+        std::mem::swap(&mut self.acknowledged, &mut self.unforgiven.1);
         self.linearized = self.last_acknowledged().1;
     }
 }

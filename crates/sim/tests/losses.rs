@@ -193,6 +193,31 @@ fn a_second_loss_is_named_by_the_log_that_is_kept_though_a_longer_one_is_back() 
 }
 
 #[test]
+fn a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_changed_sides() {
+    story(4, Some(Weakening::ForgetLosses), |world| {
+        each(world, 2..4, PowerCut);
+        world.run_until(|world| world.config().sync_set.len() == 2)?;
+        let mut shared = None;
+        for (gone, back) in [(0, 2), (2, 0), (0, 2), (2, 0), (0, 2)] {
+            world.run_for(ms(2000))?;
+            each(world, gone..gone + 2, PowerCut);
+            each(world, back..back + 2, Start);
+            world.run_for(ms(6000))?;
+            let after = shown(world, back);
+            match shared {
+                None => world.forgive_after(after),
+                Some(_) => world.unforgive(),
+            }
+            require(after == *shared.get_or_insert(after), "another place is named")?;
+            world.inject(Command(back, Command::AcceptLoss { after }));
+            assert_eq!(outcome(world)?, Ok(()));
+        }
+        each(world, 0..2, Start);
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
 fn a_value_that_was_made_anew_loses_nothing_and_outlasts_one_empty_disk() {
     story(3, None, |world| {
         black_out_with_laggards(world, 2..3)?;

@@ -14,7 +14,7 @@ use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::weakening::Weakening;
-use crate::{AcceptedLoss, CommandError, Footing, LogId, Name, Report, StoreHealth};
+use crate::{CommandError, Footing, LogId, Name, Report, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +49,11 @@ impl Node {
             .config
             .accepted_loss
             .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
-        let best = forced.map_or(most, |loss| most.min(loss.kept.position));
+        let spared = match self.is_weakened(Weakening::ForgetLosses) {
+            false => self.config.spared_since(best.epoch),
+            true => Position::MAX,
+        };
+        let best = forced.map_or(most, |loss| most.min(loss.kept.position)).min(spared);
         let parted = self.partings(voices).into_iter().map(|(_, shared)| shared);
         let dissent = voices.iter().filter_map(|(_, report)| report.dissent);
         dissent.chain(parted).fold(best, Position::min)
@@ -122,7 +126,7 @@ impl Node {
             self.swap(|config| {
                 config.overtake_witnesses(leader, id);
                 config.raise_epoch(leader, id);
-                config.accepted_loss = Some(AcceptedLoss { epoch: config.epoch, kept: best });
+                config.accept_loss(best, after);
             });
         } else {
             self.acceptance = None;
