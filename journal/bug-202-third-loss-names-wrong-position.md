@@ -19,3 +19,5 @@ with the old rule (`Weakening::ForgetLosses`). Also `every_loss_since_a_logs_las
 
 **Cost.** The value gains `losses`, of up to about 2 KB, which peers pass on as part of protocol 10. One without it still opens, and losses that an earlier build accepted do not count.
 For a log that is older than an accepted loss, the position may be earlier than it need be: for instance if that loss named 0, or never took effect.
+
+**Attack.** The tester's random runs, with no excuse for writes that had come back, accepted 34 losses in three runs and lost nothing up to a named position.
