@@ -24,7 +24,7 @@ New seeded schedules of slow links, one-way cuts, restarts and one wrong wall cl
 After that no key ended early in 5,000 schedules.
 
 A trial also added pauses that both of one node's clocks miss, which [no node can notice](../docs/failover.md) until a later message comes. Keys ended early in 28 schedules of 700, against 65 before, but mostly in other ones.
-In the three that were traced, the deadline was set before such a message had come over a slow link. The old rules sometimes slewed over that by luck. Without either of the two new bounds on the utmost nearly all 28 remained.
+In the three that were traced, the deadline was set before such a message had come over a slow link. The old rules sometimes slewed over that by luck. Without either of the two new bounds on the utmost nearly all 28 remained. That is [B205](bug-205-unseen-pause-ends-keys-early.md).
 
 ## Test
 `tests/bugs/restart_forgets_hidden_lag.py`, and in `clock/agreement/tests/jumps/schedules.rs` `a_restart_of_all_nodes_does_not_step_over_the_hidden_lag` and `no_schedule_with_one_wrong_wall_clock_ends_a_key_early`.
@@ -32,4 +32,5 @@ In the three that were traced, the deadline was set before such a message had co
 ## Cost
 Readings lose three fields and gain one (protocol 10).
 Right clocks and a slow way out to every backup look like a hidden lag. A time to live that is set then lasts longer by the delay less 0.1 s, and by 0.5 s at most, and a backup's `PTTL` shows that.
+So does one that is set during a real hidden lag, if the link stays slow: with the clock and the link of the scene above, a key of 1 s lasted 1.41 s, against 1.01 s before.
 On quick links no deadline moves.

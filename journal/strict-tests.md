@@ -418,3 +418,17 @@ All three judge the same first answer, and all three failed on it with `has_kept
 
 With [B191](bug-191-trust-of-rebuilt-node.md), the first digest of `a_store_must_have_matched_the_trusted_ones_last_digests_though_no_difference_is_known` is of all keys, where it was of ten buckets.
 The test took a match of so few keys for enough, which is that bug. Its assertions are the same, and `the_few_digests_of_a_fresh_copy_clear_nobody` requires the opposite of a short history.
+
+## The edits since f9b4d84
+
+Read by a tester who wrote none of them, as far as `a86be37`.
+
+| the edit | verdict |
+| --- | --- |
+| the scene of `5078427`, above | The test was wrong. Run again as it was, it left the sync set at n0, n1 and n2, and `status` said that it waited for n1, as rule 3 demands. The three that replace it are as strict |
+| `digests/tests.rs` begins with a digest of all keys | as strict: the same assertions, and the old start now has a test that requires the opposite |
+| `jumps.rs` counts a time to live from `count_from` | as strict for early keys, since the server counts from there too. The new schedules bound how much longer a key lasts |
+| `hear_late` gives its readings an utmost; the protocol's number; `outline` in `remains.rs` | they follow new interfaces |
+| the simulator's `unforgive` swaps the two histories | as strict: a first call does what it did |
+| node-redis's scripts have the newly advised settings | the same limits. They now prove those settings, and no longer the earlier ones |
+| new modes of the scripts of B131, B191 and B192 | the old modes take the same steps |

@@ -56,7 +56,7 @@
 //!   like a hidden lag, and a time to live lasts longer by that delay less [`MAX_LAG`].
 //! - If a peer hears nobody and one of the other two wall clocks is ahead, it cannot be outvoted.
 //! - A pause that both of the primary's clocks miss shows only with the first message that was sent
-//!   after it. A time to live that is set before that one comes can be short by the pause.
+//!   after it. A time to live that is set before that one comes can be short by the pause (B205).
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - For some seconds after a link has slowed, the log's time may be held back by [`MAX_DELAY`]. A key
