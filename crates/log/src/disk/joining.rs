@@ -23,6 +23,7 @@ const TRIES: RangeInclusive<usize> = 1 << 8..=1 << 16;
 const EFFORT: usize = 256 << 20;
 /// Copies that differ in more bytes than this are not searched if a guess passes.
 const FEW_BYTES: usize = 128;
+const SECTOR: usize = 512;
 
 /// The copies begin where the batch does, and may be too short or too long. Some may be of
 /// something else, so each two are tried by themselves.
@@ -75,7 +76,7 @@ fn passing(
     search: impl FnOnce() -> Vec<Vec<u8>>,
 ) -> Vec<Vec<u8>> {
     let sound: Vec<_> = copies.iter().filter(|it| is_sound(it)).cloned().collect();
-    if !sound.is_empty() {
+    if !sound.is_empty() || are_cut_short(copies) {
         return sound;
     }
     let places = 0..copies[0].len();
@@ -95,6 +96,23 @@ fn passing(
     joins
 }
 
+/// Whether all lack the end, and agree as far as each goes, as a crash leaves a large write. Then no
+/// copy has anything to add to the longest.
+fn are_cut_short(copies: &[Vec<u8>]) -> bool {
+    let end = |copy: &Vec<u8>| copy.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    let written: Vec<_> = copies.iter().map(|it| &it[..end(it)]).collect();
+    written.iter().max_by_key(|it| it.len()).is_some_and(|longest| {
+        longest.len() + SECTOR <= copies[0].len()
+            && written.iter().all(|it| longest.starts_with(it))
+    })
+}
+
+/// Changes `part` of `bytes` from either copy's to the other's.
+fn swap(bytes: &mut [u8], [one, other]: [&[u8]; 2], part: &Range<usize>) {
+    let pairs = one[part.clone()].iter().zip(&other[part.clone()]);
+    bytes[part.clone()].iter_mut().zip(pairs).for_each(|(byte, (one, other))| *byte ^= one ^ other);
+}
+
 /// Records that pass, from two copies that differ in more stretches than `tries` cover.
 fn by_likeness(
     one: &[u8],
@@ -107,7 +125,7 @@ fn by_likeness(
     let mut doubtful = (0..=choices).rev().map(|count| &stretches[..count]);
     let doubtful = doubtful.find(|it| lanes::can_judge(*it, one.len()))?;
     let take = |bytes: &mut [u8], stretch: &Range<usize>| {
-        stretch.clone().for_each(|at| bytes[at] ^= one[at] ^ other[at]);
+        swap(bytes, [one, other], stretch);
     };
     Some(walk(&bytes, subsets(doubtful), take, |it| header.is_of(it)))
 }
@@ -117,7 +135,7 @@ fn mix(copies: &[Vec<u8>], tries: usize, is_sound: impl Fn(&[u8]) -> bool) -> Ve
     let Some((first, others)) = copies.split_first() else { return Vec::new() };
     let (size, choices) = (first.len(), tries.ilog2() as usize);
     let take = |bytes: &mut [u8], (other, part): &(&Vec<u8>, Range<usize>)| {
-        part.clone().for_each(|at| bytes[at] ^= first[at] ^ other[at]);
+        swap(bytes, [first, other], part);
     };
     let by_parts = || {
         let divided = |count: usize| -> Vec<_> {
@@ -190,4 +208,19 @@ fn differing_parts(one: &[u8], other: &[u8], count: usize) -> Vec<Range<usize>> 
     bounds.extend(widest.into_iter().flat_map(|Reverse((_, before, after))| [before + 1, after]));
     bounds.sort_unstable();
     bounds.chunks(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_that_a_crash_has_cut_short_are_not_searched() {
+        let copy =
+            |first: u8, end: usize| [vec![first], vec![7; end], vec![0; 4000 - end]].concat();
+        for (first, end, is_due) in [(7, 3000, false), (8, 3000, true), (7, 3900, true)] {
+            let found = passing(&[copy(7, 1000), copy(first, end)], |_| false, || vec![vec![]]);
+            assert_eq!(!found.is_empty(), is_due, "{first} {end}");
+        }
+    }
 }
