@@ -21,3 +21,7 @@ Flags are looked up by the first word. So `"GET k"` now goes to a backup, like a
 ## Cost
 
 None.
+
+## Attack
+
+A tester tried 20 odd names, and found nothing. The commands that are flagged as writes are those that a backup refuses.

@@ -21,3 +21,7 @@ The advised settings have `reconnectStrategy: false`, so that every new connecti
 ## Cost
 
 [B199](bug-199-node-redis-reorders-writes.md), which took a killed primary, was now also seen once at a switchover. The setting stays: an application can keep clear of B199, and could not of this.
+
+## Attack
+
+A tester had no stale read, and no lost or doubled write, in 4,974 operations through 12 faults.

@@ -21,3 +21,10 @@ HAProxy stood still for 2 s, across a switchover. Readers of the write port then
 ## Cost
 
 A client that connects while no check is that recent waits for 1 s, and is closed if there is still none.
+
+## Attack
+
+The fix was incomplete. A pause can fall between HAProxy's choice of a server and its call to it. With eight clients that connected all the time, about one pause in seven still gave stale reads.
+The file now asks again once the server is connected. The tester found that to hold through 70 pauses, and 8 faults with `check-ssl`. `tests/bugs/haproxy_paused_while_connecting.py` fails without it, in most runs.
+
+Not tried: a pause that HAProxy's time of day misses, which by reading defeats both rules.

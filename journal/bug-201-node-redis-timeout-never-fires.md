@@ -21,3 +21,7 @@ The advised settings have `commandOptions: { timeout: 5000, rejectInFlight: true
 ## Cost
 
 The library calls that option experimental.
+
+## Attack
+
+The page's Sentinel client held through 12 faults and 4,974 operations, and its longest wait was 5.0 s. But the page's watcher lacked the timeout: [B208](bug-208-node-redis-watcher-hangs.md).

@@ -26,7 +26,8 @@ async function run(n) {
   const plain = async (work) => {
     try {
       if (!watcher && !primary.getMasterNode()) throw new Error("no primary yet");
-      watcher ??= await require("redis").createClient({ socket: { ...primary.getMasterNode(), reconnectStrategy: false } }).on("error", () => {}).connect();
+      watcher ??= await require("redis").createClient({ socket: { ...primary.getMasterNode(), reconnectStrategy: false, socketTimeout: 5000 },
+        pingInterval: 1000, commandOptions: settings.commandOptions }).on("error", () => {}).connect();
       await work(watcher);
     } catch (error) {
       if (watcher?.isOpen) watcher.destroy();
