@@ -150,4 +150,10 @@ pub enum RequestError {
         "{0} is the primary, and its backups may differ: run verify, and trust one that is right"
     )]
     BackupsMayDiffer(String),
+    /// To trust this node would stop a primary that may be right, and leave none.
+    #[error(
+        "nothing was done: the primary has not lately been compared with {0}, which cannot take \
+        over now: run verify, and then trust again"
+    )]
+    CannotTakeOver(String),
 }

@@ -130,9 +130,16 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
         Request::Verify => mark_point(shared).await,
         Request::ResetClock => reset_clock(shared).await,
         Request::Judge(health, verdict, ruling) => {
+            // A doubt that it has raised against itself would otherwise land after the judgement.
+            let withdraw = |shared: &Arc<Shared>| shared.drive(|it| it.machine.withdraw_doubt());
+            while shared.is_running() && !withdraw(shared) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
             let doubt = shared.driver.lock().machine.doubt();
             let record = move |shared: &Arc<Shared>| {
                 shared.outlets.digests.lock().abide_by(ruling);
+                // Until now it was passed over, and may have raised another.
+                withdraw(shared);
                 overrule(shared, health, verdict.as_ref()).map(|()| true)
             };
             judge(shared, doubt, record).await.map(|()| None)
@@ -299,6 +306,13 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     {
         return Err(unheard(missing.name));
     }
+    // A member that is down may be the wrong one, and has to be passed over whatever that costs.
+    if status.primary.is_some_and(|primary| uncompared.contains(&primary))
+        && !can_take_over(&status, trusted)
+        && status.members.iter().all(|member| member.reachable)
+    {
+        return Err(RequestError::CannotTakeOver(trusted.to_string()));
+    }
     // One that is in doubt already is suspect for that, which puts it on neither side.
     let is_doubted = |name| is_doubted(shared, &status, name);
     let differs = |name| differs(shared, name, trusted);
@@ -370,6 +384,13 @@ async fn await_stop(shared: &Shared, mut serving: Vec<Name>) {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn can_take_over(status: &Status, name: Name) -> bool {
+    let bars_elections =
+        |it: &Trouble| matches!(it, Trouble::NoCoordinator | Trouble::CoordinatorRefuses);
+    status.members.iter().any(|member| member.name == name && member.in_sync_set)
+        && !status.troubles.iter().any(bars_elections)
 }
 
 /// Whether the member is empty though another is not, or is waiting for a copy for no fault of its store.

@@ -88,6 +88,8 @@ pub enum Fault {
     RemakeValue,
     /// An operator's command to this machine.
     Command(usize, Command),
+    /// This machine's store is judged, so it withdraws its doubt of itself if it can.
+    WithdrawDoubt(usize),
 }
 
 /// What can be wrong with a machine for good, while it goes on answering.
@@ -233,6 +235,10 @@ impl World {
             Fault::RestoreValue => self.coordinator.restore(),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::Command(machine, command) => self.command(machine, command),
+            Fault::WithdrawDoubt(machine) => {
+                self.process(machine).node.withdraw_doubt();
+                self.carry_out(machine);
+            }
         }
     }
 

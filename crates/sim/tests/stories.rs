@@ -243,6 +243,25 @@ fn a_store_that_differs_serves_nothing_until_it_is_rebuilt() {
 }
 
 #[test]
+fn a_doubt_is_withdrawn_unless_it_is_being_recorded() {
+    story(3, |world| {
+        let doubt = || Command(1, Command::Doubt { names: vec![name_of(1)] });
+        [CoordinatorDown(true), doubt()].into_iter().for_each(|it| world.inject(it));
+        world.run_for(ms(1000))?;
+        [WithdrawDoubt(1), CoordinatorDown(false)].into_iter().for_each(|it| world.inject(it));
+        world.run_for(ms(3000))?;
+        assert_eq!(world.config().members[1].doubt, None);
+
+        world.inject(doubt());
+        world.run_until(|world| world.config().members[1].doubt.is_some())?;
+        world.inject(WithdrawDoubt(1));
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome, Some(Ok(())));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_store_that_was_away_when_the_others_were_judged_neither_serves_nor_leads() {
     let tell = |world: &mut World| {
         world.inject(Kill(0));

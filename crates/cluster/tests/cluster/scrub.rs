@@ -1,10 +1,11 @@
 //! One wrong value in a store that is otherwise right, of this history, and never written again.
 //! Only a comparison of the state can find it.
 
-use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, thread};
 
-use abreast_cluster::{BackupError, MemberStatus, StoreHealth, Timing, Tuning};
+use abreast_cluster::{BackupError, MemberStatus, RequestError, StoreHealth, Timing, Tuning};
 use abreast_log::{Batch, Mark, Point, Record, Slice, Write};
 use abreast_store::{Options, Store};
 use abreast_view::HEADER;
@@ -399,6 +400,43 @@ fn trust_after_a_verify_leaves_the_nodes_that_agree_in_service() {
 
     assert_eq!(trust(&cluster, 2), [name(1)]);
     assert!(services.iter().all(|service| !service.progress().borrow().ended));
+}
+
+/// Node 0 leads, and node 2 is a copy that has matched nobody yet. Returns where the coordinator is.
+fn start_with_fresh_copy_and_no_coordinator() -> (Cluster, PathBuf) {
+    let cluster = start_without_scrubbing();
+    switch_to(&cluster, 0);
+    copy_primary_to(&cluster, 2);
+    let away = cluster.coordinator_dir().with_extension("away");
+    fs::rename(cluster.coordinator_dir(), &away).unwrap();
+    eventually(|| cluster.node(0).status().lacks_coordinator.then_some(()));
+    (cluster, away)
+}
+
+#[test]
+fn trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over() {
+    let (cluster, _) = start_with_fresh_copy_and_no_coordinator();
+    let service = cluster.node(0).service().unwrap();
+    let outcome = cluster.runtime.block_on(cluster.node(0).trust(name(2)));
+    assert_eq!(outcome, Err(RequestError::CannotTakeOver(name(2))));
+
+    assert!(cluster.runtime.block_on(cluster.node(0).verify()).unwrap().passed());
+    assert!(trust(&cluster, 2).is_empty());
+    assert!(!service.progress().borrow().ended);
+}
+
+#[test]
+fn a_trusted_node_withdraws_the_doubt_that_it_had_raised_against_itself() {
+    let (cluster, away) = start_with_fresh_copy_and_no_coordinator();
+    trust(&cluster, 0);
+    eventually(|| (own_status(&cluster, 2).store == StoreHealth::Suspect).then_some(()));
+    // Nothing shows that it has raised the doubt, which takes it a tenth of a second.
+    thread::sleep(Duration::from_millis(300));
+    cluster.runtime.block_on(cluster.node(2).trust(name(2))).unwrap();
+
+    fs::rename(away, cluster.coordinator_dir()).unwrap();
+    eventually(|| (cluster.primary().0 == 2).then_some(()));
+    cluster.check();
 }
 
 #[test]

@@ -43,6 +43,10 @@ impl Coordinator {
     pub(super) fn can_swap(&self) -> bool {
         self.request.is_none() && !self.failing
     }
+
+    pub(super) fn is_swapping(&self) -> bool {
+        matches!(self.request, Some(Request::Swap(_)))
+    }
 }
 
 impl Node {

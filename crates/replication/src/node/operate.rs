@@ -221,6 +221,19 @@ impl Node {
         self.config.member(self.name)?.doubt
     }
 
+    /// Abandons a [`Command::Doubt`] of this node alone. A doubt that is on record stays.
+    /// False if a swap may be recording it just now, which has to end first.
+    pub fn withdraw_doubt(&mut self) -> bool {
+        let goal = self.operation.as_ref().map(|operation| &operation.goal);
+        if matches!(goal, Some(Goal::Doubt(names, _)) if *names == [self.name]) {
+            if self.coordinator.is_swapping() {
+                return false;
+            }
+            self.abandon_operation();
+        }
+        true
+    }
+
     fn advance_accept_loss(&mut self, same_epoch: bool) -> Option<Outcome> {
         let is_forced = self.config.accepted_loss.is_some_and(|it| it.epoch == self.config.epoch);
         match self.state {

@@ -1,0 +1,19 @@
+# B211: `trust` stopped a cluster in which no data differed
+
+**Found by** a tester who attacked the mend of [B191](bug-191-trust-of-rebuilt-node.md), which caused it.
+
+**How it showed.** The coordinator was down, and a backup that had lately been rebuilt was trusted. `trust` said that no node was known to differ. The primary stopped, and no node served until the coordinator was back.
+With the coordinator up, `trust` of a backup that lagged on a slow disk did the same until that disk was mended.
+
+**Cause.** `trust` put a primary in doubt that had not lately matched the trusted node, whether or not that node could be elected.
+
+**Fix.** While all members are up, `trust` refuses that if the coordinator is down or takes no changes, or the trusted node is outside the sync set. It changes nothing, and asks for a `verify`.
+That needs no coordinator, and shows the primary either alike or different.
+
+**Still open.** While a member is down, `trust` goes ahead as before. That member may be the wrong one, as in B22's script with no coordinator, and after a refusal it would serve when it came back.
+We considered passing over only that member. But a ruling names those whom it has judged, and passes over all others, so it cannot leave the primary unjudged and in service without a new message.
+An outage is better than a wrong answer, and `verify` just before `trust` avoids both.
+
+**Test.** `tests/bugs/trust_stops_healthy_cluster.py primary`, and `trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over` in the cluster's `scrub` tests. The script's mode `down` shows what is open.
+
+**Cost.** A primary that is wrong, though no digest has shown it, serves until that `verify`. No format or message changed.
