@@ -44,4 +44,4 @@ Protocol 10: `awaits_merges` in each node's room.
 
 ## Attack
 
-After the first fix the script passed again. Nothing else was tried.
+After the first fix the script passed again. The second brought [B215](bug-215-deletions-wait-for-unfit-merge.md).

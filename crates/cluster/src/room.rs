@@ -170,9 +170,13 @@ impl Room {
     /// For a disk that is short, whose merges fit so far and have `due_bytes` to read. Once deletions
     /// have taken the `deletion_bytes` that are owed to them, more would take the room of those merges,
     /// and then none would ever come back. A few merges end before that matters.
-    fn outrun(self, (due_bytes, deletion_bytes): (u64, u64)) -> Self {
+    ///
+    /// Where even the `merge_bytes` of the largest are gone, there is nothing to keep for it, and a
+    /// deletion may be what makes it fit.
+    fn outrun(self, (due_bytes, deletion_bytes, merge_bytes): (u64, u64, u64)) -> Self {
         let is_used_up = self.usable() + deletion_bytes < self.owed + self.for_deletions() / 2;
-        Self { awaits_merges: is_used_up && due_bytes > self.margin(), ..self }
+        let fits = merge_bytes <= self.usable();
+        Self { awaits_merges: is_used_up && fits && due_bytes > self.margin(), ..self }
     }
 
     /// What must be freed before `bytes` more could be written without making the node short.
@@ -337,8 +341,14 @@ mod tests {
     #[test]
     fn deletions_wait_only_for_many_merges_whose_room_they_are_about_to_take() {
         let cases = [(50_256, 4097), (50_255, 4096), (50_255, 4097), (31, 4097)];
-        let allowances = cases.map(|(left, due)| room(left).outrun((due, 10_000)).allowance());
+        let allowances = cases.map(|(left, due)| room(left).outrun((due, 10_000, 0)).allowance());
         assert_eq!(allowances, [2, 2, 1, 0]);
+    }
+
+    #[test]
+    fn deletions_wait_only_for_a_merge_that_fits() {
+        let allowance = |left| room(left).outrun((50_000, 10_000, 40_000)).allowance();
+        assert_eq!([40_000, 39_999, 1000].map(allowance), [1, 2, 2]);
     }
 
     #[test]

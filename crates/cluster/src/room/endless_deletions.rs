@@ -33,6 +33,7 @@ struct Node {
     unsaved: u64,
     /// How many measurements in a row have let no deletion in.
     refusals: u64,
+    most_refusals: u64,
     /// Whether the last checkpoint, and the last merge, found the disk full.
     is_out_of_space: [bool; 2],
 }
@@ -44,10 +45,17 @@ impl Node {
         let tuning = Tuning { extent_bytes, training_bytes: usize::MAX / 4, ..Tuning::default() };
         let hasher = Arc::new(|key: &[u8]| u64::from(key[0]) << 59);
         let engine = Lsm::with_tuning(disk.vfs(), tuning).open("/store".as_ref(), hasher).unwrap();
-        let node =
-            Self { disk, engine, deleted: 0, unsaved: 0, refusals: 0, is_out_of_space: [false; 2] };
+        let node = Self {
+            disk,
+            engine,
+            deleted: 0,
+            unsaved: 0,
+            refusals: 0,
+            most_refusals: 0,
+            is_out_of_space: [false; 2],
+        };
         node.disk.set_capacity(PLENTY);
-        node.checkpoint(0..MEMBERS, Some(&[])).unwrap();
+        node.checkpoint(node.engine.partitions(), 0..MEMBERS, Some(&[])).unwrap();
         let reserve = node.room().plan(false, false).target;
         node.disk.set_capacity(PLENTY - node.free_bytes() + reserve - FOR_LOG);
         node
@@ -67,16 +75,21 @@ impl Node {
         }
         let room = room.compacting(stats.compaction_output_bytes);
         match self.is_out_of_space {
-            [false, false] => room.outrun((stats.compaction_debt_bytes, stats.deletion_bytes)),
+            [false, false] => room.outrun(stats.merges_due()),
             _ => room,
         }
     }
 
-    fn checkpoint(&self, members: Range<u64>, value: Option<&[u8]>) -> Result<(), Error> {
+    fn checkpoint(
+        &self,
+        sets: usize,
+        members: Range<u64>,
+        value: Option<&[u8]>,
+    ) -> Result<(), Error> {
         let ingest = self.engine.begin(Vec::new())?;
         for partition in 0..self.engine.partitions() {
             let mut writer = ingest.writer(partition, false)?;
-            for number in members.clone() {
+            for number in members.clone().filter(|_| partition < sets) {
                 let mut field = [0; MEMBER_BYTES as usize];
                 StdRng::seed_from_u64(number).fill_bytes(&mut field);
                 field[..8].copy_from_slice(&number.to_be_bytes());
@@ -92,11 +105,13 @@ impl Node {
     fn measure(&mut self) {
         let allowance = Some(self.room().allowance()).filter(|bytes| *bytes > 1);
         self.refusals = if allowance.is_some() { 0 } else { self.refusals + 1 };
+        self.most_refusals = self.most_refusals.max(self.refusals);
         self.unsaved += allowance.unwrap_or(0);
         let row_bytes = self.engine.partitions() as u64 * MEMBER_BYTES;
         let count = self.unsaved / row_bytes;
         if self.unsaved >= CHECKPOINT_BYTES {
-            let outcome = self.checkpoint(self.deleted..self.deleted + count, None);
+            let members = self.deleted..self.deleted + count;
+            let outcome = self.checkpoint(self.engine.partitions(), members, None);
             self.is_out_of_space[0] = outcome.is_err();
             match outcome {
                 Ok(()) => {
@@ -108,11 +123,12 @@ impl Node {
     }
 }
 
-/// Deletes a fifth of the data on a disk that merges `bytes_a_second`, before scaling.
-fn delete_while_merging(bytes_a_second: u64) {
-    let (mut node, mut read) = (Node::new(), 0);
+/// Deletes `members` of each set on a disk that merges `bytes_a_second`, before scaling. Returns the
+/// most refusals in a row.
+fn delete_while_merging(mut node: Node, members: u64, bytes_a_second: u64) -> u64 {
+    let mut read = 0;
     let (engine, step) = (Arc::clone(&node.engine), bytes_a_second / SCALE / MEASUREMENTS_A_SECOND);
-    while node.deleted < MEMBERS / 5 {
+    while node.deleted < members {
         assert!(node.refusals < 600 * MEASUREMENTS_A_SECOND, "deletions have stopped for good");
         let outcome = engine.compact(true, &mut |bytes| {
             (0..(read + bytes) / step - read / step).for_each(|_| node.measure());
@@ -123,9 +139,22 @@ fn delete_while_merging(bytes_a_second: u64) {
         node.is_out_of_space[1] = outcome.is_err();
         node.measure();
     }
+    node.most_refusals
 }
 
 #[test]
 fn deletions_wait_for_slow_merges_rather_than_take_their_room() {
-    [20_000_000, 3_000_000].into_iter().for_each(delete_while_merging);
+    for bytes_a_second in [20_000_000, 3_000_000] {
+        delete_while_merging(Node::new(), MEMBERS / 5, bytes_a_second);
+    }
+}
+
+#[test]
+fn deletions_do_not_wait_for_a_merge_whose_room_another_program_has_taken() {
+    let node = Node::new();
+    node.disk.set_capacity(PLENTY);
+    node.checkpoint(1, MEMBERS..10 * MEMBERS, Some(&[])).unwrap();
+    // That is room for merging any other set, and a third of what this one needs.
+    node.disk.set_capacity(PLENTY - node.free_bytes() + 3 * MEMBERS * MEMBER_BYTES);
+    assert_eq!(delete_while_merging(node, MEMBERS / 50, 20_000_000), 0);
 }
