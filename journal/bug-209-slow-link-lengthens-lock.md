@@ -17,7 +17,7 @@ The primary cannot know at the time whether the link will clear before the deadl
 
 - Leaving the allowance out and stepping is [B165](bug-165-slow-link-and-late-clock.md), a lock with two holders.
 - Leaving it out and slewing was built, for B165, B178 and B187. It needs every successor to know of the lag, and gave B188, where keys end early, and B189, where deadlines are refused for up to 10 s.
-- Refusing deadlines behind every slow link was [B113](bug-113-slower-link-refuses-deadlines.md).
+- Refusing deadlines behind a slow link would be a bug too, as [B113](bug-113-slower-link-refuses-deadlines.md) was.
 
 The fix of B188 stays, since a lock that lasts too long does the least harm.
 
