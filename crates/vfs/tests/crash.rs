@@ -200,7 +200,7 @@ fn a_hole_is_durable_once_the_file_is_synced() {
 }
 
 /// Saves 1, 2 and 3 in a file. The model is the values that it may hold, with 0 for none.
-fn crash_test_counter(save: impl Fn(&Arc<dyn Vfs>, &Path, &[u8]) -> io::Result<()>) {
+fn crash_test_counter(save: impl Fn(&Arc<dyn Vfs>, &Path, &[u8]) -> io::Result<()> + Sync) {
     let (dir, file) = (path("a/b/c"), path("a/b/c/counter"));
     let count_to = |vfs: &Arc<dyn Vfs>, model: &mut Vec<u8>, value| {
         vfs.ensure_dir(dir)?;

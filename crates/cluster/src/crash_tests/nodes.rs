@@ -173,7 +173,12 @@ fn a_node_keeps_what_it_has_called_durable() {
                 let copies = std::mem::take(&mut *watched.copies.lock());
                 let recover = |vfs: &_, durable: &mut _| recover(&member, written, vfs, durable);
                 let check = |(disk, durable): &_| crash_during_recovery(disk, durable, recover);
-                let recoveries: u64 = copies.iter().map(check).sum();
+                let recoveries: u64 = std::thread::scope(|scope| {
+                    let share =
+                        |first| copies.iter().skip(first).step_by(3).map(check).sum::<u64>();
+                    let threads = [0, 1, 2].map(|first| scope.spawn(move || share(first)));
+                    threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+                });
                 println!("{name}: {recoveries} recoveries from {} changes", copies.len());
             });
         }

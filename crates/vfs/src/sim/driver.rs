@@ -44,15 +44,15 @@ pub fn for_each_seed(count: u64, test: impl Fn(u64) -> u64 + Sync) {
 /// The *model* says which states are right after a crash. The workload keeps it up to date: before
 /// a step it admits the step's result, and once the step is confirmed it rules out what came before.
 /// It should do the same on every run, and return at the first error.
-pub fn crash_at_every_operation<M: Clone>(
+pub fn crash_at_every_operation<M: Clone + Sync>(
     seed: u64,
     model: &M,
-    workload: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
-    recover: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome,
+    workload: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome + Sync,
+    recover: impl Fn(&Arc<dyn Vfs>, &mut M) -> Outcome + Sync,
 ) -> u64 {
-    let _context = Context(format!("with seed {seed}"));
-    let mut recoveries = 0;
-    for fault in [Fault::Crash, Fault::Error, Fault::Full] {
+    let recoveries_from = |fault| {
+        let _context = Context(format!("with seed {seed}"));
+        let mut recoveries = 0;
         at_every_operation(
             fault,
             || SimDisk::new(seed),
@@ -62,8 +62,14 @@ pub fn crash_at_every_operation<M: Clone>(
                 recoveries += crash_during_recovery(disk, model, &recover);
             },
         );
-    }
-    recoveries
+        recoveries
+    };
+    std::thread::scope(|scope| {
+        let faults = [Fault::Crash, Fault::Error, Fault::Full];
+        let threads = faults.map(|fault| scope.spawn(move || recoveries_from(fault)));
+        let results = threads.into_iter().map(|thread| thread.join());
+        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).sum()
+    })
 }
 
 /// Restarts `disk` after a kill and after several power losses, and crashes `recover` at each of
