@@ -8,7 +8,7 @@ use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, Stamp};
+use crate::{History, LogId, Stamp};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -147,6 +147,13 @@ pub struct Config {
     /// The epoch of each accepted loss, with the position after which it may have lost writes.
     #[serde(default)]
     pub losses: BTreeMap<Epoch, Position>,
+    /// The first epoch that `losses` tells of. Earlier ones were raised by a build that kept no such
+    /// record, or before the value was made anew. None while that is true of all.
+    #[serde(default)]
+    pub recorded_since: Option<Epoch>,
+    /// Where those earlier epochs end, in the log of the first leader that took office since.
+    #[serde(default)]
+    pub inherited: Vec<LogId>,
     /// The members that have refused to start on this value, each with the later one that it had
     /// seen. While there are any, nobody leads.
     #[serde(default)]
@@ -181,6 +188,8 @@ impl Config {
             earlier_floors: Vec::new(),
             accepted_loss: None,
             losses: BTreeMap::new(),
+            recorded_since: None,
+            inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
             sync_set: BTreeSet::new(),
             members: Vec::new(),
@@ -223,14 +232,46 @@ impl Config {
         let office = self.floors().map(|floor| floor.epoch).filter(|it| *it <= epoch).last();
         // A later loss has changed neither this log nor what clients were served.
         let latest = self.floor.epoch.max(epoch);
+        // But the oldest may stand for earlier ones that have.
+        let merged = self.losses.keys().next().filter(|_| self.losses.len() >= REMEMBERED_LOSSES);
+        let latest = merged.map_or(latest, |merged| latest.max(*merged));
         let since = self.losses.iter().filter(|(it, _)| Some(**it) > office && **it <= latest);
         since.map(|(_, after)| *after).min().unwrap_or(Position::MAX)
+    }
+
+    fn is_unrecorded(&self, epoch: Epoch) -> bool {
+        self.recorded_since.is_none_or(|since| epoch < since)
+    }
+
+    /// The last position that losses which are not on record are sure to have left alone, in a log
+    /// that ends at `end`. What its node knows to be committed does not tell, since that may have
+    /// been in a history that was given up.
+    pub(crate) fn spared_before_record(&self, end: LogId) -> Position {
+        let office = self.floors().map(|it| it.epoch).filter(|it| self.is_unrecorded(*it)).last();
+        // The second leader had no history to go on with but the first one's.
+        let was_current = |office| end.epoch == office || (end.epoch.0, office.0) == (1, 2);
+        // On a blank value the logs themselves are compared.
+        if self.is_blank() || !self.is_unrecorded(end.epoch) || office.is_some_and(was_current) {
+            return Position::MAX;
+        }
+        let inherited = self.inherited.iter().rfind(|it| it.epoch == end.epoch);
+        inherited.map_or(Position::ZERO, |it| it.position.min(end.position))
+    }
+
+    /// Notes what `log` shows of the epochs before the record, if its leader is the first to take
+    /// office since. Those whose ids are unknown are left out: a fork may have the same numbers.
+    pub(crate) fn inherit(&mut self, log: &History) {
+        if self.is_unrecorded(self.floor.epoch) {
+            let ends = log.points().map(|end| end.id).filter(|end| self.is_unrecorded(end.epoch));
+            self.inherited = ends.filter(|end| self.epoch_ids.contains_key(&end.epoch)).collect();
+        }
     }
 
     /// Gives the next epoch to `leader`.
     pub(crate) fn raise_epoch(&mut self, leader: Name, id: EpochId) {
         (self.epoch, self.leader) = (self.epoch.next(), Some(leader));
         self.epoch_ids.insert(self.epoch, id);
+        self.recorded_since.get_or_insert(self.epoch);
         // Failed elections can use up any number of epochs, and must push out none that has data.
         let leaving = Epoch(self.epoch.0.saturating_sub(REMEMBERED_EPOCHS));
         if self.floors().all(|floor| floor.epoch != leaving) {
@@ -381,5 +422,46 @@ mod tests {
         (6..1000).for_each(|epoch| lose(&mut config, epoch, 99));
         config.raise_floor(first(999));
         assert_eq!((config.losses.len(), spared(&config)), (REMEMBERED_LOSSES, [10; 5]));
+    }
+
+    #[test]
+    fn a_loss_still_counts_once_it_is_merged_with_one_that_never_took_effect() {
+        let first = |epoch| LogId { epoch: Epoch(epoch), position: Position(500) };
+        let mut config = Config::empty();
+        [1, 2].into_iter().for_each(|epoch| config.raise_floor(first(epoch)));
+        for epoch in 2..200 {
+            config.epoch = Epoch(epoch);
+            config.accept_loss(LogId::default(), Position(epoch));
+            assert_eq!(config.spared_since(Epoch(1)), Position(2), "in epoch {epoch}");
+        }
+    }
+
+    #[test]
+    fn a_log_from_before_the_record_counts_as_far_as_it_is_known_to_be_of_this_history() {
+        let id = |epoch, position| LogId { epoch: Epoch(epoch), position: Position(position) };
+        let spared = |config: &Config| {
+            [1, 2, 3, 4, 5, 6].map(|epoch| config.spared_before_record(id(epoch, 25)).0)
+        };
+        let (mut config, all) = (Config::empty(), Position::MAX.0);
+        assert_eq!(spared(&config), [all; 6]);
+        config.floor = id(2, 11);
+        assert_eq!(spared(&config), [all, all, 0, 0, 0, 0]);
+        (config.epoch, config.floor) = (Epoch(5), id(4, 31));
+        config.epoch_ids = (1..=5).map(|epoch| (Epoch(epoch), EpochId::default())).collect();
+        assert_eq!(spared(&config), [0, 0, 0, all, 0, 0]);
+
+        let mut log = History::default();
+        for id in [id(1, 10), id(3, 30), id(4, 40)] {
+            log.push(Stamp { id, ..Stamp::default() });
+        }
+        let mut elect = |log: &History| {
+            config.raise_epoch("a".parse().unwrap(), EpochId(7));
+            config.inherit(log);
+            config.raise_floor(id(config.epoch.0, 41));
+            spared(&config)
+        };
+        assert_eq!(elect(&log), [10, 0, 25, all, 0, all]);
+        let much_later = (0..100).fold([0; 6], |_, _| elect(&History::default()));
+        assert_eq!(much_later, [10, 0, 25, 25, 0, all]);
     }
 }

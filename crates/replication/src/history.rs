@@ -97,7 +97,7 @@ impl History {
     }
 
     /// The start and the end of each epoch, oldest first.
-    fn points(&self) -> impl DoubleEndedIterator<Item = Stamp> {
+    pub(crate) fn points(&self) -> impl DoubleEndedIterator<Item = Stamp> {
         std::iter::once(self.start).chain(self.ends.iter().copied())
     }
 

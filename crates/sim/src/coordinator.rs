@@ -47,6 +47,13 @@ impl Coordinator {
         self.has_gone_back = true;
     }
 
+    pub(crate) fn strip(&mut self) {
+        let Config { cluster, version, epoch, epoch_ids, leader, floor, sync_set, members, .. } =
+            self.config.clone();
+        let blank = Config::new(cluster, members);
+        self.config = Config { version, epoch, epoch_ids, leader, floor, sync_set, ..blank };
+    }
+
     pub(crate) fn remake(&mut self) {
         let Config { cluster, epoch, ref members, .. } = self.config;
         let names = || members.iter().map(|member| member.name);

@@ -86,6 +86,8 @@ pub enum Fault {
     RestoreValue,
     /// The coordinator loses its value, and an operator makes it anew as docs/operations.md says.
     RemakeValue,
+    /// The value is as a build leaves it that keeps no record of losses or earlier floors.
+    StripValue,
     /// An operator's command to this machine.
     Command(usize, Command),
     /// This machine's store is judged, so it withdraws its doubt of itself if it can.
@@ -234,6 +236,7 @@ impl World {
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
             Fault::RemakeValue => self.coordinator.remake(),
+            Fault::StripValue => self.coordinator.strip(),
             Fault::Command(machine, command) => self.command(machine, command),
             Fault::WithdrawDoubt(machine) => {
                 self.process(machine).node.withdraw_doubt();

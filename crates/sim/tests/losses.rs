@@ -218,6 +218,62 @@ fn a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_change
 }
 
 #[test]
+fn the_loss_that_is_named_covers_an_earlier_one_that_the_value_does_not_know() {
+    for is_remade in [false, true] {
+        story(4, Some(Weakening::ForgetLosses), |world| {
+            each(world, 2..4, PowerCut);
+            world.run_until(|world| world.config().sync_set.len() == 2)?;
+            world.run_for(ms(2000))?;
+            each(world, 0..2, CopyDisk);
+            each(world, 0..2, |machine| LoseDisk(machine, Loss::Empty));
+            each(world, 2..4, Start);
+            world.run_for(ms(6000))?;
+            let shared = shown(world, 2);
+            accept_loss(world, 2)?;
+            each(world, 0..2, Start);
+            world.run_until_whole()?;
+            switch_over(world, 0)?;
+            each(world, 0..4, PowerCut);
+            world.inject(if is_remade { RemakeValue } else { StripValue });
+            each(world, 0..4, Start);
+            world.run_until_whole()?;
+
+            each(world, 0..4, PowerCut);
+            each(world, 0..2, |machine| LoseDisk(machine, Loss::Old));
+            each(world, 0..2, Start);
+            world.run_for(ms(6000))?;
+            require(shown(world, 0) <= shared, "the loss begins earlier than is said")
+        });
+    }
+}
+
+#[test]
+fn an_upgrade_does_not_change_the_loss_that_is_named_for_a_log_of_the_same_history() {
+    let tell = |world: &mut World| {
+        world.run_for(ms(2000))?;
+        let saved = world.status(3).unwrap().members[3].report.unwrap().committed;
+        world.inject(Isolate(0b1000));
+        world.run_for(ms(2000))?;
+        [1, 2, 0].into_iter().try_for_each(|to| switch_over(world, to))?;
+        each(world, 0..3, PowerCut);
+        world.inject(StripValue);
+        each(world, 0..3, Start);
+        world.run_until(|world| world.primary().is_some())?;
+        each(world, 0..3, PowerCut);
+        world.inject(Heal);
+        world.run_for(ms(6000))?;
+        assert!(Position::ZERO < saved && saved <= shown(world, 3));
+        world.inject(LoseDisk(0, Loss::Empty));
+        world.inject(Start(0));
+        world.run_for(ms(1000))?;
+        accept_loss(world, 3)?;
+        each(world, 1..3, Start);
+        world.run_until_whole().map(drop)
+    };
+    (0..10).try_for_each(|seed| run_untrimmed(seed, None, tell)).unwrap();
+}
+
+#[test]
 fn a_value_that_was_made_anew_loses_nothing_and_outlasts_one_empty_disk() {
     story(3, None, |world| {
         black_out_with_laggards(world, 2..3)?;

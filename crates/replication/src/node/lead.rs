@@ -151,7 +151,9 @@ impl Node {
         let mut sync_set: BTreeSet<Name> = holders.map(|peer| peer.name).collect();
         if !sync_set.is_empty() && self.log.durable >= first.position {
             sync_set.insert(self.name);
+            let log = self.proven_history().cloned().unwrap_or_default();
             self.swap(|config| {
+                config.inherit(&log);
                 config.raise_floor(first);
                 config.sync_set = sync_set;
             });

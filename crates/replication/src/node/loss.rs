@@ -50,7 +50,9 @@ impl Node {
             .accepted_loss
             .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
         let spared = match self.is_weakened(Weakening::ForgetLosses) {
-            false => self.config.spared_since(best.epoch),
+            false => {
+                self.config.spared_since(best.epoch).min(self.config.spared_before_record(best))
+            }
             true => Position::MAX,
         };
         let best = forced.map_or(most, |loss| most.min(loss.kept.position)).min(spared);
