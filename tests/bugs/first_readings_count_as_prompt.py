@@ -19,9 +19,11 @@ try:
     if "barred" in sys.argv:
         barred.add((0, 1))
     cl.start(1)
-    end = time.monotonic() + 45
+    clears, end = time.monotonic() + 12 * DELAY, time.monotonic() + 12 * DELAY + 9
     while (sent := time.monotonic()) and client("SET", "lock", "first", "NX", "PX", TTL * 1000) != "OK":
         assert sent < end
+        if sent > clears:  # It may refuse while the link is slow, but no longer.
+            delays.clear(), barred.clear()
         time.sleep(0.005)
     print(f"the cluster's clock lags by {time.time() + TTL - client('PEXPIRETIME', 'lock') / 1000:.2f} s")
     delays.clear(), barred.clear()

@@ -32,15 +32,13 @@
 //! steps to the time that its own wall clock and any one peer's have both reached. If that is over
 //! [`MAX_SKEW`] ahead, it refuses deadlines until a majority agree.
 //!
-//! Behind a slow link every reading is late. So the latest time also takes in this node's wall clock,
-//! as far as the round trip to each peer leaves room for it. The clock then slews there, and no
-//! deadline is set while it may lag. It does not step, since that wall clock may be the wrong one.
-//!
-//! If a wall clock is behind too, the lag shows only when the link clears. So each reading and its
-//! round trip bound that node's wall clock, and one of any two clocks is right. That gives the *utmost*
-//! that the time can be, and **a time to live counts from no more than [`MAX_LAG`] before the utmost**.
-//! The allowance is then part of the deadline, so whichever node steps later need know nothing of it.
-//! A primary keeps within [`MAX_DELAY`] of the utmost, or sets no deadline.
+//! Behind a slow link every reading is late, and the clock lags. That shows only when the link clears.
+//! So each reading and its round trip bound that node's wall clock, and one of any two clocks is right.
+//! That gives the *utmost* that the time can be, and **a time to live counts from no more than
+//! [`MAX_LAG`] before the utmost**. The allowance is then part of the deadline, so whichever node steps
+//! later need know nothing of it. A primary that is too far behind the utmost to make up for it with
+//! [`MAX_DELAY`] sets no deadline. **The clock never moves towards the utmost**: it may be past every
+//! right clock, and keys that have a deadline already would end early.
 //!
 //! A reading with no echo has no round trip, and can be any amount late. Two other bounds still hold.
 //! Each node tells the utmost by its own links. And while a link has only just begun or changed, the
@@ -54,7 +52,11 @@
 //!   by that much, and an outage of both can count that much too little.
 //! - A step can take [`MAX_LAG`] off a time to live. If the way out to every peer is slow, it looks
 //!   like a hidden lag, and a time to live lasts longer by that delay less [`MAX_LAG`].
-//! - If a peer hears nobody and one of the other two wall clocks is ahead, it cannot be outvoted.
+//! - If a peer hears nobody, or hears late, and one of the other two wall clocks is ahead, that clock
+//!   cannot be outvoted, and deadlines are refused.
+//! - Of two nodes on a slow link, one that restarts keeps a wrong clock that the delay could explain.
+//!   The cluster clock can then lead by the delay of the slower way.
+//! - A primary whose clocks run fast can lead by as much as what one backup receives is late.
 //! - A pause that both of the primary's clocks miss shows only with the first message that was sent
 //!   after it. A time to live that is set before that one comes can be short by the pause (B205).
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
@@ -354,8 +356,7 @@ impl Agreement {
         self.overslewed -= skipped;
         let range = self.agree().map(|range| range.map(|time| time + self.log.offset));
         let range = range.and_then(|range| self.discount_late_readings(range));
-        let range = range.map(|range| self.allow_for_slow_links(range));
-        let range = range.map(|range| self.allow_for_hidden_lag(range));
+        let range = range.map(|range| (range, self.allow_for_hidden_lag(range.latest)));
         let primary = self.peers().filter(|peer| peer.is_primary).max_by_key(|peer| peer.cluster);
         if self.log.is_primary || primary.is_some() {
             self.copied_at = Some(self.local.monotonic);
@@ -366,19 +367,19 @@ impl Agreement {
             self.offset = primary.offset;
             // It waits out a small lead. Nothing was logged by it, so it may drop a greater one.
             self.time = (self.time - elapsed).clamp(primary.cluster, primary.cluster + JITTER);
-        } else if let Some(range) = range {
+        } else if let Some((range, latest)) = range {
             self.offset = Some(self.log.offset);
-            self.steer(range, (elapsed - skipped) / DRIFT_DIVISOR);
+            self.steer(range, latest, (elapsed - skipped) / DRIFT_DIVISOR);
         }
         if self.log.time > self.overshoot {
             self.time = self.time.max(self.log.time);
         }
         // A node that hears nobody has no lease, and so takes no writes.
-        let Some(range) = range else { return };
-        self.max_lag = Some((range.latest - self.time).max(0));
-        self.accuracy = if range.latest > self.time + MAX_SKEW {
+        let Some((range, latest)) = range else { return };
+        self.max_lag = Some((latest - self.time).max(0));
+        self.accuracy = if latest > self.time + MAX_SKEW {
             ClockAccuracy::Unknown
-        } else if range.latest > self.time + MAX_LAG {
+        } else if latest > self.time + MAX_LAG {
             ClockAccuracy::Lagging
         } else if range.earliest < self.time - MAX_SKEW {
             ClockAccuracy::Durations
@@ -439,7 +440,7 @@ impl Agreement {
         // Late readings must not set it back, nor make it sure of a time that lags.
         let most = self.latest_if_late(|peer| peer.wall, self.local.wall)?;
         for (peer, delay) in self.peers_and_delays() {
-            holdover.adopt_if_refuted(peer.holdover.late_by(if_slow(delay)));
+            holdover.adopt_if_refuted(peer.holdover, if_slow(delay));
         }
         holdover.stay_among(TimeRange { latest: most, ..walls }, self.local.wall);
         let holdovers = self.peers().map(|peer| peer.holdover.time).chain([holdover.time]);
@@ -470,26 +471,17 @@ impl Agreement {
         Some(if is_near { raised } else { TimeRange { earliest: range.earliest, ..raised } })
     }
 
-    /// Raises the end of `range` to the latest time that every wall clock may have reached.
-    fn allow_for_slow_links(&self, range: TimeRange) -> TimeRange {
-        let bounds = self.heard.iter().map(|(name, (reading, at))| {
-            let age = self.local.monotonic - at;
-            reading.wall + age + self.witnesses.round_trip(*name).min(MAX_DELAY)
-        });
-        let possible = bounds.fold(self.local.wall, Micros::min) + self.log.offset;
-        TimeRange { latest: range.latest.max(possible), ..range }
-    }
-
-    /// Finds the utmost, and raises the end of `range` to within [`MAX_DELAY`] of it.
-    fn allow_for_hidden_lag(&mut self, range: TimeRange) -> TimeRange {
+    /// Finds the utmost, and raises `latest` to within [`MAX_DELAY`] of it. No clock need have reached
+    /// that time, so it is ground for a refusal, and never for moving the clock forward.
+    fn allow_for_hidden_lag(&mut self, latest: Micros) -> Micros {
         let slowest = self.heard.keys().map(|name| self.max_delay(*name)).fold(0, Micros::max);
-        let latest = range.latest - self.log.offset;
-        self.utmost = self.bound().clamp(latest, latest + slowest);
+        let least = latest - self.log.offset;
+        self.utmost = self.bound().clamp(least, least + slowest);
         // Only a primary sets deadlines, and so has to fear the worst.
         if slowest == UNBOUNDED && !self.log.is_primary {
-            return range;
+            return latest;
         }
-        TimeRange { latest: range.latest.max(self.utmost + self.log.offset - MAX_DELAY), ..range }
+        latest.max(self.utmost + self.log.offset - MAX_DELAY)
     }
 
     /// The least of the bounds on the time of day.
@@ -518,16 +510,18 @@ impl Agreement {
         if self.witnesses.is_deaf(peer) { UNBOUNDED } else { self.witnesses.round_trip(peer) }
     }
 
-    /// Steps to the start of `range`, or slews by at most `slew` towards its end.
-    fn steer(&mut self, range: TimeRange, slew: Micros) {
+    /// Steps to the start of `range`, or slews by at most `slew` towards its end. It does not slew
+    /// back past `latest`, where it would have to refuse deadlines.
+    fn steer(&mut self, range: TimeRange, latest: Micros, slew: Micros) {
         if !self.log.is_primary || range.latest > self.time + MAX_LAG {
             self.time = self.time.max(range.earliest);
         }
         // A slow network makes every peer seem behind, so a small lead may be no lead at all.
+        // One past the utmost surely is.
         let own = self.holdover.time + self.log.offset;
         let is_near = (0..MAX_DELAY).contains(&(own - range.latest));
-        let ceiling = if is_near { own } else { range.latest };
-        let lead = self.time - self.time.clamp(range.latest, ceiling);
+        let ceiling = if is_near { own.min(self.utmost + self.log.offset) } else { range.latest };
+        let lead = self.time - self.time.clamp(range.latest, ceiling.max(latest));
         if (-MAX_SKEW..MAX_SLEW).contains(&lead) {
             self.time -= lead.clamp(-slew, slew);
         }

@@ -29,11 +29,6 @@ impl Holdover {
         Self { time: self.time + stride, max_error: self.max_error.map(|error| error + doubt) }
     }
 
-    /// As it is known to a peer, whose copy can be late by `delay`.
-    pub(super) fn late_by(self, delay: Micros) -> Self {
-        Self { max_error: self.max_error.map(|error| error + delay), ..self }
-    }
-
     /// Follows a step that a majority of the wall clocks have made, if this node's has too.
     pub(super) fn stay_among(&mut self, walls: TimeRange, own_wall: Micros) {
         self.time = self.time.clamp(walls.earliest.min(own_wall), walls.latest.max(own_wall));
@@ -41,11 +36,13 @@ impl Holdover {
 
     /// A node that has just started takes a peer's time if drift cannot explain the difference,
     /// which shows that its own wall clock is the wrong one. The peer's bound is doubled, since
-    /// the delay of messages may have made it too small.
-    pub(super) fn adopt_if_refuted(&mut self, peer: Self) {
-        let is_refuted = |error| (self.time - peer.time).abs() > 2 * error + JITTER;
-        if self.max_error.is_none() && peer.max_error.is_some_and(is_refuted) {
-            *self = peer;
+    /// the delay of messages may have made it too small. A reading that can be late by a longer
+    /// `delay` is given that instead, but only on the side where it makes the peer seem behind.
+    pub(super) fn adopt_if_refuted(&mut self, peer: Self, delay: Micros) {
+        let (None, Some(error)) = (self.max_error, peer.max_error) else { return };
+        let explained = -2 * error - JITTER..=error + error.max(delay) + JITTER;
+        if !explained.contains(&(self.time - peer.time)) {
+            *self = Self { time: peer.time, max_error: Some(error + delay) };
         }
     }
 

@@ -208,6 +208,16 @@ fn stalls_cost_no_time_and_refuse_nothing() {
 }
 
 #[test]
+fn a_slow_network_does_not_slow_the_primarys_clock() {
+    let mut nodes = Stamped::new(3);
+    nodes.delays[0] = 400 * MILLISECOND;
+    for _ in 0..10 * SECOND / TICK {
+        nodes.run(TICK);
+        assert_eq!(nodes.world.node(0).time(), nodes.world.now);
+    }
+}
+
+#[test]
 fn a_primary_behind_a_slow_link_ends_no_key_early_when_it_clears() {
     let delays = [150, 250, 350, 450].map(|delay| delay * MILLISECOND);
     for (size, delay) in (2..=4).flat_map(|size| delays.map(|delay| (size, delay))) {

@@ -5,6 +5,8 @@ use rand::seq::IteratorRandom;
 use super::*;
 
 const SEEDS: u64 = 300;
+/// A key whose deadline is a time of day may end this early.
+const MAX_LEAD: Micros = 250 * MILLISECOND;
 
 impl Stamped {
     /// All start at once, and the first takes the role.
@@ -46,6 +48,20 @@ impl Stamped {
         clock.count_from().map_or(0, |from| from - clock.time())
     }
 
+    /// How far the primary's clock is ahead of the true time.
+    fn lead(&self) -> Micros {
+        self.world.node(self.world.primary.unwrap()).time() - self.world.now
+    }
+
+    /// Whether some node has just two holdover clocks to go by, and one of them is too far ahead.
+    /// It cannot tell which is right, and follows the later.
+    fn has_tie(&self) -> bool {
+        self.world.nodes.iter().flatten().filter(|clock| clock.heard.len() == 1).any(|clock| {
+            let mut holdovers = clock.peers().map(|peer| peer.holdover).chain([clock.holdover]);
+            holdovers.any(|it| it.time > self.world.now + MAX_LEAD)
+        })
+    }
+
     fn run_exactly(&mut self, duration: Micros) {
         for _ in 0..duration / TICK {
             self.run(TICK);
@@ -72,7 +88,9 @@ impl Stamped {
     }
 
     /// Runs a seeded schedule, and calls `check` at every tick at which a primary serves.
+    /// Its clock must not lead then, but for what it has gained during ties.
     fn run_schedule(&mut self, rng: &mut SmallRng, mut check: impl FnMut(&Self)) {
+        let mut max_lead = MAX_LEAD;
         for _ in 0..20 {
             self.inject_fault(rng);
             for _ in 0..[5, 30, 150, 800][rng.random_range(0..4)] {
@@ -85,7 +103,9 @@ impl Stamped {
                 // Only the deadline that has least room needs checking.
                 let tightest = self.leads.iter().min_by_key(|(at, it)| it - 2 * at / DRIFT_DIVISOR);
                 self.leads = tightest.into_iter().copied().collect();
+                max_lead += if self.has_tie() { TICK / DRIFT_DIVISOR } else { 0 };
                 if self.world.primary.is_some_and(|it| self.has_lease(it)) {
+                    assert!(self.lead() <= max_lead, "the clock leads by {}", self.lead());
                     check(self);
                 }
             }
@@ -106,8 +126,57 @@ fn no_schedule_with_one_wrong_wall_clock_ends_a_key_early() {
     }
 }
 
-/// A primary that was elected behind slow ways in still slews to its own wall clock first. So does
-/// one that copied a clock over [`MAX_SKEW`] late, but these seeds elect none, as no real cluster would.
+#[test]
+fn nor_does_one_with_as_few_as_two_nodes_and_a_clock_that_steps_a_little() {
+    for seed in 0..SEEDS / 3 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let size = rng.random_range(2..=3);
+        let (wrong, error) = (rng.random_range(0..size), rng.random_range(-1000..2000));
+        println!("seed {seed}: n{wrong} of {size} steps by {error} ms");
+        let mut nodes = Stamped::with_walls(&vec![0; size]);
+        nodes.world.errors[wrong].wall = error * MILLISECOND;
+        nodes.run_schedule(rng, |nodes| assert!(nodes.surplus() <= MAX_DELAY));
+    }
+}
+
+/// The primary's holdover clock is only as sure as the slower way of the link is quick.
+#[test]
+fn one_of_two_nodes_that_restarts_with_a_wrong_clock_does_not_move_the_time() {
+    for seed in 0..SEEDS / 3 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let [out, back] = [(); 2].map(|()| rng.random_range(0..=20) * TICK);
+        let error = rng.random_range(-1000..2000) * MILLISECOND;
+        println!("seed {seed}: {out} out, {back} back, off by {error}");
+        let mut nodes = Stamped::with_walls(&[0; 2]);
+        nodes.delays = vec![back, out];
+        nodes.run(rng.random_range(SECOND..6 * SECOND));
+        nodes.leads.clear();
+        nodes.world.errors[1].wall = error;
+        nodes.restart(1);
+        for _ in 0..10 {
+            nodes.run(SECOND);
+            nodes.leads.truncate(1);
+            assert!(nodes.lead() <= MAX_LEAD, "the clock leads by {}", nodes.lead());
+        }
+    }
+}
+
+#[test]
+fn the_clock_does_not_slew_to_a_time_that_only_may_have_come() {
+    let scenes =
+        [(&[0, 0, 1500][..], 1..2, 2000), (&[0, 0], 1..2, 950), (&[1500, 0, 0], 1..3, 450)];
+    for (errors, slow, delay) in scenes {
+        let errors: Vec<_> = errors.iter().map(|ms| ms * MILLISECOND).collect();
+        let mut nodes = Stamped::with_walls(&errors);
+        nodes.run(SECOND);
+        nodes.delays[slow].fill(delay * MILLISECOND);
+        nodes.run(12 * SECOND);
+        assert!(nodes.lead() <= JITTER, "{errors:?}: the clock leads by {}", nodes.lead());
+    }
+}
+
+/// A primary that copied a clock over [`MAX_SKEW`] late does refuse at first, but these seeds elect
+/// none, as no real cluster would.
 #[test]
 fn right_clocks_refuse_nothing_while_one_way_in_is_quick() {
     for seed in 0..SEEDS {
