@@ -2,7 +2,7 @@
 """The primary's clocks run 4.5% fast. True time is played by the backups' wall clocks, which are slowed by that much.
 Should: one wrong clock does not affect expiry (P33), and no key ends over 250 ms early (P30).
 usage: SCRIPT ABREAST [distant]   (exit 1: the bug shows; needs gcc)
-With `distant` all that the primary sends is 0.35 s late: that is what is left of the bug."""
+With `distant` all that one backup receives is 0.5 s late: that is what is left of the bug."""
 
 import links
 from links import *
@@ -18,7 +18,7 @@ def true_time():
 try:
     cl = Linked(sys.argv[1])
     cl.lead(0)
-    slow_down([(0, 1), (0, 2)], 0.35 if "distant" in sys.argv else 0)
+    slow_down([(0, 1), (2, 1)], 0.5 if "distant" in sys.argv else 0)
     client, early = cl.conn(0), []
     while time.time() < START + 16:
         due = true_time() + 1.5
