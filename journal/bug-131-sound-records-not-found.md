@@ -69,6 +69,7 @@ Two copies, with no third, take more than 8 to 16 turns, and the damage is of on
 - Wide garbage that looks like the records: noise in noise (`noise`), short noise in packed records, or an older batch. It lies in every column, and nothing tells its side.
 - Over 30 to 40 small places, by the batch's size and by how they fall into columns. A batch of up to 240 bytes has no columns, and one of many MiB gains little by them.
 - Over ten small places in one lane of one block of the checksum, or two choices that both pass. These are refused on purpose since B203 and B204. The table is from before that.
+  [B220](bug-220-bad-line-not-joined.md) won back those where the line is in one copy. `join_is_missed.py turns` shows the rest, and is expected to fail.
 - Garbage that meets the other copy's. One such seam is found, in up to 128 bytes to 32 KiB of damage. Sectors that read as zeros have no limit.
 
 **With the bytes that a log has, no search can mend all of it.** If records and garbage are both noise, only the checksum says anything about a choice. With n places, 2^n - 1 wrong joins each pass it by odds of 2^-64.

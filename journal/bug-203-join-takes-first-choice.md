@@ -31,3 +31,7 @@ Both fail without the fix.
 ## Cost
 
 A search that succeeds now takes as long as one that fails. A batch with two choices that pass is not restored, though one is right. No format or message changes.
+
+## Attack
+
+A tester compared the joins with those of the program before, on random damage and on real nodes. None was wrong, and none differed between nodes. But the sorting lost some of three copies: [B221](bug-221-join-depends-on-first-copy.md).

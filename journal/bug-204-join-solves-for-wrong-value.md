@@ -33,3 +33,7 @@ With damage that has no pattern they are 2^-24 at 40 places, and half of that fo
 
 Copies with over ten small places in one lane of one block are no longer joined, unless fewer parts cover them. Up to 16 were before the third fix. That is now part of what remains of B131.
 It takes a pattern, or bad luck: 40 places at random in one KiB are so crowded about one time in twenty. No format or message changes.
+
+## Attack
+
+A tester compared the joins with those of the program before, on random damage and on real nodes. None was wrong, and none differed between nodes. But the limit lost some that take only two turns: [B220](bug-220-bad-line-not-joined.md).

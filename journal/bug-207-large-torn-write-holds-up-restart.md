@@ -1,4 +1,4 @@
-# B207: a crash during one large write holds up the restart (mended in part)
+# B207: a crash during one large write holds up the restart (open)
 
 **Found by** a tester, in an attack on the third fix for [B131](bug-131-sound-records-not-found.md). It came with the second, and the third made it slower.
 
@@ -10,22 +10,19 @@ Three nodes were killed during one `SET` of noise, which was never confirmed. Th
 
 The election waits for the search for a torn group. Every copy lacks the batch's end, so no join can succeed. But each search of each pair of copies makes at least 256 tries, each a pass over the whole batch.
 
-## Fix
+## A fix that was undone
 
-Copies are not searched if all end in a sector or more of zeros, and agree as far as each goes (`are_cut_short` in `log/src/disk/joining.rs`). A try also changes its part many bytes at a time.
-In single runs the restart then took 2.0 and 3.3 s at 16 MiB, and 9.9 s at 60 MiB.
+Copies were not searched if all ended in a sector or more of zeros, and agreed as far as each went. In single runs the restart then took 2.0 and 3.3 s at 16 MiB, and 9.9 s at 60 MiB.
+Logs that lack blocks in the middle, as after a power cut, gained nothing.
 
-## What remains
+A tester's attack showed that it lost confirmed writes: [B219](bug-219-shortcut-loses-join.md). That is worse than a slow restart, so it is gone.
+All that stays is that a try changes its part many bytes at a time. The fix for [B221](bug-221-join-depends-on-first-copy.md) adds two searches for three copies.
 
-- Logs that lack blocks in the middle, as after a power cut, are searched as before. By reading, so are those whose reused files have old bytes for an end.
-- What is left at 60 MiB was not profiled. The search for headers at every byte of a damaged batch is the likely cause.
+## What else was weighed
 
-Fewer tries for large batches would end the first, and were not taken: a confirmed write that can be joined would be given up. Remembering the pairs that have failed would cost nothing, and was not tried for lack of time.
+- Keeping the shortcut above 1 MiB, or fewer tries for large batches. Either gives up a confirmed write that can be joined.
+- Remembering the pairs that have failed would lose nothing. It was not tried, for lack of time.
 
 ## Test
 
-`copies_that_a_crash_has_cut_short_are_not_searched` in `joining.rs`, and `tests/bugs/large_torn_write_holds_up_restart.py cut 10`. `holes 32` is expected to fail.
-
-## Cost
-
-One rare join is no longer found: the batch really ends in a sector of zeros, one copy has lost its end, and all the other's damage lies in that end. No format or message changes.
+`tests/bugs/large_torn_write_holds_up_restart.py cut 32` and `holes 32` are expected to fail.

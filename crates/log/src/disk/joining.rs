@@ -13,7 +13,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::{Range, RangeInclusive};
 
-use super::{columns, lanes, likeness};
+use super::lanes::{self, MAX_CHOICES, ROW};
+use super::{columns, likeness};
 use crate::{Batch, BatchHeader};
 
 /// Of each kind. Every try adds to the odds that a checksum holds by chance, so a header, whose
@@ -23,7 +24,6 @@ const TRIES: RangeInclusive<usize> = 1 << 8..=1 << 16;
 const EFFORT: usize = 256 << 20;
 /// Copies that differ in more bytes than this are not searched if a guess passes.
 const FEW_BYTES: usize = 128;
-const SECTOR: usize = 512;
 
 /// The copies begin where the batch does, and may be too short or too long. Some may be of
 /// something else, so each two are tried by themselves.
@@ -61,6 +61,7 @@ fn join_all(copies: &[&[u8]], is_wanted: impl Fn(&BatchHeader) -> bool) -> Optio
     let joins = passing(&bodies, is_body, || {
         let mut joins = mix(&bodies, tries, is_body);
         if let [one, other] = &bodies[..] {
+            joins.extend(by_bad_line(one, other, tries, is_body));
             joins.extend(by_likeness(one, other, tries, &header).unwrap_or_default());
             joins.extend(columns::joins(one, other, header.body_checksum()).unwrap_or_default());
         }
@@ -76,7 +77,7 @@ fn passing(
     search: impl FnOnce() -> Vec<Vec<u8>>,
 ) -> Vec<Vec<u8>> {
     let sound: Vec<_> = copies.iter().filter(|it| is_sound(it)).cloned().collect();
-    if !sound.is_empty() || are_cut_short(copies) {
+    if !sound.is_empty() {
         return sound;
     }
     let places = 0..copies[0].len();
@@ -94,17 +95,6 @@ fn passing(
         joins.extend(search());
     }
     joins
-}
-
-/// Whether all lack the end, and agree as far as each goes, as a crash leaves a large write. Then no
-/// copy has anything to add to the longest.
-fn are_cut_short(copies: &[Vec<u8>]) -> bool {
-    let end = |copy: &Vec<u8>| copy.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-    let written: Vec<_> = copies.iter().map(|it| &it[..end(it)]).collect();
-    written.iter().max_by_key(|it| it.len()).is_some_and(|longest| {
-        longest.len() + SECTOR <= copies[0].len()
-            && written.iter().all(|it| longest.starts_with(it))
-    })
 }
 
 /// Changes `part` of `bytes` from either copy's to the other's.
@@ -130,22 +120,55 @@ fn by_likeness(
     Some(walk(&bytes, subsets(doubtful), take, |it| header.is_of(it)))
 }
 
+/// Records that pass, from two copies that differ in more places of one lane than [`mix`] may try.
+/// Each of its two searches tries at most 2^10 choices in all, so the checksum can judge them.
+fn by_bad_line(
+    one: &[u8],
+    other: &[u8],
+    tries: usize,
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> Vec<Vec<u8>> {
+    let (size, choices) = (one.len(), tries.ilog2() as usize);
+    if lanes::can_judge(&differing_parts(one, other, choices), size) {
+        return Vec::new();
+    }
+    // One copy is right but for a single run of parts, which grows and then shrinks again.
+    let parts = differing_parts(one, other, 2 * choices);
+    let take = |bytes: &mut [u8], part: &Range<usize>| swap(bytes, [one, other], part);
+    let rests = (1..parts.len()).map(|first| &parts[first..]);
+    let runs = rests.flat_map(|rest| rest.iter().chain(rest.iter().rev()));
+    let by_runs = |start| walk(start, runs.clone(), take, &is_sound);
+    let mut joins = [one, other].map(by_runs).concat();
+    // Or each byte of a row is right in the same copy in all rows.
+    let in_all_rows = |within: usize| (within..size).step_by(ROW);
+    let differs = |within: &usize| in_all_rows(*within).any(|at| one[at] != other[at]);
+    let lines: Vec<_> = (0..ROW).filter(differs).collect();
+    if lines.len() <= MAX_CHOICES {
+        let take = |bytes: &mut [u8], within: &usize| {
+            in_all_rows(*within).for_each(|at| bytes[at] ^= one[at] ^ other[at]);
+        };
+        joins.extend(walk(one, subsets(&lines), take, &is_sound));
+    }
+    joins
+}
+
 /// Bytes that pass, of which each part is that of some copy.
 fn mix(copies: &[Vec<u8>], tries: usize, is_sound: impl Fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
     let Some((first, others)) = copies.split_first() else { return Vec::new() };
     let (size, choices) = (first.len(), tries.ilog2() as usize);
-    let take = |bytes: &mut [u8], (other, part): &(&Vec<u8>, Range<usize>)| {
-        swap(bytes, [first, other], part);
-    };
-    let by_parts = || {
+    let by_parts = |base: usize| {
+        let start = &copies[base][..];
+        let take = |bytes: &mut [u8], (other, part): &(&Vec<u8>, Range<usize>)| {
+            swap(bytes, [start, other], part);
+        };
         let divided = |count: usize| -> Vec<_> {
-            let parts = |other| differing_parts(first, other, count).into_iter();
-            let parts = others.iter().flat_map(|it| parts(it).map(move |part| (it, part)));
-            parts.take(choices).collect()
+            let parts = |other| differing_parts(start, other, count).into_iter();
+            let rest = copies[..base].iter().chain(&copies[base + 1..]);
+            rest.flat_map(|it| parts(it).map(move |part| (it, part))).take(choices).collect()
         };
         let mut divisions = (1..=(choices / others.len()).max(1)).rev().map(divided);
         let parts = divisions.find(|it| lanes::can_judge(it.iter().map(|(_, part)| part), size))?;
-        Some(walk(first, subsets(&parts), take, &is_sound))
+        Some(walk(start, subsets(&parts), take, &is_sound))
     };
     let difference = |at: usize| others.iter().fold(0, |bits, it| bits | (first[at] ^ it[at]));
     let differing = || (0..size).filter(|at| difference(*at) != 0);
@@ -165,7 +188,9 @@ fn mix(copies: &[Vec<u8>], tries: usize, is_sound: impl Fn(&[u8]) -> bool) -> Ve
         let is_few = others.len() == 1 && differing().nth(tries / 2).is_none();
         is_few.then(|| walk(first, differing().chain(differing()), flip, &is_sound))
     };
-    [by_bits(), by_parts(), by_seam()].into_iter().flatten().flatten().collect()
+    // Of more than two copies, each has other parts in which it differs from the rest.
+    let bases = 0..if copies.len() > 2 { copies.len() } else { 1 };
+    [by_bits(), by_seam()].into_iter().chain(bases.map(by_parts)).flatten().flatten().collect()
 }
 
 /// Takes one step after another from `start`, and gives the bytes that pass on the way. A second is
@@ -212,15 +237,78 @@ fn differing_parts(one: &[u8], other: &[u8], count: usize) -> Vec<Range<usize>> 
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
+    use crate::{Mark, Point, Position, RecordBuilder, Write};
+
+    fn noise(seed: u64, size: usize) -> Vec<u8> {
+        StdRng::seed_from_u64(seed).random_iter().take(size).collect()
+    }
+
+    fn flip(body: &mut [u8], places: impl IntoIterator<Item = usize>) {
+        places.into_iter().for_each(|at| body[at] ^= 0x10);
+    }
+
+    /// From the side of each node, after `damage` has changed the records of the copies.
+    fn is_joined<const N: usize>(value: &[u8], damage: impl FnOnce([&mut [u8]; N])) -> bool {
+        let mut record = RecordBuilder::default();
+        record.push(Write::Object { key: b"k", field: b"", value: Some(value) });
+        let end = Mark { position: Position(1), ..Mark::default() };
+        let batch = Batch::new([record.record()], end, Point::Plain);
+        assert!(batch.bytes().len() > value.len(), "it is packed");
+        let mut copies = [(); N].map(|()| batch.bytes().to_vec());
+        damage(copies.each_mut().map(|it| &mut it[BatchHeader::SIZE..]));
+        (0..N).all(|_| {
+            copies.rotate_left(1);
+            join(&copies.each_ref().map(|it| &it[..]), |_| true).as_ref() == Some(&batch)
+        })
+    }
 
     #[test]
-    fn copies_that_a_crash_has_cut_short_are_not_searched() {
-        let copy =
-            |first: u8, end: usize| [vec![first], vec![7; end], vec![0; 4000 - end]].concat();
-        for (first, end, is_due) in [(7, 3000, false), (8, 3000, true), (7, 3900, true)] {
-            let found = passing(&[copy(7, 1000), copy(first, end)], |_| false, || vec![vec![]]);
-            assert_eq!(!found.is_empty(), is_due, "{first} {end}");
+    fn copies_that_only_seem_cut_short_are_joined() {
+        for size in [500, 100 << 10, 2 << 20] {
+            let value = [noise(0, size), vec![0; 1500]].concat();
+            let damage = |[one, other]: [&mut [u8]; 2]| {
+                one[size - 100..][..512].fill(0);
+                flip(other, [size + 600]);
+            };
+            assert!(is_joined(&value, damage), "{size}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_joined_with_other_damage_among_its_flips() {
+        let cases: [&[usize]; 4] = [&[300], &[301, 500, 700], &[324], &Vec::from_iter(270..320)];
+        for (rows, places) in [12, 16].into_iter().flat_map(|rows| cases.map(|it| (rows, it))) {
+            for is_swapped in [false, true] {
+                let damage = |mut bodies: [&mut [u8]; 2]| {
+                    bodies.rotate_left(is_swapped.into());
+                    flip(bodies[0], (0..rows).map(|row| 64 * row + 2));
+                    flip(bodies[1], places.iter().copied());
+                };
+                let value = noise(is_swapped.into(), 1100);
+                assert!(is_joined(&value, damage), "{rows} {places:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn three_copies_are_joined_whichever_sorts_first() {
+        for first_byte in [0, 255] {
+            let mut value = noise(0, 1000);
+            // The flip there sets a bit, so that the second copy sorts after the third.
+            value[..80].iter_mut().for_each(|byte| *byte &= !0x10);
+            let damage = |[one, other, third]: [&mut [u8]; 3]| {
+                one[50..114].copy_from_slice(&noise(1, 64));
+                one[50] = first_byte;
+                other[680..744].copy_from_slice(&noise(2, 64));
+                flip(one, [700]);
+                flip(other, [60]);
+                flip(third, [80, 720]);
+            };
+            assert!(is_joined(&value, damage), "{first_byte}");
         }
     }
 }

@@ -12,7 +12,7 @@ pub(super) const ROW: usize = 64;
 const WORD: usize = 8;
 const BLOCK: usize = 1024;
 /// If damage of that kind leaves no right choice, so many let a wrong one pass by odds of about 2^-22.
-const MAX_CHOICES: usize = 10;
+pub(super) const MAX_CHOICES: usize = 10;
 
 /// Where in a row the byte `at` of `size` is read. The last row ends where the input does, so it may
 /// overlap the one before. Each comes with the number of its block.

@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""The logs have one batch damaged in different places. Every byte has a sound copy, but they are not joined.
+tail: the value ends in zeros. One log has a sector that reads as zeros, the other one flipped bit further on.
+line: one log has a bad data line in 12 rows, the other one flipped bit among them.
+turns: a bad data line strikes 12 rows of the two logs by turns.
+three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
+Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
+With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die just after it.
+usage: join_is_missed.py ABREAST tail|line|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
+
+import glob, random, struct
+
+from rewind import *
+
+is_control, is_last = "control" in sys.argv, "last" in sys.argv
+MORE = (100 << 10) * ("large" in sys.argv)
+VALUE = bytes(random.Random(1).choices(range(1, 256), k=MORE + 500 if "tail" in sys.argv else 1000))
+VALUE = VALUE.ljust(MORE + 2048 if "tail" in sys.argv else 0, bytes(1))
+NODES = range(3 if "three" in sys.argv else 2)
+cl = Cluster(sys.argv[1], 27240, n=len(NODES))
+
+
+def damage(i, change):
+    (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if VALUE[:32] in open(path, "rb").read()]
+    with open(path, "r+b") as log:
+        all = log.read()
+        begin = all.index(VALUE[:32]) // 4096 * 4096 + 32
+        size, _, unpacked = struct.unpack_from("<IQI", all, begin + 4)
+        assert size == unpacked, "the batch is packed"
+        body = all[begin + 88 :][:size]
+        print("the body has", size, "bytes, and ends in", size - len(body.rstrip(bytes(1))), "zeros")
+        at = all.index(VALUE[:32]) // 4096 * 4096 + MORE
+        block = bytearray(all[at : at + 4096])
+        change(block)
+        os.pwrite(log.fileno(), block, at)
+
+
+def flip(*places):
+    def change(block):
+        for at in places:
+            block[at] ^= 0x10
+
+    return change
+
+
+def spoil(start, end):
+    def change(block):
+        block[start:end] = bytes([255 if is_control else 0]) + random.Random(2).randbytes(end - start - 1)
+
+    return change
+
+
+def lose_sector(block):
+    block[512:1024] = bytes(512)
+
+
+def shows():
+    cl.ready()
+    save(cl, "old", "album"), save(cl, "new")
+    time.sleep(1.5)
+    save(cl, VALUE, "album")
+    if not is_last:
+        save(cl, "newer"), save(cl, "new")
+    while "three" in sys.argv and any(cl.conn(i)("STRLEN", "album") != len(VALUE) for i in NODES):
+        time.sleep(0.005)
+    stop(cl, *NODES)
+    if "tail" in sys.argv:
+        damage(0, lose_sector), damage(1, flip(300 if is_control else 1100))
+    elif "three" in sys.argv:
+        damage(0, spoil(170, 234)), damage(0, flip(820))
+        damage(1, spoil(800, 864)), damage(1, flip(next(at for at in range(180, 199) if not VALUE[at - 132] & 0x10)))
+        damage(2, flip(200, 840))
+    elif "turns" in sys.argv:
+        damage(0, flip(*range(200, 968, 128))), damage(1, flip(*range(264, 968, 128)))
+    else:
+        damage(0, flip(*range(200, 200 + 64 * (8 if is_control else 12), 64))), damage(1, flip(420))
+    start(cl, *NODES)
+    value = served(cl, 10, "album")
+    print("the cluster has stopped" if value is None else "the value is right" if value == VALUE else f"GET gives {value[:20]}")
+    return value != VALUE
+
+
+judge(shows)
