@@ -17,6 +17,7 @@ Logs that lack blocks in the middle, as after a power cut, gained nothing.
 
 A tester's attack showed that it lost confirmed writes: [B219](bug-219-shortcut-loses-join.md). That is worse than a slow restart, so it is gone.
 All that stays is that a try changes its part many bytes at a time. The fix for [B221](bug-221-join-depends-on-first-copy.md) adds two searches for three copies.
+In single runs on a busy machine the restart now took 41 s at 16 MiB, and 130 s at 60 MiB.
 
 ## What else was weighed
 

@@ -17,6 +17,7 @@ The shortcut is undone. The bytes do not tell the two cases apart at any size, s
 ## Test
 
 `copies_that_only_seem_cut_short_are_joined` in `log/src/disk/joining.rs`, up to 2 MiB, and `tests/bugs/join_is_missed.py tail last`. The shortcut's own test went with it.
+With this, B220 and B221, the tester's random damage lost none of 2,823 joins that the program made before B131's third fix, and made no wrong one.
 
 ## Cost
 
