@@ -2,7 +2,8 @@
 """n0's last checkpoint is held up, so n1's is ahead, of a record that is then damaged in both logs. The power fails with one unacknowledged write on n0.
 n0's search finds that the record is in no log, so n0 begins its log anew at the end of n1's, which strands its sound store. n1's disk then dies before n0 has a copy.
 Should: `accept-loss` goes on from n0's store and its log up to the damage. Needs cc.
-usage: search_strands_sound_store.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
+With `late`, the copy is slow, the power fails again, and n1 starts once n0 has gone back to its store. Should: writes go on (B222).
+usage: search_strands_sound_store.py ABREAST [late]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 import glob
 
@@ -18,7 +19,14 @@ int rename(const char *from, const char *to) {
     return syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
 }
 """
+HOLD_COPY = r"""
+int open64(const char *path, int flags, int mode) {
+    while (flags & O_CREAT && strstr(path, "n0/scratch/") && !access(SIGN ".copy", F_OK)) usleep(10000);
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+"""
 cl, marks = Cluster(sys.argv[1], 27240, n=2, memory="256MiB"), [os.urandom(1000) for _ in range(2)]
+is_late = sys.argv[2:] == ["late"]
 
 
 def logs_with(i, mark):
@@ -32,9 +40,23 @@ def wait_until(is_so):
         time.sleep(0.01)
 
 
+def stops_if_n1_is_late():
+    assert cl.primary() == 1
+    save(cl, "saved during the copy")
+    stop(cl, 0, 1), cl.start(0)
+    end = time.time() + 8
+    while time.time() < end and "goes back" not in cl.log(0, 999):
+        time.sleep(0.1)
+    cl.start(1)
+    value = served(cl, 8)
+    print("served:", value)
+    return value != b"saved during the copy"
+
+
 def shows():
     cl.ready(), stop(cl, 0, 1)
-    subprocess.run(["cc", f'-DSIGN="{cl.dir}/hold"', "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=HOLD.encode(), check=True)
+    source = HOLD + HOLD_COPY if is_late else HOLD
+    subprocess.run(["cc", f'-DSIGN="{cl.dir}/hold"', "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=source.encode(), check=True)
     os.environ["LD_PRELOAD"] = f"{cl.dir}/shim.so"
     start(cl, 0, 1), cl.ready(), cl.cli("switchover", 0, "--to", "n0")
     save(cl, "saved long ago")
@@ -52,8 +74,12 @@ def shows():
     for i in 0, 1:
         with open(logs_with(i, marks[0])[0], "r+b") as log:
             os.pwrite(log.fileno(), bytes(512), log.read().index(marks[0][:64]))
+    if is_late:
+        open(f"{cl.dir}/hold.copy", "w").close()
     start(cl, 0, 1)
     wait_until(lambda: "the log is restored" in cl.log(0, 99))
+    if is_late:
+        return stops_if_n1_is_late()
     stop(cl, 1)
     shutil.rmtree(f"{cl.dir}/n1")
     cl.start(1)
