@@ -6,6 +6,7 @@ The machine had 32 cores and a load of 30 to over 800, so the runs say little ab
 **No run on the mended builds lost a write.** The first series found [B94](bug-94-kept-logs-fill-shared-disk.md), which `a240445` has too. [The second](#the-second-series-b95-on) met slow and lossy links:
 backups showed keys slightly too long (B110), and there were outages (B112, B143, B144).
 [The third](#the-third-series-b162-on) found [B189](bug-189-successor-refuses-deadlines.md), which the mend of B178 had brought.
+[The fourth](#the-fourth-series-b193-on) found nothing.
 
 ## What was added
 
@@ -303,3 +304,54 @@ A seed again gives other faults than it did. Seed 601 ran before the additions.
     A shorter run with those faults failed in the same way, 843 times, and its logs had epoch 9 an hour after epoch 10. It was then judged with the recorder's clock alone:
     its 2,622 answers of 200, in the order asked, came from 42 nodes in turn, exactly those of epochs 1 to 42. So no older primary answered after a newer one.
     The check is unchanged. This repository's faults set a clock back by 1.9 s at most, and have not misled it.
+
+## The fourth series: B193 on
+
+The load was about 30 to 100. No check or fault was added, so no run aims at B193 onwards: their scripts remain the sharper test.
+
+### A tester's nine runs
+
+They were on `f9b4d84`, before this batch of fixes, and found no bug. They had 2,133,731 requests, 405,382 acknowledged writes and 103 faults, and the first five played all 48 kinds between them.
+The last four had each node on an ext4 of its own, with faults that are not in this repository: power cuts, overlapping faults (`chaos`) and others. Their numbers of members were not recorded.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f9b4d84` | 41001 | 150 s, etcd3, TLS peers,http, serial × 2, 32 MiB, flush 0, crowd 5000 | backups_without_etcd, damage_where_the_newest_writes_are, distant_primary, failover_with_a_backlog, kill_primary, one_write_damaged_twice, rebuild, slow_link_and_late_clock, two_old_disks | 229,646 | 9 | held |
+| `f9b4d84` | 41002 | 150 s, file, TLS none, serial × 2, 256 MiB, flush 0, crowd 2000 | archive_at_failover, damaged_logs_apart, distant_backup, empty_disk, failover_with_a_backlog, freeze, hiccups, hot_backlog, one_write_damaged_twice, operator_errs, sigterm | 222,347 | 11 | held |
+| `f9b4d84` | 41003 | 330 s, etcd3, TLS none, sharded × 8, flush 1 | backups_without_etcd, cold_queue, cut_one_way, damage_where_the_newest_writes_are, damaged_disk, damaged_logs_apart, distant_primary, down_to_two, empty_disk, failover_with_a_backlog, freeze, halves, hot_backlog, one_write_damaged_twice, operator_errs, sigterm_all, slow_backup, slow_link_and_late_clock, small_clock_error, stuck_primary, torn_write, twin, two_distant_backups | 445,707 | 23 | **failed** `wait` (12) |
+| `f9b4d84` | 41004 | 170 s, etcd3, TLS none, sharded × 8, 256 MiB, flush 0, crowd 2000 | cold_queue, damaged_disk, etcd_member_and_primary, etcd_paused, etcd_value_lost, kill_all, old_disk, old_value, primary_without_etcd, sigterm_all, torn_write, twin, two_damaged_logs | 342,758 | 16 | held |
+| `f9b4d84` | 41005 | 125 s, etcd1, TLS all, sharded × 2, 32 MiB, flush 0, crowd 0 | all_apart, greedy_neighbour, isolate, kill_backup, primary_reaches_one_backup, replace_member, restart_primary_at_once, storm, stutter, switchover | 291,888 | 14 | held |
+| `f9b4d84` | 42001 | 120 s, etcd1, TLS none, graph × 2, 32 MiB, flush 0, crowd 2000 | power | 142,415 | 5 | held |
+| `f9b4d84` | 42002 | 120 s, etcd1, TLS none, serial × 2, 64 MiB, flush 0, crowd 2000 | chaos, churn, failed_handover, freeze_all, power | 100,027 | 8 | held |
+| `f9b4d84` | 42003 | 120 s, etcd1, TLS none, serial × 2, 64 MiB, flush 1, crowd 2000 | chaos, churn, kill_primary, power, resets | 242,244 | 9 | **failed** `wait` (12) |
+| `f9b4d84` | 42004 | 120 s, etcd1, TLS none, sharded × 2, 64 MiB, flush 1, crowd 0 | churn, failed_handover, kill_primary, power | 116,699 | 8 | held |
+
+12. The check assumes three backups, and the tester's harness can start more. The complaints that were printed are all of a `WAIT` that counted four, each of which showed the write, as is right with five members.
+    The tester reported no bug. The history was not kept, so the reviewer could not judge it again.
+
+### The reviewer's runs
+
+`f0e5fe8` has the last fixes, those of B219 to B221. Every run is here.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a5188a2` | 701 | 110 s, etcd1, TLS all, sharded × 2, 32 MiB, flush 0, crowd 0 | distant_primary, hiccups, kill_primary, slow_link_and_late_clock, two_distant_backups | 120,543 | 5 | held |
+| `a5188a2` | 702 | 110 s, etcd3, TLS none, sharded × 2, 256 MiB, flush 0, crowd 5000 | damage_where_the_newest_writes_are, damaged_disk, damaged_logs_apart, greedy_neighbour, old_disk, one_write_damaged_twice, torn_write, two_damaged_logs, two_old_disks | 175,812 | 9 | held |
+| `a5188a2` | 703 | 120 s, etcd3, TLS all, sharded × 8, 32 MiB, flush 1, crowd 0 | distant_backup, empty_disk, etcd_value_lost, failover_with_a_backlog, slow_link_and_late_clock, small_clock_error, two_damaged_logs | 180,862 | 7 | held |
+| `f0e5fe8` | 711 | 75 s, etcd1, TLS none, sharded × 2, 64 MiB, flush 1, crowd 5000 | damaged_logs_apart, greedy_neighbour, one_write_damaged_twice, torn_write, two_damaged_logs, two_old_disks | 134,856 | 7 | held |
+| `f0e5fe8` | 712 | 75 s, etcd1, TLS none, graph × 2, 32 MiB, flush 0, crowd 5000 | distant_backup, slow_link_and_late_clock, small_clock_error | 107,409 | 3 | held |
+| `f0e5fe8` | 713 | 70 s, etcd3, TLS peers,http, sharded × 2, 64 MiB, flush 0, crowd 5000 | halves, kill_all, kill_primary, old_disk, old_value, rebuild, sigterm, switchover | 105,222 | 9 | held |
+
+| commit | `abreast-check run` | operations | faults | result |
+| --- | --- | --- | --- | --- |
+| `a5188a2` | `--seed 31 --seconds 70 --large` | 438,617 | 19 | passed |
+| `f0e5fe8` | `--seed 32 --seconds 60` | 568,200 | 18 | passed |
+
+| commit | scenes or scripts, each once | result |
+| --- | --- | --- |
+| `a5188a2` | all 28 scenes | held |
+| `f0e5fe8` | all 28 scenes | held |
+| `a5188a2` | the 10 cases of B194 to B196, B202 to B204, B206 and B210 | passed |
+| `f0e5fe8` | the 14 cases of B197, B200, B211, B213, B214, B216 and B219 to B222 | The 10 mended ones passed. The open ones of B211, B213, B216 and B222 **failed**, as expected. |
+
+The list gained P130 to P136. Three older rows that only pointed at an open bug, or did not name it, now say **BROKEN**: P41 (B207, B222), P105 (B85) and P116 (B86).
