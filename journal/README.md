@@ -269,8 +269,40 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B185](bug-185-slow-source-uses-up-restorations.md): a slow source used up a node's restorations
 - [B186](bug-186-deaf-backup-counts-as-prompt.md): a slow backup that did not hear the primary counted as prompt
 - [B187](bug-187-former-primary-tells-stale-clock.md): a former primary's clock let a successor step over the hidden lag
-- [B188](bug-188-restart-forgets-hidden-lag.md): a restart of all nodes forgets the hidden lag (**open**)
-- [B189](bug-189-successor-refuses-deadlines.md): a distant primary's successor refuses deadlines, though all clocks are right (**open**)
-- [B190](bug-190-first-readings-count-as-prompt.md): a starting node's first readings count as prompt, and a lock ends early (**open**)
-- [B191](bug-191-trust-of-rebuilt-node.md): `trust` of a freshly rebuilt node clears a wrong one (**open**)
+- [B188](bug-188-restart-forgets-hidden-lag.md): a restart of all nodes forgets the hidden lag
+- [B189](bug-189-successor-refuses-deadlines.md): a distant primary's successor refuses deadlines, though all clocks are right
+- [B190](bug-190-first-readings-count-as-prompt.md): a starting node's first readings count as prompt, and a lock ends early
+- [B191](bug-191-trust-of-rebuilt-node.md): `trust` of a freshly rebuilt node cleared a wrong one
 - [B192](bug-192-deaf-backup-refuses-deadlines.md): one clock that is ahead and a one-way cut refuse all deadlines (**open**)
+- [B193](bug-193-paring-beside-damage.md): paring turned harmless damage into a store that could not be read
+- [B194](bug-194-torn-search-misses-kept-copy.md): a search for a torn write missed the copy of a node that had restored its log
+- [B195](bug-195-hole-hides-last-group.md): a hole further back made a node give up its bad last group
+- [B196](bug-196-search-strands-sound-store.md): a search stranded a sound store, and `accept-loss` then emptied the database
+- [B197](bug-197-python-on-primary-writes-twice.md): the Python package could apply a write twice, if its name and key were one argument
+- [B198](bug-198-node-redis-returns-to-old-primary.md): node-redis went back to the old primary, and read from it
+- [B199](bug-199-node-redis-reorders-writes.md): node-redis swaps commands that were not awaited in turn (**open**)
+- [B200](bug-200-paused-haproxy.md): after a pause of HAProxy, its write port read from a backup
+- [B201](bug-201-node-redis-timeout-never-fires.md): node-redis's timeout never fired while the application went on sending
+- [B202](bug-202-third-loss-names-wrong-position.md): a third `accept-loss` named too late a position
+- [B203](bug-203-join-takes-first-choice.md): a join takes the first choice that passes, and nodes diverge
+- [B204](bug-204-join-solves-for-wrong-value.md): a join solves for a value that nobody wrote
+- [B205](bug-205-unseen-pause-ends-keys-early.md): a pause that both clocks miss ends keys early (**open**)
+- [B206](bug-206-headless-log-drops-new-epoch.md): a log without its segment's header gave up the first write of a new epoch
+- [B207](bug-207-large-torn-write-holds-up-restart.md): a crash during one large write holds up the restart (**open**)
+- [B208](bug-208-node-redis-watcher-hangs.md): node-redis's advised watcher hung on a frozen primary
+- [B209](bug-209-slow-link-lengthens-lock.md): behind a slow link a time to live can last 0.5 s too long (**open**)
+- [B210](bug-210-doubt-lands-after-trust.md): a node's doubt of itself landed after `trust` had named it
+- [B211](bug-211-trust-stops-healthy-cluster.md): `trust` stopped a cluster in which no data differed (**open**)
+- [B212](bug-212-restarted-node-keeps-wrong-clock.md): a restarted node keeps its wrong clock behind a slow link (**open**)
+- [B213](bug-213-slow-backup-lets-fast-clock-lead.md): one slow backup lets a clock that is ahead pull the cluster's clock (**open**)
+- [B214](bug-214-slow-way-out-runs-clock-ahead.md): with right clocks, a slow way out runs the clock ahead
+- [B215](bug-215-deletions-wait-for-unfit-merge.md): deletions waited for a merge that could not fit
+- [B216](bug-216-fast-primary-leads.md): a primary whose clocks run fast leads by 0.5 s (**open**)
+- [B217](bug-217-loss-that-the-value-does-not-know.md): `accept-loss` named too late a position after a loss that the value did not know
+- [B218](bug-218-merged-loss-is-ignored.md): merging the oldest losses could name a later position
+- [B219](bug-219-shortcut-loses-join.md): copies that only seem cut short are not joined
+- [B220](bug-220-bad-line-not-joined.md): a bad data line in one log, and a bit in the other, are not joined
+- [B221](bug-221-join-depends-on-first-copy.md): a join of three copies depends on which sorts first
+- [B222](bug-222-going-back-stops-writes.md): after a node has gone back to its store, there is no primary until it has a copy (**open**)
+- [B223](bug-223-lost-backup-refuses-deadlines.md): with right clocks, the loss of a backup has deadlines refused for seconds (**open**)
+- [B224](bug-224-two-distant-nodes-refuse-deadlines.md): a primary that is elected while two nodes are very late refuses all deadlines (**open**)

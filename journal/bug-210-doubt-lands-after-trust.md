@@ -18,3 +18,5 @@ So a swap that the coordinator applies without answering still leaves its doubt.
 In the simulator, `a_doubt_is_withdrawn_unless_it_is_being_recorded`.
 
 **Cost.** None. No format or message changed.
+
+**Attack.** It held, also with a coordinator that takes no changes.

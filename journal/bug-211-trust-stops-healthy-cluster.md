@@ -7,7 +7,7 @@ With the coordinator up, `trust` of a backup that lagged on a slow disk did the 
 
 **Cause.** `trust` put a primary in doubt that had not lately matched the trusted node, whether or not that node could be elected.
 
-**Fix.** While all members are up, `trust` refuses that if the coordinator is down or takes no changes, or the trusted node is outside the sync set. It changes nothing, and asks for a `verify`.
+**Fix.** While all members are up, `trust` refuses that if the coordinator is down or is known to take no changes, or the trusted node is outside the sync set. It changes nothing, and asks for a `verify`.
 That needs no coordinator, and shows the primary either alike or different.
 
 **Still open.** While a member is down, `trust` goes ahead as before. That member may be the wrong one, as in B22's script with no coordinator, and after a refusal it would serve when it came back.
@@ -17,3 +17,6 @@ An outage is better than a wrong answer, and `verify` just before `trust` avoids
 **Test.** `tests/bugs/trust_stops_healthy_cluster.py primary`, and `trust_stops_no_uncompared_primary_for_a_node_that_cannot_take_over` in the cluster's `scrub` tests. The script's mode `down` shows what is open.
 
 **Cost.** A primary that is wrong, though no digest has shown it, serves until that `verify`. No format or message changed.
+
+**Attack.** No wrong node served again, and no `trust` that the recipe needs was refused for good. But a coordinator that takes no changes is known for one only after three swaps have failed, and a quiet cluster tries none.
+So `trust` still stops it, with all members up, 2 times in 2. That is open too: `tests/bugs/trust_with_full_coordinator.py full`. A trial swap first, as `switchover` makes, should mend it. It was found too late to try.

@@ -27,3 +27,8 @@ Without the fixes 17 schedules of 900 failed. With them none of 9,000 led or end
 Where a slow link may hide a lag of over 0.6 s, refusals used to end when the clock had slewed. Now they last until the link or the wrong clock is mended.
 [B190](bug-190-first-readings-count-as-prompt.md)'s scene is such a one, so its script now clears the link if no lock has been granted by the time that one used to be.
 A primary that is elected behind a slow way in keeps its lag until the link clears. It takes deadlines at once, and they last longer by the lag less 0.1 s.
+
+## Attack
+
+A second reader found that B190's script had come to excuse refusals while its link is slow, which this fix brought. The old demand was right, so it is back as the open case `first_readings_count_as_prompt.py refusals`.
+The same tester found [B223](bug-223-lost-backup-refuses-deadlines.md) and [B224](bug-224-two-distant-nodes-refuse-deadlines.md), with right clocks. Early keys, and the fixes of B212 and B216, were not attacked on real nodes.

@@ -28,3 +28,7 @@ Both are deterministic, and fail without the fix. In the tester's script the `DE
 
 Once the largest partition's room has been taken, nothing holds deletions back for the smaller merges: such a node is in [B103](bug-103-lost-reserve.md)'s state.
 By reasoning, one that is left with the partition's size and under 16 MiB more can still wait for a merge that then fails narrowly. That was not staged. No format or message has changed.
+
+## Attack
+
+A tester ran the first case again, and the scripts of B44 and B45, and found nothing. Free room just above the largest partition was not tried.

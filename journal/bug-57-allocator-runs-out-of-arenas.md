@@ -28,7 +28,7 @@ Above 174 GiB, clients' threads may be the first to touch memory, which slows so
 
 ## What remains
 
-No node has really been filled beyond 27 GiB, and the ten minutes on two nodes that first showed the crash were not run again.
+No node has really been filled beyond 28 GiB. The ten minutes on two nodes that first showed the crash [were run again](cost-of-the-fixes.md#two-nodes-at-400000) on `a5188a2`, and both nodes passed 27 GiB with no crash.
 
 ## Attack
 

@@ -54,6 +54,24 @@ The same job with `--seconds 600`, **one run each**, on an AMD EPYC host. The da
 
 So the fixes cost about 4% more CPU, and a `verify` that takes three times as long.
 
+## Two nodes at 400,000
+
+[B57](bug-57-allocator-runs-out-of-arenas.md)'s own case, `BACKUPS=1 scripts/bench-local.sh --rate 400000 --reads-per-write 0.93 --backup-share 0.57 --seconds 600 --seed 913`, **one run each**, on an AMD EPYC host.
+Neither crashed or gave a wrong answer, and `verify` passed. **Neither was fresh, and the newer build did much worse.**
+
+| | a240445 | a5188a2 |
+| --- | --- | --- |
+| acknowledgements: p50 / p99, ms | 6.6 / 325 | 7.0 / **6,771** |
+| writes that were dropped from the backlog, or unanswered | 0 | **0.11%** |
+| lag: p50 / p99, ms | 6.3 / 18 | 6.3 / 24 |
+| CPU with `verify`, s: the primary; the backup | 6,877; 4,148 | 7,451; 4,547 |
+| the larger peak of resident memory, MiB | 28,541 | 28,249 |
+
+The primary is at its limit there, so a few percent more CPU presumably turns into a backlog. That was not traced. An earlier try of `f9b4d84`, on a machine that other work overloaded, managed only 162,000 a second and ended at 24 GiB, with no wrong answer.
+
+Three short pairs of the main job ran beside these, on a host that was busy in four of the six runs. In the two quiet ones, `a5188a2` against a240445 had a p99 of 5.7 against 5.8 ms, and took 121 against 113 s of the primary's CPU and 63 against 56 of a backup's, with `verify`.
+The busy ones had 17 and 20 ms against 12 and 12, and that one of 20 ms was not fresh.
+
 ## Verify
 
 With the final `verify` of 6.2 million records, on the earlier `3cf0f07`, a whole run took 5 s longer, and a backup's CPU rose from 66 s (66 to 71) to 77 (75 to 78).

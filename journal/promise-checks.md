@@ -355,3 +355,9 @@ The last four had each node on an ext4 of its own, with faults that are not in t
 | `f0e5fe8` | the 14 cases of B197, B200, B211, B213, B214, B216 and B219 to B222 | The 10 mended ones passed. The open ones of B211, B213, B216 and B222 **failed**, as expected. |
 
 The list gained P130 to P136. Three older rows that only pointed at an open bug, or did not name it, now say **BROKEN**: P41 (B207, B222), P105 (B85) and P116 (B86).
+
+## An hour
+
+`abreast-check run --seed 4001 --seconds 3660 --think-micros 8000 --ballast 2 --large` ran once, on `2ba1921`, with the machine's load at 40 to 70. It passed: 9,836,948 operations, 476 faults of all 30 kinds, and 400 failovers.
+The gap in writes at a failover had a median of 0.64 s. Its worst was 0.69 s after a killed primary, 1.0 s after a frozen or isolated one, and 6.6 s after a lost copy.
+The later fixes of the log's recovery, `accept-loss`, `trust`, full disks and the clock have had only the short runs above. `scripts/mutate-syncs.sh` was not run again after the fixes.

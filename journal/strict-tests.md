@@ -432,3 +432,15 @@ Read by a tester who wrote none of them, as far as `a86be37`.
 | the simulator's `unforgive` swaps the two histories | as strict: a first call does what it did |
 | node-redis's scripts have the newly advised settings | the same limits. They now prove those settings, and no longer the earlier ones |
 | new modes of the scripts of B131, B191 and B192 | the old modes take the same steps |
+
+## The edits from a86be37 to a5188a2
+
+Read by another tester who wrote none of them. Only B190's script was also run.
+
+| the edit | verdict |
+| --- | --- |
+| B190's script clears its link if no lock is given out | As strict about the lock, but **looser about refusals**, which the old script rightly forbade. That demand is back, as an open case of B213 |
+| `a_slow_network_does_not_slow_the_primarys_clock` | The test was wrong: its late readings had no round trip. The new one is as strict |
+| the drift limit, and `run_schedule` | stricter |
+| the crash tests run their faults on threads | as strict: the same seeds and steps. The log's main test makes 151,516 recoveries either way |
+| the watcher in B126's script; the helpers of the room tests | the same limits and workloads |

@@ -2,8 +2,9 @@
 """n2's wall clock is 1.8 s behind. All nodes stop, and n0 and n2 start again: they rightly refuse deadlines. Then n1 starts, and what it
 sends to n0 takes 1.8 s. Its first readings have no echo and count as prompt, so n0 gives out a lock by a clock that lags, and notes no
 hidden lag. The link clears, n0 steps, and the lock ends over 1 s early (P30).
-usage: first_readings_count_as_prompt.py ABREAST [barred] [right | prompt] [DELAY]   (exit 1: the bug shows; 2: the scene could not be set; needs gcc)
-With `barred` n0's calls to n1 are refused too. Controls: with `right` all clocks are right, and with `prompt` no link is slow."""
+usage: first_readings_count_as_prompt.py ABREAST [barred] [refusals] [right | prompt] [DELAY]   (exit 1: the bug shows; 2: the scene could not be set; needs gcc)
+With `barred` n0's calls to n1 are refused too. Controls: with `right` all clocks are right, and with `prompt` no link is slow.
+With `refusals` it is also a bug that no lock is given out while the link is slow (B213)."""
 
 from links import *
 
@@ -29,7 +30,7 @@ try:
     delays.clear(), barred.clear()
     at, i, first = second_holder(cl, range(3))
     print(f"a lock of {TTL} s had a second holder after {at - sent:.2f} s")
-    code = int(at - sent < TTL - 0.25)
+    code = int(at - sent < TTL - 0.25 or "refusals" in sys.argv and sent > clears)
 except Exception as error:
     print("could not set the scene:", repr(error))
     code = 2

@@ -175,8 +175,8 @@ fn the_clock_does_not_slew_to_a_time_that_only_may_have_come() {
     }
 }
 
-/// A primary that copied a clock over [`MAX_SKEW`] late does refuse at first, but these seeds elect
-/// none, as no real cluster would.
+/// A primary that copied a clock over [`MAX_SKEW`] late does refuse, which is B224. These seeds
+/// elect none.
 #[test]
 fn right_clocks_refuse_nothing_while_one_way_in_is_quick() {
     for seed in 0..SEEDS {
