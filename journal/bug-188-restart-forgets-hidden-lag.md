@@ -34,3 +34,7 @@ Readings lose three fields and gain one (protocol 10).
 Right clocks and a slow way out to every backup look like a hidden lag. A time to live that is set then lasts longer by the delay less 0.1 s, and by 0.5 s at most, and a backup's `PTTL` shows that.
 So does one that is set during a real hidden lag, if the link stays slow: with the clock and the link of the scene above, a key of 1 s lasted 1.41 s, against 1.01 s before.
 On quick links no deadline moves.
+
+## Attack
+
+A tester had no refusal in 34 staged faults with right clocks, nor in 62 random rounds of three faults, where deadlines were at most 56 ms short. But the fix had caused [B212](bug-212-restarted-node-keeps-wrong-clock.md), and left [B213](bug-213-slow-backup-lets-fast-clock-lead.md) and [B214](bug-214-slow-way-out-runs-clock-ahead.md). Its cost is [B209](bug-209-slow-link-lengthens-lock.md).

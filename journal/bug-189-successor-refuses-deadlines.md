@@ -10,3 +10,5 @@ It showed in 10 runs of 12, and in none of 3 on `e41302e`. Nothing is lost, and 
 **Fix.** That of [B188](bug-188-restart-forgets-hidden-lag.md), which has the cost. The predecessor's deadlines already allow for the lag, so the successor steps at once.
 
 **Test.** The scene `deadlines_after_a_distant_primary` of `tests/promises/spot_checks.py`, and `the_successor_of_a_distant_primary_takes_deadlines_at_once` in `clock/agreement/tests/jumps/schedules.rs`.
+
+**Attack.** With the fix of [B188](bug-188-restart-forgets-hidden-lag.md), which is the same.

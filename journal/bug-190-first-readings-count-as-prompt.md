@@ -13,3 +13,5 @@ That alone would let a clock that is ahead refuse deadlines whenever a third nod
 The rest is the rule of [B188](bug-188-restart-forgets-hidden-lag.md).
 
 **Test.** `tests/bugs/first_readings_count_as_prompt.py`, and `the_first_readings_of_a_node_do_not_count_as_prompt` in `clock/agreement/tests/jumps/schedules.rs`.
+
+**Attack.** With the fix of [B188](bug-188-restart-forgets-hidden-lag.md), which is the same.

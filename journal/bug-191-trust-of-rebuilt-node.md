@@ -31,3 +31,5 @@ A wrong one would have served for that moment too. `trust` now waits up to a sec
 **Cost.** Availability. A node remembers 4,096 digests of each member, which is a whole pass of the scrub, but saves only 64, and forgets them when it is rebuilt or `trust` finds a fault.
 After any of those, a `trust` with no `verify` or whole pass before it can put right nodes in doubt, on a healthy cluster too. The trusted node then serves alone until a `verify` has ended, and there is a failover if it was not the primary.
 That failover needs the coordinator: see [B211](bug-211-trust-stops-healthy-cluster.md). The recipe in operations.md runs `verify` first, which avoids all this. No format or message changed.
+
+**Attack.** About 30 scenes of `trust` under load gave no wrong answer, but none had a wrong node. They showed that it could now stop a healthy cluster: [B210](bug-210-doubt-lands-after-trust.md) and [B211](bug-211-trust-stops-healthy-cluster.md).

@@ -27,3 +27,7 @@ In `engine/tests/engine/paring.rs`, and both fail without the fix:
 ## Cost
 
 About 256 KiB more is read for each cut. A marked run is not pared, as before, so its room comes back only when its merge fits (B103). That now includes a stump whose damage was in the part cut off.
+
+## Attack
+
+A tester read the fix, and saw no fault. It was not tried with damage on real nodes.

@@ -13,3 +13,5 @@ So a restoration leaves `restored.json`, until the node has caught up with a pri
 **Test.** `hole_hides_last_group.py kept` and `traceless`, and `what_a_restored_log_set_aside_is_searched_…` in `crash_tests::folder`.
 
 **Cost.** A new file, which older builds ignore. Bad sectors in `kept/` slow a search for a torn write in the restart that has restored that log.
+
+**Attack.** A tester lost nothing in 13 rounds of random damage to headers and records, after 220 MB of writes and switchovers.

@@ -19,3 +19,5 @@ Such a loss (`Extent::AllButTorn`) is now undone once the known records are back
 **Test.** `hole_hides_last_group.py header` and `record`, `a_hole_further_back_hides_no_bad_last_group` in `crash_tests::folder`, and `a_hole_further_back_does_not_keep_…` in `sim/tests/last_copies.rs`.
 
 **Cost.** After a hole and a torn write in one log, the first election waits for its search of every member. `loss.json` has a new value.
+
+**Attack.** A tester lost nothing in 13 rounds of random damage to headers and records, after 220 MB of writes and switchovers.

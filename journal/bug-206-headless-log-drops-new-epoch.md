@@ -15,3 +15,5 @@ So a log must still show one record of an epoch, before a search takes the rest 
 **Test.** `headless_log_drops_new_epoch.py`, and `without_its_header_a_segment_still_shows_…` in `log/tests/remains.rs`.
 
 **Cost.** None. `accept-loss` is still needed, since neither node can tell where its log ended.
+
+**Attack.** A tester lost nothing in 13 rounds of random damage to headers and records, after 220 MB of writes and switchovers.

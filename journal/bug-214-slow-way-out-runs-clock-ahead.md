@@ -10,3 +10,5 @@
 
 **A short `PTTL`.** The tester also saw that with a way out of 0.4 s, the primary's `PTTL` of older keys reads 0.3 s short. It counts from the same time as new deadlines, so it is the least that can be left if a lag is hidden. The key still ends on time.
 That is the safe direction: the holder of a lock gives up or renews too soon, and never too late. One who waits that long for a lock finds it still held, and must ask again. It was left as it is.
+
+**Attack.** See [B213](bug-213-slow-backup-lets-fast-clock-lead.md).

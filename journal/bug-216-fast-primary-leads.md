@@ -14,3 +14,5 @@ A first version of B213's fix did the latter: [B186](bug-186-deaf-backup-counts-
 
 **Test.** `tests/bugs/fast_primary_leads.py`, which with `distant` is expected to fail, and `a_primary_whose_clocks_drift_together_is_outvoted`, whose limit went from 0.51 s to 0.1 s.
 `a_slow_network_does_not_slow_the_primarys_clock` gave late readings a round trip of 0, which no link can. It now sends stamps, and asserts the same.
+
+**Attack.** See [B213](bug-213-slow-backup-lets-fast-clock-lead.md).
