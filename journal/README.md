@@ -306,3 +306,4 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B222](bug-222-going-back-stops-writes.md): after a node has gone back to its store, there is no primary until it has a copy (**open**)
 - [B223](bug-223-lost-backup-refuses-deadlines.md): with right clocks, the loss of a backup has deadlines refused for seconds (**open**)
 - [B224](bug-224-two-distant-nodes-refuse-deadlines.md): a primary that is elected while two nodes are very late refuses all deadlines (**open**)
+- [B225](bug-225-bad-line-and-bursts.md): a bad line in one log and two bursts in the other were not joined

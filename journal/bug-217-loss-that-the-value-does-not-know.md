@@ -24,3 +24,5 @@ The tester's scripts were run by hand, since one needs a240445's program.
 **Cost.** Two fields in the value and in protocol 10, of up to about 2 KB. The position is 0, though the log may be of the present history, if it is older than a value that was made anew
 and has had a leader. So it is if it is older than the earlier build's last office and nobody has taken office since the upgrade, or the first to do so had trimmed that epoch;
 or if it ends in an election that the earlier build did not finish. No more is lost for that: only the operator is told less.
+
+**Attack.** A tester tried a blank value, one that was made anew twice, and the merged loss. Each named a right position. The upgrade was only read.

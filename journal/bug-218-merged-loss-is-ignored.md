@@ -11,3 +11,5 @@
 **Test.** `a_loss_still_counts_once_it_is_merged_with_one_that_never_took_effect` in `replication/config.rs`. The tester's script takes a minute, and was run by hand.
 
 **Cost.** After 64 losses in a row that never took effect, the position may be earlier than it need be.
+
+**Attack.** A tester tried a blank value, one that was made anew twice, and the merged loss. Each named a right position. The upgrade was only read.

@@ -22,3 +22,7 @@ With this, B220 and B221, the tester's random damage lost none of 2,823 joins th
 ## Cost
 
 All of B207 is open again. No format or message changes.
+
+## Attack
+
+A tester ran the first case again, and eight random kinds of damage, and found no fault in this fix.

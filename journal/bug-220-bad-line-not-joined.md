@@ -27,3 +27,7 @@ Both keep to B204's bound for a search, begin from the sorted copies, and count 
 
 Crowded copies get two more searches, each with B204's odds of a wrong join: at worst about 2^-20 in all, where it was 2^-22. No format or message changes.
 A line that strikes both copies by turns is still not joined, nor one with several stretches of the other's wide garbage among its flips. That is part of [B131](bug-131-sound-records-not-found.md).
+
+## Attack
+
+A tester found the fix incomplete: [B225](bug-225-bad-line-and-bursts.md).

@@ -21,3 +21,7 @@ With more than two copies, `mix` in `log/src/disk/joining.rs` searches by parts 
 ## Cost
 
 One more search for each further copy, with its time ([B207](bug-207-large-torn-write-holds-up-restart.md)) and its odds of a wrong join. Those were spread over the nodes before B203. No format or message changes.
+
+## Attack
+
+A tester ran the first case again, and eight random kinds of damage, and found no fault in this fix.

@@ -444,3 +444,5 @@ Read by another tester who wrote none of them. Only B190's script was also run.
 | the drift limit, and `run_schedule` | stricter |
 | the crash tests run their faults on threads | as strict: the same seeds and steps. The log's main test makes 151,516 recoveries either way |
 | the watcher in B126's script; the helpers of the room tests | the same limits and workloads |
+
+A third tester read the edits from there to `6083596`. One had changed a workload needlessly: when B207's shortcut was undone, its case grew from 10 MiB to 32. The case of 10 is back beside it. The rest ease nothing.

@@ -2,11 +2,12 @@
 """The logs have one batch damaged in different places. Every byte has a sound copy, but they are not joined.
 tail: the value ends in zeros. One log has a sector that reads as zeros, the other one flipped bit further on.
 line: one log has a bad data line in 12 rows, the other one flipped bit among them.
+bursts: the same line, and the other log has two bursts of 40 bytes between its flips.
 turns: a bad data line strikes 12 rows of the two logs by turns.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
 With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die just after it.
-usage: join_is_missed.py ABREAST tail|line|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
+usage: join_is_missed.py ABREAST tail|line|bursts|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
 
 import glob, random, struct
 
@@ -70,6 +71,8 @@ def shows():
         damage(0, spoil(170, 234)), damage(0, flip(820))
         damage(1, spoil(800, 864)), damage(1, flip(next(at for at in range(180, 199) if not VALUE[at - 132] & 0x10)))
         damage(2, flip(200, 840))
+    elif "bursts" in sys.argv:
+        damage(0, flip(*range(200, 200 + 64 * (8 if is_control else 12), 64))), damage(1, flip(*range(397, 437), *range(589, 629)))
     elif "turns" in sys.argv:
         damage(0, flip(*range(200, 968, 128))), damage(1, flip(*range(264, 968, 128)))
     else:

@@ -121,7 +121,7 @@ fn by_likeness(
 }
 
 /// Records that pass, from two copies that differ in more places of one lane than [`mix`] may try.
-/// Each of its two searches tries at most 2^10 choices in all, so the checksum can judge them.
+/// Each of its three searches tries at most 2^10 choices in all, so the checksum can judge them.
 fn by_bad_line(
     one: &[u8],
     other: &[u8],
@@ -148,6 +148,16 @@ fn by_bad_line(
             in_all_rows(*within).for_each(|at| bytes[at] ^= one[at] ^ other[at]);
         };
         joins.extend(walk(one, subsets(&lines), take, &is_sound));
+    }
+    // Or the line that differs in most rows is one choice, and the rest is divided as usual.
+    let rows = |within: &&usize| in_all_rows(**within).filter(|at| one[*at] != other[*at]).count();
+    let Some(line) = lines.iter().max_by_key(rows) else { return joins };
+    for [start, rest] in [[one, other], [other, one]] {
+        let mut rest = rest.to_vec();
+        in_all_rows(*line).for_each(|at| rest[at] = start[at]);
+        let parts = differing_parts(start, &rest, choices.min(MAX_CHOICES - 1));
+        let take = |bytes: &mut [u8], part: &Range<usize>| swap(bytes, [start, &rest], part);
+        joins.extend(walk(start, subsets(&parts), take, &is_sound));
     }
     joins
 }
@@ -291,6 +301,21 @@ mod tests {
                 let value = noise(is_swapped.into(), 1100);
                 assert!(is_joined(&value, damage), "{rows} {places:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_joined_with_several_bursts_between_its_flips() {
+        for (bursts, is_swapped) in (2..=6).flat_map(|count| [(count, false), (count, true)]) {
+            let damage = |mut bodies: [&mut [u8]; 2]| {
+                bodies.rotate_left(is_swapped.into());
+                flip(bodies[0], (0..14).map(|row| 64 * row + 2));
+                flip(
+                    bodies[1],
+                    (0..bursts).flat_map(|burst| (70..110).map(move |at| 128 * burst + at)),
+                );
+            };
+            assert!(is_joined(&noise(is_swapped.into(), 1100), damage), "{bursts} {is_swapped}");
         }
     }
 
