@@ -3,11 +3,12 @@
 tail: the value ends in zeros. One log has a sector that reads as zeros, the other one flipped bit further on.
 line: one log has a bad data line in 12 rows, the other one flipped bit among them.
 bursts: the same line, and the other log has two bursts of 40 bytes between its flips.
+cross: one of those bursts covers the line's column, in a later row.
 turns: a bad data line strikes 12 rows of the two logs by turns.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
 With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die just after it.
-usage: join_is_missed.py ABREAST tail|line|bursts|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
+usage: join_is_missed.py ABREAST tail|line|bursts|cross|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
 
 import glob, random, struct
 
@@ -73,6 +74,8 @@ def shows():
         damage(2, flip(200, 840))
     elif "bursts" in sys.argv:
         damage(0, flip(*range(200, 200 + 64 * (8 if is_control else 12), 64))), damage(1, flip(*range(397, 437), *range(589, 629)))
+    elif "cross" in sys.argv:
+        damage(0, flip(*range(200, 968, 64))), damage(1, flip(*range(397, 437), *range(1012, 1052)))
     elif "turns" in sys.argv:
         damage(0, flip(*range(200, 968, 128))), damage(1, flip(*range(264, 968, 128)))
     else:
