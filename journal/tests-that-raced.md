@@ -17,6 +17,14 @@ These failures were races in the tests, which an idle machine can lose too. None
 The cluster's stories also ran 32 at a time, so 128 nodes shared one address space. Beside other work, 8 and 10 of the 84 then failed, mostly on a timeout of 2 s. With 12 at a time
 none did so, and they took half the CPU time. Now a third as many run at once as there are cores.
 
+The scripts of `tests/bugs` were run in the same way. These races were the scripts' own.
+
+| script | the race | now |
+| --- | --- | --- |
+| `join_is_missed.py … last` | it had to kill the nodes in the moment before they noted the last write in `seen.json`. If both had, the join was made, but the cluster waited for `accept-loss`, [as it should](../docs/failover.md#damage-in-both-logs). The script took that for the bug, in 5 of about 30 runs, and always if it paused there | it puts back the notes from before the write |
+| `search_strands_sound_store.py` | a process runs on for a moment after `SIGSTOP` is sent. So in 2 of 25 runs n1 logged the write that only n0 was to have, n0 needed no search, and there was no verdict | it waits until the node has stopped. So do others that count on that at once, or copy a stopped node's folder |
+| `node_redis_watcher_meets_frozen_primary.py` | it gave no verdict if the client took over 3 s to start | it waits for the client |
+
 **Left as they are,** since they failed only with ten or more threads waiting for each core, or with the whole disk stalled:
 
 - `init` gives up on a coordinator's folder after 2 s.

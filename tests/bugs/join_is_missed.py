@@ -7,7 +7,7 @@ cross: one of those bursts covers the line's column, in a later row.
 turns: a bad data line strikes 12 rows of the two logs by turns.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
-With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die just after it.
+With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die before their disks have noted it as committed.
 usage: join_is_missed.py ABREAST tail|line|bursts|cross|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
 
 import glob, random, struct
@@ -60,12 +60,16 @@ def shows():
     cl.ready()
     save(cl, "old", "album"), save(cl, "new")
     time.sleep(1.5)
+    notes = {path: open(path, "rb").read() for path in glob.glob(f"{cl.dir}/n?/seen.json") if is_last}
     save(cl, VALUE, "album")
     if not is_last:
         save(cl, "newer"), save(cl, "new")
     while "three" in sys.argv and any(cl.conn(i)("STRLEN", "album") != len(VALUE) for i in NODES):
         time.sleep(0.005)
     stop(cl, *NODES)
+    for path, note in notes.items():  # The note races with the kill. With it the cluster waits for an operator, joined or not.
+        with open(path, "wb") as seen:
+            seen.write(note)
     if "tail" in sys.argv:
         damage(0, lose_sector), damage(1, flip(300 if is_control else 1100))
     elif "three" in sys.argv:

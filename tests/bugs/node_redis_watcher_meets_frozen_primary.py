@@ -40,6 +40,8 @@ def shows():
     atexit.register(node.kill)
     threading.Thread(target=lambda: [last.update({line.strip(): time.time()}) for line in node.stdout], daemon=True).start()
     time.sleep(3)
+    for _ in range(400):
+        time.sleep(0.05 * (len(last) < 2))
     assert len(last) == 2
     cl.kill(2) if "control" in sys.argv else cl.p[2].send_signal(signal.SIGSTOP)
     began = time.time()

@@ -58,7 +58,7 @@ def trimmed():
     def snapshot(i, source, target):
         assert cl.cli("verify", cl.primary())[0] == 0
         save(cl, "old")
-        cl.p[i].send_signal(signal.SIGSTOP)
+        freeze(cl, i)
         copy(cl, source, target)
         cl.p[i].send_signal(signal.SIGCONT)
 

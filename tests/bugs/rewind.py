@@ -5,6 +5,14 @@ import traceback
 from cluster import *
 
 
+def freeze(cl, *nodes):
+    """A process runs on for a moment after it is sent the signal, so this waits until each has stopped."""
+    for i in nodes:
+        cl.p[i].send_signal(signal.SIGSTOP)
+    for i in nodes:
+        os.waitpid(cl.p[i].pid, os.WUNTRACED)
+
+
 def stop(cl, *nodes):
     """As in a power cut: none of them outlives another."""
     for i in nodes:

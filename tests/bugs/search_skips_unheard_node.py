@@ -33,7 +33,7 @@ def shows():
     stop(cl, 2)
     wait_for_sync_set(cl, 0, 1)
     save(cl, mark), save(cl, "old")
-    cl.p[1].send_signal(signal.SIGSTOP)
+    freeze(cl, 1)
     copy(cl, "n1", "old-disk")
     cl.p[1].send_signal(signal.SIGCONT)
     save(cl, "newer"), save(cl, "new")

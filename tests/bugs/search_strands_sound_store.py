@@ -67,7 +67,7 @@ def shows():
         save(cl, os.urandom(1 << 20), "ballast")
     time.sleep(2)
     assert cl.primary() == 0
-    cl.p[1].send_signal(signal.SIGSTOP)
+    freeze(cl, 1)
     cl.conn(0).s.sendall(enc(("SET", "picture", marks[1])))
     wait_until(lambda: logs_with(0, marks[1]))
     stop(cl, 0, 1), os.remove(f"{cl.dir}/hold")

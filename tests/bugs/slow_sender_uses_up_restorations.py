@@ -34,7 +34,7 @@ def shows():
     for mark in marks:
         save(cl, mark), save(cl, "between")
     save(cl, "old")
-    cl.p[1].send_signal(signal.SIGSTOP)
+    freeze(cl, 1)
     copy(cl, "n1", "old-disk")
     cl.p[1].send_signal(signal.SIGCONT)
     save(cl, "newer"), save(cl, "new")

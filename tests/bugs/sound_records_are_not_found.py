@@ -165,7 +165,7 @@ def start_with(shim, *nodes):
 
 def hole_and_old_disk():
     save(cl, marks[0]), save(cl, "old")
-    cl.p[1].send_signal(signal.SIGSTOP)
+    freeze(cl, 1)
     copy(cl, "n1", "old-disk")
     cl.p[1].send_signal(signal.SIGCONT)
     save(cl, "newer"), save(cl, "new")

@@ -24,8 +24,7 @@ ssize_t pread64(int fd, void *to, size_t size, off_t at) {
 
 def tear(cl, mark):
     """Has the primary write a group that no backup gets, cuts the power, and loses the group's second block."""
-    for i in 1, 2:
-        cl.p[i].send_signal(signal.SIGSTOP)
+    freeze(cl, 1, 2)
     cl.conn(0).s.sendall(enc(("SET", "picture", mark)))
     end = time.time() + 5
     while not (paths := [path for path in glob.glob(f"{cl.dir}/n0/log/*.log") if mark[-64:] in open(path, "rb").read()]):

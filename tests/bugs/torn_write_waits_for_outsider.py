@@ -43,7 +43,7 @@ class Mounted(Cluster):
 
 def tear(cl, mark):
     """Has the primary write a group that no backup gets, cuts the power, and loses the group's second block."""
-    cl.p[1].send_signal(signal.SIGSTOP)
+    freeze(cl, 1)
     cl.conn(0).s.sendall(enc(("SET", "picture", mark)))
     end = time.time() + 5
     while not (paths := [path for path in glob.glob(f"{cl.dir}/n0/log/*.log") if mark[-64:] in open(path, "rb").read()]):
