@@ -21,9 +21,19 @@ The scripts of `tests/bugs` were run in the same way. These races were the scrip
 
 | script | the race | now |
 | --- | --- | --- |
-| `join_is_missed.py … last` | it had to kill the nodes in the moment before they noted the last write in `seen.json`. If both had, the join was made, but the cluster waited for `accept-loss`, [as it should](../docs/failover.md#damage-in-both-logs). The script took that for the bug, in 5 of about 30 runs, and always if it paused there | it puts back the notes from before the write |
+| `join_is_missed.py … last` | it had to kill the nodes in the moment before they noted the last write in `seen.json`. If both had, the join was made, but the cluster waited for `accept-loss`, [as it should](../docs/failover.md#damage-in-both-logs). The script took that for the bug, in 5 of about 30 runs, and always if it paused there | it puts back the notes from before the write. It still fails on the build before B219's fix |
 | `search_strands_sound_store.py` | a process runs on for a moment after `SIGSTOP` is sent. So in 2 of 25 runs n1 logged the write that only n0 was to have, n0 needed no search, and there was no verdict | it waits until the node has stopped. So do others that count on that at once, or copy a stopped node's folder |
 | `node_redis_watcher_meets_frozen_primary.py` | it gave no verdict if the client took over 3 s to start | it waits for the client |
+
+96 cases that kill nodes and change their disks passed with a pause of 0.2 s before each kill, but for one that gave no verdict.
+
+Three scripts failed with five to twelve threads waiting for each core. They have no race, but a margin of only two to four. Their limits stay, and `tests/bugs/run` now runs nothing beside them. What that gains was not measured.
+
+| script | passed | failed |
+| --- | --- | --- |
+| `one_large_record_stops_all_backups.py` | the primary's `COPY` took 2 to 4.5 s, and the backups lagged by 0.8 to 1.5 s, of the 2 that they may | it took 8 to 10 s, and they lagged by 2.7 to 3.4 |
+| `whole_pipelines_are_reset.py` | in 36 to 68 s | its clients gave up after their 100 s |
+| `mended/many_large_sets.py` | in 11 to 29 s | in 47 and 53 s, when a few writes were held back for 3 s, and refused |
 
 **Left as they are,** since they failed only with ten or more threads waiting for each core, or with the whole disk stalled:
 
