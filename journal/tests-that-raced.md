@@ -17,6 +17,9 @@ These failures were races in the tests, which an idle machine can lose too. None
 The cluster's stories also ran 32 at a time, so 128 nodes shared one address space. Beside other work, 8 and 10 of the 84 then failed, mostly on a timeout of 2 s. With 12 at a time
 none did so, and they took half the CPU time. Now a third as many run at once as there are cores.
 
+Two tests start a second cluster while they hold a first: `matching_a_pattern_counts_as_work_…` and `the_script_that_copies_keys_…`. With four cores or fewer a test program
+has one turn, so the second waited for the first for ever. A test that has a turn now needs no other.
+
 The scripts of `tests/bugs` were run in the same way. These races were the scripts' own.
 
 | script | the race | now |
@@ -39,5 +42,9 @@ Three scripts failed with five to twelve threads waiting for each core. They hav
 
 - `init` gives up on a coordinator's folder after 2 s.
 - A request over millions of entries can outlast the client's 60 s, in `records.rs` and `a_command_that_goes_over_the_budget_writes_nothing`.
+- A record of 48 MiB can take over 60 s to cross a story's slow link, which sleeps after each 16 KiB (`a_run_that_is_compacted_away_while_it_is_sent_…`).
 - Two tests in `answers.rs` need their clients to keep up, or are rightly evicted or reset.
 - `an_outdated_copy_is_kept_…` failed once in about 70 runs, when its starved primary was taken to [lose packets](bug-143-lossy-primary-stays.md) and handed over. That became [B175](bug-175-pauses-blamed-on-packets.md).
+
+**Not explained for certain.** `crashes_and_freezes` failed once, when the restarted primary and the others never read each other's reports. Its logs were not kept.
+That is how [two builds with one protocol version](bug-174-reports-changed-under-one-version.md) behaved, and the program may have been rebuilt during that run. Its first fault has since been repeated over 1,000 times, with no failure.
