@@ -62,6 +62,22 @@ Of ten batches, so many were joined, with damage in turns at 24, 32, 40 and 100 
 | 512 bytes of `0xff` | - | 10, 10, 10, 10 | - | 10, 10, 10, 10 |
 | 512 bytes of a batch like it | - | 0, 0, 0, 0 | - | 0, 0, 0, 0 |
 
+## Fourth fix
+
+[B225](bug-225-bad-line-and-bursts.md)'s search took a bad line's column from one copy in all rows, even where that copy had a burst across it (`cross`).
+Now a byte of the column is the burst's if both its neighbours differ, and else the line's (`around_line`).
+
+The idea as first noted gave the line only bytes with no such neighbour. That would have lost a join that was made before: a burst that ends just beside a flip.
+Nothing tells it from a burst that ends on the column. So such bytes are choices of their own, in place of those that would only have cut a burst into pieces.
+
+The search makes no more tries than it did, at most 2^10, so [B204](bug-204-join-solves-for-wrong-value.md)'s reckoning stands. Some of them now fall in the line's lane, which that reckoning assumes of all.
+The searches for a bad line were given random pairs with a line in 11 to 16 rows and bursts of 1 to 512 bytes, and were judged by the true bytes. No pair was lost, and none took more tries.
+
+| bursts | pairs | joined before | joined now |
+| --- | --- | --- | --- |
+| 2 to 8, in the other copy | 4,000 | 1,745 | 3,964 |
+| 2 to 11, in either copy | 4,000 | 2,929 | 3,905 |
+
 ## What remains
 
 Two copies, with no third, take more than 8 to 16 turns, and the damage is of one of these kinds. The cluster stops and says so, unless it is the last group.
@@ -70,6 +86,7 @@ Two copies, with no third, take more than 8 to 16 turns, and the damage is of on
 - Over 30 to 40 small places, by the batch's size and by how they fall into columns. A batch of up to 240 bytes has no columns, and one of many MiB gains little by them.
 - Over ten small places in one lane of one block of the checksum, or two choices that both pass. These are refused on purpose since B203 and B204. The table is from before that.
   [B220](bug-220-bad-line-not-joined.md) won back those where the line is in one copy. `join_is_missed.py turns` shows the rest, and is expected to fail.
+  The other copy's lone flips in the line's column are such turns. Bursts beside two lines are not joined either.
 - Garbage that meets the other copy's. One such seam is found, in up to 128 bytes to 32 KiB of damage. Sectors that read as zeros have no limit.
 
 **With the bytes that a log has, no search can mend all of it.** If records and garbage are both noise, only the checksum says anything about a choice. With n places, 2^n - 1 wrong joins each pass it by odds of 2^-64.
@@ -89,6 +106,7 @@ That is a second version of segments and folders, and new rules wherever a searc
 - `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
 - For the second fix: `a_last_group_that_passes_for_torn_…` in `crash_tests::folder`, the two stories with `Loss::Torn` in `sim/tests/last_copies.rs`, and every pattern of four damaged headers in two logs in `log/tests/remains.rs`.
 - For the third: `copies_with_dozens_of_wrong_bytes_…` and `copies_with_wide_garbage_…` in `log/tests/remains.rs`.
+- For the fourth: `join_is_missed.py cross last`, and `a_bad_line_is_joined_with_bursts_that_cross_…` in `joining.rs`. `a_search_around_a_line_tries_no_more_…` counts the tries.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 
 ## Attack

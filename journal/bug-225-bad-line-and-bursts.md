@@ -13,7 +13,7 @@ The line fills a lane of the checksum, so the usual search makes too few choices
 ## Fix
 
 A third search takes the line that differs in most rows as one choice, and divides the rest into at most nine parts. Like the others it tries at most 2^10 choices, and its result must be the only one that passes.
-Bursts beside two lines, or across the line's column, are still not joined, which is part of [B131](bug-131-sound-records-not-found.md).
+Bursts beside two lines are still not joined, which is part of [B131](bug-131-sound-records-not-found.md).
 
 ## Test
 
@@ -26,5 +26,5 @@ Up to 1,024 more tries for copies with a crowded lane, which adds about a quarte
 ## Attack
 
 A tester joined 120 random batches, each with a line and 2 to 8 bursts off its column. But a burst that crosses the column, in a row that the line spared, defeats the search, though `f9b4d84` joined it.
-That is B131's open case `join_is_missed.py cross last`. B204's limit stays, since a value that nobody wrote is worse. Counting a byte as the line's only if its neighbours agree was not tried.
+That is `join_is_missed.py cross last`, which B131's fourth fix has mended within B204's limit.
 With a value that was crafted so that two flips cancel, the new search also made a wrong join, and made a right one ambiguous. That is the cost above.

@@ -152,14 +152,39 @@ fn by_bad_line(
     // Or the line that differs in most rows is one choice, and the rest is divided as usual.
     let rows = |within: &&usize| in_all_rows(**within).filter(|at| one[*at] != other[*at]).count();
     let Some(line) = lines.iter().max_by_key(rows) else { return joins };
-    for [start, rest] in [[one, other], [other, one]] {
-        let mut rest = rest.to_vec();
-        in_all_rows(*line).for_each(|at| rest[at] = start[at]);
-        let parts = differing_parts(start, &rest, choices.min(MAX_CHOICES - 1));
-        let take = |bytes: &mut [u8], part: &Range<usize>| swap(bytes, [start, &rest], part);
-        joins.extend(walk(start, subsets(&parts), take, &is_sound));
-    }
+    joins.extend(around_line([one, other], *line, choices.min(MAX_CHOICES - 1), is_sound));
     joins
+}
+
+/// Records that pass, if the bytes at `line` in each row are one choice, and the rest are `choices`.
+///
+/// A burst may cross the line. So a byte is taken for the burst's if both its neighbours differ, and
+/// else for the line's. Choices that would only cut a burst up go to the bytes where that may be wrong.
+fn around_line(
+    [one, other]: [&[u8]; 2],
+    line: usize,
+    choices: usize,
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> Vec<Vec<u8>> {
+    let differs = |at: &usize| one.get(*at) != other.get(*at);
+    let neighbours = |at: &usize| [at.wrapping_sub(1), at + 1].into_iter().filter(differs).count();
+    let column = (line..one.len()).step_by(ROW).filter(differs);
+    let with_neighbours = |count| column.clone().filter(move |at| neighbours(at) == count);
+    // The line's own bytes add no choices, since theirs are the flips that cancel.
+    let choices = (0..one.len()).filter(|at| at % ROW != line && differs(at)).take(choices).count();
+    let search = |[start, whole]: [&[u8]; 2]| {
+        let mut rest = whole.to_vec();
+        with_neighbours(0).chain(with_neighbours(1)).for_each(|at| rest[at] = start[at]);
+        let parts = differing_parts(start, &rest, choices);
+        let cuts = parts.windows(2).filter(|pair| pair[0].end == pair[1].start).count();
+        let doubtful = with_neighbours(1).chain(with_neighbours(2)).take(cuts);
+        let mut steps: Vec<_> = doubtful.map(|at| (whole, at..at + 1)).collect();
+        let parts = differing_parts(start, &rest, parts.len() - steps.len());
+        steps.extend(parts.into_iter().map(|part| (&rest[..], part)));
+        let take = |bytes: &mut [u8], (other, part): &(&[u8], _)| swap(bytes, [start, other], part);
+        walk(start, subsets(&steps), take, &is_sound)
+    };
+    [[one, other], [other, one]].map(search).concat()
 }
 
 /// Bytes that pass, of which each part is that of some copy.
@@ -247,6 +272,8 @@ fn differing_parts(one: &[u8], other: &[u8], count: usize) -> Vec<Range<usize>> 
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -316,6 +343,42 @@ mod tests {
                 );
             };
             assert!(is_joined(&noise(is_swapped.into(), 1100), damage), "{bursts} {is_swapped}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_joined_with_bursts_that_cross_or_touch_its_column() {
+        // The line is at 34 in each row. It spares row 6, and those from 13 on.
+        let crossing = [6, 14].into_iter().flat_map(|row| (0..44).map(move |at| 64 * row - 7 + at));
+        let beside = [64 * 8 - 6, 64 * 8 + 35];
+        let bursts = crossing.chain(beside).map(|at| at..at + 40).chain([900..1412, 900..1900]);
+        for (seed, burst) in (0..).zip(bursts) {
+            let damage = |mut bodies: [&mut [u8]; 2]| {
+                bodies.rotate_left(seed as usize % 2);
+                flip(bodies[0], (0..13).filter(|row| *row != 6).map(|row| 64 * row + 34));
+                flip(bodies[1], (110..150).chain(240..280).chain(burst.clone()));
+            };
+            assert!(is_joined(&noise(seed, 2000), damage), "{burst:?}");
+        }
+    }
+
+    #[test]
+    fn a_search_around_a_line_tries_no_more_than_the_checksum_can_judge() {
+        for seed in 0..300 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let (one, line) = (noise(seed, 1024), rng.random_range(0..ROW));
+            let mut other = one.clone();
+            flip(&mut other, (line..1024).step_by(ROW));
+            for _ in 0..rng.random_range(0..20) {
+                let (at, width) = (rng.random_range(0..1024), 1 << rng.random_range(0..8));
+                flip(&mut other, (at..1024).take(width));
+            }
+            let tries = Cell::new(0);
+            around_line([&one, &other], line, MAX_CHOICES - 1, |_| {
+                tries.set(tries.get() + 1);
+                false
+            });
+            assert!(tries.get() <= 1 << MAX_CHOICES, "seed {seed}");
         }
     }
 
