@@ -19,4 +19,10 @@ An outage is better than a wrong answer, and `verify` just before `trust` avoids
 **Cost.** A primary that is wrong, though no digest has shown it, serves until that `verify`. No format or message changed.
 
 **Attack.** No wrong node served again, and no `trust` that the recipe needs was refused for good. But a coordinator that takes no changes is known for one only after three swaps have failed, and a quiet cluster tries none.
-So `trust` still stops it, with all members up, 2 times in 2. That is open too: `tests/bugs/trust_with_full_coordinator.py full`. A trial swap first, as `switchover` makes, should mend it. It was found too late to try.
+So `trust` still stopped it, with all members up, 2 times in 2.
+
+**Second fix.** Where it would put the primary in doubt and knows of no reason to refuse, `trust` first has the node that is asked make a swap that only raises the version, as `switchover` does (`Command::TrySwap`).
+It refuses if that does not succeed. A node that is busy with another command makes no trial, and goes by its status as before. Nor can a trial show that the coordinator will still have room a moment later.
+
+`tests/bugs/trust_with_full_coordinator.py full` fails without it. The simulator has `a_trial_swap_shows_a_full_coordinator_and_stops_no_writes`.
+It costs one swap, or 10 s before the refusal. No node sends the new command to another, so no message changed.

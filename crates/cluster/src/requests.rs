@@ -308,8 +308,8 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     }
     // A member that is down may be the wrong one, and has to be passed over whatever that costs.
     if status.primary.is_some_and(|primary| uncompared.contains(&primary))
-        && !can_take_over(&status, trusted)
         && status.members.iter().all(|member| member.reachable)
+        && !can_take_over(shared, &status, trusted).await
     {
         return Err(RequestError::CannotTakeOver(trusted.to_string()));
     }
@@ -386,11 +386,14 @@ async fn await_stop(shared: &Shared, mut serving: Vec<Name>) {
     }
 }
 
-fn can_take_over(status: &Status, name: Name) -> bool {
+/// A quiet cluster makes no swaps, so only a trial shows that the coordinator is full. A node that
+/// is busy with another command makes none, and goes by its `status`.
+async fn can_take_over(shared: &Arc<Shared>, status: &Status, name: Name) -> bool {
     let bars_elections =
         |it: &Trouble| matches!(it, Trouble::NoCoordinator | Trouble::CoordinatorRefuses);
     status.members.iter().any(|member| member.name == name && member.in_sync_set)
         && !status.troubles.iter().any(bars_elections)
+        && command(shared, Command::TrySwap).await != Err(CommandError::Unfinished)
 }
 
 /// Whether the member is empty though another is not, or is waiting for a copy for no fault of its store.

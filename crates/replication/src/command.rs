@@ -43,6 +43,9 @@ pub enum Command {
         /// The doubt. A later one stays.
         doubt: u64,
     },
+    /// To any node: find out whether the coordinator takes changes, by one that only raises the
+    /// version. It ends unfinished if not. No node sends this to another.
+    TrySwap,
 }
 
 /// Why a [`Command`] was not carried out.

@@ -243,6 +243,20 @@ fn a_store_that_differs_serves_nothing_until_it_is_rebuilt() {
 }
 
 #[test]
+fn a_trial_swap_shows_a_full_coordinator_and_stops_no_writes() {
+    story(3, |world| {
+        for (is_full, outcome) in [(true, Err(CommandError::Unfinished)), (false, Ok(()))] {
+            world.inject(CoordinatorFull(is_full));
+            for machine in 0..2 {
+                assert_eq!(command(world, machine, Command::TrySwap), outcome);
+                assert_eq!((world.counts.primaries, world.primary()), (1, Some(0)));
+            }
+        }
+        world.run_until_whole().map(drop)
+    });
+}
+
+#[test]
 fn a_doubt_is_withdrawn_unless_it_is_being_recorded() {
     story(3, |world| {
         let doubt = || Command(1, Command::Doubt { names: vec![name_of(1)] });

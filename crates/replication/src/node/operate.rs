@@ -32,6 +32,8 @@ enum Goal {
     /// With the version of the config at first. Doubts that are no later do not count.
     Doubt(Vec<Name>, u64),
     Settle(u64),
+    /// With the version of the config at first.
+    TrySwap(u64),
 }
 
 type Outcome = Result<(), CommandError>;
@@ -84,6 +86,7 @@ impl Node {
             Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
+            Command::TrySwap => Ok(Goal::TrySwap(self.config.version)),
         }
     }
 
@@ -109,6 +112,7 @@ impl Node {
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
             Goal::Doubt(names, known) => self.advance_doubt(&names, known),
             Goal::Settle(doubt) => self.advance_settle(doubt),
+            Goal::TrySwap(known) => self.advance_trial_swap(known),
         };
         match outcome {
             Some(outcome) => self.finish_operation(outcome),
@@ -213,6 +217,14 @@ impl Node {
         self.swap(|config| {
             config.members.iter_mut().filter(|it| it.name == name).for_each(|it| it.doubt = None);
         });
+        None
+    }
+
+    fn advance_trial_swap(&mut self, known: u64) -> Option<Outcome> {
+        if self.coordinator.swapped > known {
+            return Some(Ok(()));
+        }
+        self.swap(|_| {});
         None
     }
 
