@@ -84,7 +84,7 @@ pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
 pub use backup::{Backup, BackupError, Manifest, restore};
 pub use balancer::wait_for_balancers;
-pub use clock::{ClockTrust, ClusterClock, wall_ms};
+pub use clock::{ClockTrust, ClusterClock, Moment, wall_ms};
 pub use coordination::{init, members};
 pub use digests::{DigestCheck, Pass, ScrubProgress};
 pub use error::{Error, RequestError};

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::callback::{self, Callbacks, Flow};
-use crate::clock::{self, Reading, Stamp};
+use crate::clock::{self, Moment, Reading, Stamp};
 use crate::digests::Bulletin;
 use crate::link::{Link, Purpose, is_incompatible, was_put_off};
 use crate::room::Room;
@@ -44,6 +44,10 @@ pub(crate) enum Note {
     Digests(Bulletin),
     /// The sender has a stream for this node, and cannot call it.
     CallBack(Flow),
+    /// A request waits for the sender's clock to be [checked](crate::ClusterClock::check).
+    Question(Moment),
+    /// The reading that goes with it was made after that question had come.
+    Answer(Moment),
 }
 
 /// What a node tells the others that no rule of replication depends on.
@@ -74,6 +78,17 @@ pub(crate) struct Contact {
     pub(crate) name: Name,
     /// Empty, and so never reached, for a name that is not a member's.
     address: String,
+}
+
+impl Note {
+    /// Whether the reading that goes with it has a part in setting the cluster clock.
+    fn sets_clock(&self) -> bool {
+        !matches!(self, Self::Question(_) | Self::Answer(_))
+    }
+
+    fn stamped(self, shared: &Shared, to: Name) -> Stamped {
+        (if self.sets_clock() { shared.clock.tell(to) } else { shared.clock.glance(to) }, self)
+    }
 }
 
 impl Contact {
@@ -245,12 +260,17 @@ async fn send_notes(
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
     let first = Note::Digests(shared.outlets.digests.lock().announcement());
-    if let Err(error) = link.sender.send(&(shared.clock.tell(to), first)).await {
+    let mut asked = Moment::now();
+    if let Err(error) = link.sender.send(&first.stamped(shared, to)).await {
         return error;
     }
     loop {
         let outcome = tokio::select! {
-            Some(note) = notes.recv() => link.sender.send(&(shared.clock.tell(to), note)).await,
+            Some(note) = notes.recv() => link.sender.send(&note.stamped(shared, to)).await,
+            () = shared.clock.question_due(to, asked) => {
+                asked = Moment::now();
+                link.sender.send(&Note::Question(asked).stamped(shared, to)).await
+            }
             // Only a plea to call back comes this way. Listening shows at once that the peer has died.
             plea = link.receiver.receive() => plea.map(|flow| callback::call(shared, to, flow)),
         };
@@ -269,8 +289,12 @@ pub(crate) async fn receive_notes(
     let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
     loop {
         let (reading, note): Stamped = link.receiver.receive().await?;
-        shared.clock.hear(from, reading);
+        if note.sets_clock() {
+            shared.clock.hear(from, reading);
+        }
         match note {
+            Note::Question(asked) => shared.driver.lock().peers.send(from, Note::Answer(asked)),
+            Note::Answer(asked) => shared.clock.hear_answer(from, asked, reading.0),
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::CallBack(flow) => callback::call(shared, from, flow),
             Note::Bulletin { remarks, digests } => {

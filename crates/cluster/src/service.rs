@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::reserve::Reserve;
 use crate::room::UNLIMITED;
-use crate::{ClockTrust, ClusterClock, clock};
+use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
 const MAX_LAG: Duration = Duration::from_millis(1950);
@@ -111,10 +111,14 @@ impl Service {
         if self.sequencer.is_some() { self.clock.now_ms() } else { self.clock.estimate_ms() }
     }
 
-    /// What that is good for. It holds for times that are read afterwards, so ask this first.
+    /// What that is good for, to a request that had come by `arrival`. It holds for times that are
+    /// read afterwards, so ask this first.
     #[inline]
-    pub fn clock_trust(&self) -> ClockTrust {
-        if self.sequencer.is_some() { self.clock.trust() } else { self.clock.trust_in_estimate() }
+    pub fn clock_trust(&self, arrival: Moment) -> ClockTrust {
+        match self.sequencer {
+            Some(_) => self.clock.trust_since(arrival),
+            None => self.clock.trust_in_estimate(),
+        }
     }
 
     /// Whether to take a write. Call it after the request has arrived.

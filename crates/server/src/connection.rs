@@ -18,7 +18,7 @@ use std::pin::Pin;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{FREE_BYTES, OverBudget, Tenure, ThreadWait, Verdict};
-use abreast_cluster::Unavailable;
+use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_store::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -54,6 +54,8 @@ const READ_THREAD_WAIT: Duration = Duration::from_secs(10);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
 const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
+/// How soon a request that waits for a check of the clock looks whether the lease has run out.
+const CHECK_POLL: Duration = Duration::from_millis(25);
 /// How long a client takes none of its piled-up replies before the connection reads ahead.
 const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
 /// And before the connection fails, if it has read ahead as far as it may.
@@ -162,6 +164,7 @@ pub(crate) async fn serve(
             Pause::Close => course.closing = true,
             Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
+            Pause::Check(_) => deadline = Some(Instant::now() + CHECK_POLL),
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
             Pause::NextService | Pause::Errand(_) | Pause::Election => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
@@ -213,6 +216,7 @@ impl Course {
         let sparing = session.account.holds_reserve() && matches!(pause, Pause::Input);
         let (is_short, is_electing) =
             (matches!(pause, Pause::Memory), matches!(pause, Pause::Election));
+        let arrival = if let Pause::Check(arrival) = pause { Some(arrival) } else { None };
         let receive = async {
             if skipping { skip(reader).await } else { input.read_from(reader, sparing).await }
         };
@@ -242,6 +246,7 @@ impl Course {
             }
             () = poll_fn(|context| session.account.poll_room(context)), if is_short => {}
             () = session.client.server.primary_watch.settled(), if is_electing => {}
+            () = check_clock(session.service.as_deref(), arrival) => {}
             () = sleep_until(deadline) => {}
             message = next_message(announcements), if session.client.is_subscribed() => {
                 let reply = &mut session.output.reply(session.client.protocol);
@@ -284,6 +289,13 @@ impl Course {
             return Duration::ZERO;
         }
         self.unread_since.get_or_insert_with(Instant::now).elapsed()
+    }
+}
+
+async fn check_clock(service: Option<&Service>, arrival: Option<Moment>) {
+    match service.zip(arrival) {
+        Some((service, arrival)) => service.clock.check(arrival).await,
+        None => pending().await,
     }
 }
 

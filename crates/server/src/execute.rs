@@ -10,7 +10,7 @@ mod slow;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
-use abreast_cluster::{ClockTrust, Service, Unavailable};
+use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
 use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
 use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
@@ -92,6 +92,8 @@ pub(crate) enum Outcome<E> {
     Waking,
     /// It depends on the time, and has to wait until a peer has borne the primary's clock out.
     ClockHeld,
+    /// It sets a deadline, and has to wait until a peer has checked the clock since it came.
+    ClockUnchecked,
     /// It was refused memory, and wrote nothing.
     OverBudget(OverBudget),
     /// It needs these from the disk. It wrote nothing, and holds no lock.
@@ -132,6 +134,7 @@ pub(crate) struct Limits<'a> {
 pub(crate) fn execute<J: Job>(
     job: &J,
     service: &Service,
+    arrival: Moment,
     after_own_writes: bool,
     pace: Pace,
     reply: &mut Reply<'_>,
@@ -145,7 +148,7 @@ pub(crate) fn execute<J: Job>(
             Err(Unavailable::Waking) => return Outcome::Waking,
             Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
         }
-        let (store, clock) = (&*service.store, service.clock_trust());
+        let (store, clock) = (&*service.store, service.clock_trust(arrival));
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
                 let limits = Limits { disks: job.writes().then_some(service), clock };
@@ -267,6 +270,9 @@ fn commit<J: Job>(
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
         return Ok(distrusted(clock));
+    }
+    if clock.needs_check(transaction.required_clock()) {
+        return Ok(Outcome::ClockUnchecked);
     }
     let full = disks.filter(|service| service.is_full());
     if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {

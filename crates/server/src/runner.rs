@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, OverBudget};
-use abreast_cluster::{Service, Unavailable};
+use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{Misses, Pace};
@@ -30,6 +30,8 @@ pub(crate) enum Pause {
     Output,
     /// The next request writes, and the primary is overloaded. Or the node is waking from a pause.
     Overload,
+    /// The next request sets a deadline, and waits for a check of the clock since it came.
+    Check(Moment),
     /// The next request needs memory that other clients hold.
     Memory,
     /// The next request needs a key that a slow request has locked, and tries again at this time.
@@ -69,6 +71,7 @@ impl Pause {
             self,
             Self::Output
                 | Self::Overload
+                | Self::Check(_)
                 | Self::Memory
                 | Self::Lock(_)
                 | Self::Thread
@@ -86,6 +89,8 @@ impl Pause {
 pub(crate) struct Manner {
     /// [`Pace::Patient`] if this thread may block.
     pub(crate) patience: Pace,
+    /// All of it had come by then.
+    pub(crate) arrival: Moment,
     /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
     pub(crate) slow: bool,
     /// If it misses memory it may be parked, rather than given a thread.
@@ -113,11 +118,20 @@ pub(crate) struct HeldBack {
     overload: Option<Instant>,
     clock: Option<Instant>,
     lock: Option<Backoff>,
+    /// The last attempt lacked a check of the clock, and another would be in vain without one.
+    lacks_check: bool,
 }
 
 /// Notes that a request is held back, and says whether it may be any longer.
 fn may_wait(since: &mut Option<Instant>) -> bool {
     since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
+}
+
+/// Whether a request that came at `arrival` has no check of the clock, and may still get one.
+fn awaits_check(service: &Service, arrival: Moment) -> bool {
+    !service.clock.is_checked_since(arrival)
+        && service.may_read().is_ok()
+        && arrival.elapsed() < OVERLOAD_WAIT
 }
 
 /// Has a request that was refused memory wait for it, or else returns the error to answer with.
@@ -194,6 +208,7 @@ impl Runner<'_> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
+        let lacked_check = std::mem::take(&mut self.held_back.lacks_check);
         let mut reply = self.output.reply(self.protocol);
         if let Some(error) = how.refusal(writes) {
             reply.error(error);
@@ -202,12 +217,16 @@ impl Runner<'_> {
         if self.account.must_wait() {
             return Err(Pause::Memory);
         }
+        if lacked_check && self.service.is_some_and(|it| awaits_check(it, how.arrival)) {
+            self.held_back.lacks_check = true;
+            return Err(Pause::Check(how.arrival));
+        }
         let mut attempt = |pace| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
             let (limit, max_cpu) = limits(pace, self.account, load, self.max_cpu);
             let run = || {
                 limit_work(max_cpu, pace, writes);
-                execute(job, service, own_writes.is_some(), pace, &mut reply)
+                execute(job, service, how.arrival, own_writes.is_some(), pace, &mut reply)
             };
             or_too_slow(self.account.track(limit, run), pace, how)
         };
@@ -262,6 +281,17 @@ impl Runner<'_> {
             }
             (Outcome::ClockHeld, _) => {
                 return hold_back(&mut self.held_back.clock, errors::CLOCKS_DISAGREE, &mut reply);
+            }
+            (Outcome::ClockUnchecked, _) => {
+                // A slow attempt may have outlasted the wait, and the check have come meanwhile.
+                let is_checked =
+                    self.service.is_some_and(|it| it.clock.is_checked_since(how.arrival));
+                if is_checked || how.arrival.elapsed() < OVERLOAD_WAIT {
+                    self.held_back.lacks_check = true;
+                    return Err(Pause::Check(how.arrival));
+                }
+                reply.error(errors::CLOCKS_DISAGREE);
+                return Ok(None);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_budget::{Account, FREE_BYTES, OverBudget};
-use abreast_cluster::Service;
+use abreast_cluster::{Moment, Service};
 use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
 use abreast_log::Position;
@@ -83,6 +83,9 @@ pub(crate) struct Session {
     parks: u8,
     max_wait: Duration,
     held_back: HeldBack,
+    /// The next so many bytes of input had come by that moment. So one check of the clock serves
+    /// a whole pipeline, and more input does not put it off.
+    arrived: (usize, Moment),
     /// For all that the connection [holds](Self::held), and for the request that is running.
     pub(crate) account: Account,
     /// What the connection's input counts as.
@@ -117,6 +120,7 @@ impl Session {
             parks: 0,
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
+            arrived: Default::default(),
             last_active: None,
             last_command: None,
         }
@@ -135,8 +139,17 @@ impl Session {
         // A thread is given only for a request that needs one.
         let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
         let (misplaced, wrapped, outlasts_service) = (self.is_misplaced(), false, false);
-        let manner =
-            Manner { patience, slow, may_park, late, misplaced, wrapped, outlasts_service };
+        let arrival = self.arrived.1;
+        let manner = Manner {
+            patience,
+            arrival,
+            slow,
+            may_park,
+            late,
+            misplaced,
+            wrapped,
+            outlasts_service,
+        };
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         match self.take_turn(input, manner, now + turn) {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
@@ -170,10 +183,16 @@ impl Session {
             };
             self.output.make_room();
             manner.outlasts_service = !self.used_primary;
+            let len = request.bytes.len();
+            if self.arrived.0 < len {
+                manner.arrival = Moment::now();
+                self.arrived = (input.backlog(), manner.arrival);
+            }
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
+                self.arrived.0 -= len;
                 (self.deadline, self.parks, manner.may_park) = (None, 0, true);
                 self.waiting_since = None;
                 self.account.end_wait();

@@ -46,6 +46,11 @@
 //!
 //! The monotonic clock can jump too, so the log's time keeps to what [peers have borne out](super::witnesses).
 //!
+//! Both of the primary's clocks can miss a pause, which shows only in what peers send after it. So a
+//! deadline is set only once the clock has been *checked* since the request came: a peer has answered
+//! a later message, and its time shows no lag. That is enough, since one of the two nodes is right.
+//! If every answer shows a lag, all that have a vote must answer, and the rules above then decide.
+//!
 //! What is left out:
 //!
 //! - Clocks within [`MAX_SKEW`] count as agreeing. So with only two nodes up, a time of day can be off
@@ -57,8 +62,6 @@
 //! - Of two nodes on a slow link, one that restarts keeps a wrong clock that the delay could explain.
 //!   The cluster clock can then lead by the delay of the slower way.
 //! - A primary whose clocks run fast can lead by as much as what one backup receives is late.
-//! - A pause that both of the primary's clocks miss shows only with the first message that was sent
-//!   after it. A time to live that is set before that one comes can be short by the pause (B205).
 //! - Slewing is 5% by the primary's monotonic clock, whose own drift can add to it. A jump of that
 //!   clock can put the log's time [`MAX_UNPROVEN`] ahead for a moment.
 //! - For some seconds after a link has slowed, the log's time may be held back by [`MAX_DELAY`]. A key
@@ -209,6 +212,8 @@ pub(crate) struct Agreement {
     earlier_utmost: Micros,
     /// How far ahead of `time` times to live count from. It is at most [`MAX_DELAY`].
     allowance: Micros,
+    /// The latest question whose [answer](Self::hear_answer) showed no lag, by the monotonic clock.
+    checked: Micros,
 }
 
 impl Agreement {
@@ -232,6 +237,7 @@ impl Agreement {
             utmost: UNBOUNDED,
             earlier_utmost: UNBOUNDED,
             allowance: 0,
+            checked: Micros::MIN,
         }
     }
 
@@ -267,6 +273,34 @@ impl Agreement {
         self.max_lag.map_or(Micros::MAX, |lag| self.time + lag)
     }
 
+    /// The clock has been checked for requests that came before this, by the monotonic clock.
+    pub(crate) fn checked_until(&self) -> Micros {
+        let answers = self.heard.iter().map(|(name, (reading, at))| {
+            (self.answered(*name), self.lag_by(reading.after(self.local.monotonic - at)))
+        });
+        let by_all = answers.clone().map(|(asked, _)| asked).min();
+        let by_one = answers.filter(|(_, lag)| *lag <= MAX_LAG + self.allowance);
+        by_one.map(|(asked, _)| asked).chain(by_all).fold(self.checked, Micros::max)
+    }
+
+    /// See [`Witnesses::answered`].
+    pub(crate) fn answered(&self, peer: Name) -> Micros {
+        self.witnesses.answered(peer)
+    }
+
+    /// Takes a `reading` that a peer made on being `asked`, which spares the wait for heartbeats.
+    /// There may be thousands a second, so they have no part in setting the clock.
+    pub(crate) fn hear_answer(&mut self, asked: Micros, reading: Reading) {
+        if self.lag_by(reading) <= MAX_LAG {
+            self.checked = self.checked.max(asked);
+        }
+    }
+
+    /// The most that the clock is behind the moment of `reading`, if that peer's clocks are right.
+    fn lag_by(&self, reading: Reading) -> Micros {
+        reading.wall.min(reading.utmost) + self.log.offset - self.time
+    }
+
     /// How far a backup's time may be behind the primary's, of which it is a copy.
     pub(crate) fn copy_delay(&self) -> Micros {
         if self.log.is_primary { 0 } else { self.copy_delay }
@@ -291,6 +325,12 @@ impl Agreement {
 
     pub(crate) fn stamp(&self, to: Name) -> Stamp {
         self.witnesses.stamp(self.local, to)
+    }
+
+    /// What goes with a question or an answer. It takes no update, and must cause none.
+    pub(crate) fn glance(&self, local: LocalClocks, to: Name) -> (Reading, Stamp) {
+        let reading = self.reading().after(local.monotonic - self.local.monotonic);
+        (reading, self.witnesses.stamp(local, to))
     }
 
     /// Nothing is concluded from a `reading` before its `stamp` has said how late it can be.

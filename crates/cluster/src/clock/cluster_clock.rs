@@ -1,5 +1,6 @@
 //! The cluster clock of a running node: [`Agreement`] on the real clocks, shared between threads.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicI64, AtomicU8, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -7,6 +8,8 @@ use abreast_log::Mark;
 use abreast_replication::Name;
 use abreast_view::ClockAccuracy;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use super::agreement::{
     Agreement, LocalClocks, LogState, MAX_SKEW, MAX_STRIDE, MILLISECOND, Micros, Reading,
@@ -36,6 +39,31 @@ pub struct ClusterClock {
     /// See [`Agreement::copy_delay`].
     copy_delay: AtomicI64,
     pauses: PauseWatch,
+    /// See [`Agreement::checked_until`].
+    checked_until: AtomicI64,
+    /// When the latest request came that has waited for a check. It only rises.
+    wanted: AtomicI64,
+    /// The last question that each peer has answered.
+    answered: Mutex<HashMap<Name, Moment>>,
+    on_wanted: Notify,
+    on_heard: Notify,
+}
+
+/// A reading of this node's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment(Micros);
+
+impl Moment {
+    /// The present one.
+    #[inline]
+    pub fn now() -> Self {
+        Self(monotonic())
+    }
+
+    /// How long ago it was.
+    pub fn elapsed(self) -> Duration {
+        Duration::from_micros(monotonic().abs_diff(self.0))
+    }
 }
 
 /// How far the cluster clock can be trusted, at one moment.
@@ -48,6 +76,8 @@ pub struct ClockTrust {
     count_from_ms: u64,
     is_held: bool,
     delay_ms: u64,
+    /// No peer has checked the clock since the request came, so it may have missed a pause.
+    is_unchecked: bool,
 }
 
 impl ClockTrust {
@@ -84,6 +114,12 @@ impl ClockTrust {
         self.is_held
     }
 
+    /// Whether a command that `required` this has to wait for [`ClusterClock::check`].
+    #[inline]
+    pub fn needs_check(self, required: ClockAccuracy) -> bool {
+        self.is_unchecked && required >= ClockAccuracy::Durations
+    }
+
     /// Whether a command's result can stand, given the accuracy that it `required`, and the earliest
     /// deadline that it took to lie in the future.
     #[inline]
@@ -108,6 +144,11 @@ impl ClusterClock {
             latest,
             copy_delay,
             pauses: PauseWatch::new(),
+            checked_until: Micros::MIN.into(),
+            wanted: Micros::MIN.into(),
+            answered: Mutex::default(),
+            on_wanted: Notify::new(),
+            on_heard: Notify::new(),
         };
         clock.change(Agreement::update);
         clock
@@ -130,10 +171,42 @@ impl ClusterClock {
         monotonic() + self.origin.load(Ordering::Acquire)
     }
 
+    /// [`Self::trust`], for a request that had come by `arrival`.
+    #[inline]
+    pub(crate) fn trust_since(&self, arrival: Moment) -> ClockTrust {
+        let is_unchecked = !self.is_checked_since(arrival);
+        ClockTrust { is_unchecked, ..self.trust() }
+    }
+
+    /// Whether peers have shown that the clock missed no pause before `arrival`, or it has caught up.
+    #[inline]
+    pub fn is_checked_since(&self, arrival: Moment) -> bool {
+        arrival.0 < self.checked_until.load(Ordering::Acquire)
+    }
+
+    /// Has the peers asked, and waits until that is so. If none answers, it waits for ever.
+    pub async fn check(&self, arrival: Moment) {
+        if self.wanted.fetch_max(arrival.0, Ordering::AcqRel) < arrival.0 {
+            self.on_wanted.notify_waiters();
+        }
+        wait_until(&self.on_heard, || self.is_checked_since(arrival)).await;
+    }
+
+    /// Waits until `peer` should get another question after the one that was `asked`. It has one at a
+    /// time, so that a slow link is not flooded. Heartbeats stand in for any that is lost.
+    pub(crate) async fn question_due(&self, peer: Name, asked: Moment) {
+        wait_until(&self.on_wanted, || self.wanted.load(Ordering::Acquire) >= asked.0).await;
+        let has_answered = || {
+            let answered = self.answered.lock().get(&peer).copied();
+            answered == Some(asked) || self.agreement.lock().answered(peer) >= asked.0
+        };
+        wait_until(&self.on_heard, has_answered).await;
+    }
+
     /// What [`Self::now_ms`] is good for. That holds for times that are read afterwards, so ask this
     /// first. While it stands at its limit it may lag, and a deadline set by it would end early.
     #[inline]
-    pub(crate) fn trust(&self) -> ClockTrust {
+    fn trust(&self) -> ClockTrust {
         let (limit, estimate) = (self.limit.load(Ordering::Acquire), self.estimate());
         if estimate <= limit {
             return self.trust_in_estimate();
@@ -157,7 +230,7 @@ impl ClusterClock {
             NO_ALLOWANCE => 0,
             origin => ((monotonic() + origin) / MILLISECOND) as u64,
         };
-        ClockTrust { accuracy, doubtful_until_ms, count_from_ms, is_held: false, delay_ms }
+        ClockTrust { accuracy, doubtful_until_ms, count_from_ms, delay_ms, ..Default::default() }
     }
 
     /// The time since 1970: by this clock or, until a peer has been heard, by the wall clock.
@@ -194,6 +267,25 @@ impl ClusterClock {
 
     pub(crate) fn hear(&self, from: Name, (reading, stamp): (Reading, Stamp)) {
         self.change(|agreement, local| agreement.hear_stamped(local, from, reading, stamp));
+        self.on_heard.notify_waiters();
+    }
+
+    /// See [`Agreement::glance`].
+    pub(crate) fn glance(&self, to: Name) -> (Reading, Stamp) {
+        let agreement = self.agreement.lock();
+        agreement.glance(local_clocks(), to)
+    }
+
+    /// See [`Agreement::hear_answer`].
+    pub(crate) fn hear_answer(&self, from: Name, asked: Moment, reading: Reading) {
+        self.answered.lock().insert(from, asked);
+        // A later one is of the clock before a reboot.
+        if asked <= Moment::now() {
+            let mut agreement = self.agreement.lock();
+            agreement.hear_answer(asked.0, reading);
+            self.checked_until.store(agreement.checked_until(), Ordering::Release);
+        }
+        self.on_heard.notify_waiters();
     }
 
     /// Call it at every tick, and when the node's role or the log's clock offset changes.
@@ -226,7 +318,19 @@ impl ClusterClock {
         self.latest.store(agreement.latest().saturating_add(MAX_STRIDE), Ordering::Release);
         self.copy_delay.store(agreement.copy_delay(), Ordering::Release);
         self.accuracy.store(agreement.accuracy() as u8, Ordering::Release);
+        // This comes last, so that whoever sees it sees the step that it rests on.
+        self.checked_until.store(agreement.checked_until(), Ordering::Release);
         outcome
+    }
+}
+
+async fn wait_until(news: &Notify, is_so: impl Fn() -> bool) {
+    loop {
+        let next = news.notified();
+        if is_so() {
+            return;
+        }
+        next.await;
     }
 }
 

@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) use self::agreement::Reading;
 pub(crate) use self::cluster_clock::troubles;
-pub use self::cluster_clock::{ClockTrust, ClusterClock};
+pub use self::cluster_clock::{ClockTrust, ClusterClock, Moment};
 pub(crate) use self::witnesses::Stamp;
 
 /// For leases, freshness and timeouts. It counts suspension, so a machine that sleeps loses its lease.

@@ -35,6 +35,8 @@ pub(crate) struct Stamp {
     wall: Micros,
     /// What the receiver's monotonic clock had reached by then, going by its last stamp.
     echo: Option<Micros>,
+    /// The receiver's monotonic clock as that stamp gave it. This one was made after that moment.
+    answers: Option<Micros>,
 }
 
 #[derive(Debug)]
@@ -76,6 +78,13 @@ impl Witnesses {
         self.0.get(&to).map_or(0, |witness| witness.round_trip)
     }
 
+    /// A moment by the monotonic clock that surely came before `peer` sent its last message.
+    pub(super) fn answered(&self, peer: Name) -> Micros {
+        // A later one is of the clock before a reboot.
+        let answers = |it: &Witness| it.last.answers.filter(|asked| *asked <= it.heard_at);
+        self.0.get(&peer).and_then(answers).unwrap_or(Micros::MIN)
+    }
+
     /// Whether the last message of `peer` had no echo, so that nothing bounds its delay.
     pub(super) fn is_deaf(&self, peer: Name) -> bool {
         self.0.get(&peer).is_some_and(|it| it.deaf_since.is_some())
@@ -98,7 +107,8 @@ impl Witnesses {
             let age = monotonic - witness.heard_at;
             (0..MAX_SILENCE).contains(&age).then_some(witness.last.monotonic + age)
         });
-        Stamp { monotonic, wall, echo }
+        let answers = echo.and(self.0.get(&to)).map(|witness| witness.last.monotonic);
+        Stamp { monotonic, wall, echo, answers }
     }
 
     /// Returns how much of the time that was counted has to be taken back.
