@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::*;
 
+mod checks;
 mod schedules;
 
 const TICK: Micros = 10 * MILLISECOND;
@@ -24,6 +25,8 @@ struct Stamped {
     stalled_until: Vec<Micros>,
     /// Nothing is logged. All nodes share the world's log, which would tell them the time at once.
     is_idle: bool,
+    /// Deadlines are set at every step, with no wait for a check, and must all be kept.
+    is_judged: bool,
     /// The log's time less the true time, whenever a deadline could be set.
     leads: Vec<(Micros, Micros)>,
 }
@@ -41,6 +44,7 @@ impl Stamped {
             cut: Vec::new(),
             stalled_until,
             is_idle: false,
+            is_judged: true,
             leads: Vec::new(),
         };
         this.run(SECOND);
@@ -116,7 +120,7 @@ impl Stamped {
         if !self.is_idle {
             self.world.log.time = self.world.log.time.max(time);
         }
-        for (set_at, lead) in &self.leads {
+        for (set_at, lead) in self.leads.iter().filter(|_| self.is_judged) {
             // What the peers bear out may be 5% more, and slewing as much again.
             let early = time - now - lead - 2 * (now - set_at) / DRIFT_DIVISOR;
             assert!(early <= MAX_UNPROVEN + JITTER, "a key ends {early} early");
