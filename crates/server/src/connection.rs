@@ -54,8 +54,8 @@ const READ_THREAD_WAIT: Duration = Duration::from_secs(10);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
 const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
-/// How soon a request that waits for a check of the clock looks whether the lease has run out.
-const CHECK_POLL: Duration = Duration::from_millis(25);
+/// How soon a request that waits for a check of the clock looks whether its time is up.
+const CHECK_POLL: Duration = Duration::from_millis(100);
 /// How long a client takes none of its piled-up replies before the connection reads ahead.
 const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
 /// And before the connection fails, if it has read ahead as far as it may.

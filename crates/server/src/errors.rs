@@ -17,6 +17,7 @@ pub(crate) const UNCERTAIN: &str =
 pub(crate) const TOO_LARGE: &str = "ERR a command or transaction may write at most 64 MiB";
 pub(crate) const NO_ROOM_TO_DELETE: &str =
     "TRYAGAIN a disk is nearly full: delete less at a time, or whole keys";
+pub(crate) const NO_REPLICAS: &str = "NOREPLICAS there is no backup to save a write on";
 pub(crate) const CLOCKS_DISAGREE: &str = "TRYAGAIN the nodes' clocks disagree, so this expiry cannot be kept or judged: see `abreast status`";
 pub(crate) const EVICTED: &str =
     "TRYAGAIN this connection is closed, since it kept memory that other clients were waiting for";
@@ -45,7 +46,7 @@ pub(crate) fn unavailable(why: Unavailable, writes: bool) -> &'static str {
         Unavailable::Outvoted => {
             "TRYAGAIN this node's data differs from the others', and is being checked against the log"
         }
-        Unavailable::NoReplicas => "NOREPLICAS there is no backup to save a write on",
+        Unavailable::NoReplicas => NO_REPLICAS,
         Unavailable::Overloaded => OVERLOADED,
         Unavailable::Full => {
             "TRYAGAIN a disk is nearly full, so writes are refused until there is room"

@@ -19,6 +19,10 @@ use crate::output::Output;
 /// retries nothing, so it has to be slowed down instead.
 const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
 
+/// How long a request waits for a check of the clock: as long as a write does for its commit, when
+/// the lease is lost.
+const CHECK_WAIT: Duration = Duration::from_secs(5);
+
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
 
@@ -118,20 +122,13 @@ pub(crate) struct HeldBack {
     overload: Option<Instant>,
     clock: Option<Instant>,
     lock: Option<Backoff>,
-    /// The last attempt lacked a check of the clock, and another would be in vain without one.
-    lacks_check: bool,
+    /// The arrival of the last requests that have had to wait for a check of the clock.
+    check: Option<Moment>,
 }
 
 /// Notes that a request is held back, and says whether it may be any longer.
 fn may_wait(since: &mut Option<Instant>) -> bool {
     since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
-}
-
-/// Whether a request that came at `arrival` has no check of the clock, and may still get one.
-fn awaits_check(service: &Service, arrival: Moment) -> bool {
-    !service.clock.is_checked_since(arrival)
-        && service.may_read().is_ok()
-        && arrival.elapsed() < OVERLOAD_WAIT
 }
 
 /// Has a request that was refused memory wait for it, or else returns the error to answer with.
@@ -208,7 +205,6 @@ impl Runner<'_> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
         let must_drain = must_drain_first(self.account, self.output);
-        let lacked_check = std::mem::take(&mut self.held_back.lacks_check);
         let mut reply = self.output.reply(self.protocol);
         if let Some(error) = how.refusal(writes) {
             reply.error(error);
@@ -217,8 +213,11 @@ impl Runner<'_> {
         if self.account.must_wait() {
             return Err(Pause::Memory);
         }
-        if lacked_check && self.service.is_some_and(|it| awaits_check(it, how.arrival)) {
-            self.held_back.lacks_check = true;
+        let is_checked = || self.service.is_some_and(|it| it.clock.is_checked_since(how.arrival));
+        let is_early = || how.arrival.elapsed() < CHECK_WAIT;
+        let awaits_check = self.held_back.check == Some(how.arrival) && is_early();
+        let leads = |service: &Service| service.sequencer.is_some() && !service.has_ended();
+        if awaits_check && !is_checked() && self.service.is_some_and(leads) {
             return Err(Pause::Check(how.arrival));
         }
         let mut attempt = |pace| {
@@ -268,6 +267,10 @@ impl Runner<'_> {
             (Outcome::Refused(errors::STALE), Some(last)) => {
                 return Err(Pause::Position(last, None));
             }
+            // There was a lease when it came. A write that was logged then would outlast this lapse.
+            (Outcome::Refused(errors::NO_REPLICAS), _) if awaits_check => {
+                return Err(Pause::Overload);
+            }
             // By way of a pause, in which it gives back the memory of this attempt.
             (outcome, _) if outcome.is_too_large() && job.economize() => {
                 return Err(Pause::Lock(Instant::now()));
@@ -282,14 +285,12 @@ impl Runner<'_> {
             (Outcome::ClockHeld, _) => {
                 return hold_back(&mut self.held_back.clock, errors::CLOCKS_DISAGREE, &mut reply);
             }
+            // A slow attempt may have outlasted the wait, and the check have come meanwhile.
+            (Outcome::ClockUnchecked, _) if is_early() || is_checked() => {
+                self.held_back.check = Some(how.arrival);
+                return Err(Pause::Check(how.arrival));
+            }
             (Outcome::ClockUnchecked, _) => {
-                // A slow attempt may have outlasted the wait, and the check have come meanwhile.
-                let is_checked =
-                    self.service.is_some_and(|it| it.clock.is_checked_since(how.arrival));
-                if is_checked || how.arrival.elapsed() < OVERLOAD_WAIT {
-                    self.held_back.lacks_check = true;
-                    return Err(Pause::Check(how.arrival));
-                }
                 reply.error(errors::CLOCKS_DISAGREE);
                 return Ok(None);
             }
