@@ -1,8 +1,8 @@
-# B205: a pause that both clocks miss ends keys early (open)
+# B205: a pause that both clocks miss ends keys early
 
 A trial of seeded schedules for [B188](bug-188-restart-forgets-hidden-lag.md) showed it, and a second reader staged it on real nodes.
 
-## How it shows
+## How it showed
 
 The primary stands still for 0.6 s, and neither of its clocks counts that. A request for a lock of 3 s waits in its socket. The lock had a second holder after 2.41 s, which breaks P30.
 With no slow link it is a race between the request and the backups' heartbeats, which the request won 2 times in 3. The build before B188's fix does the same.
@@ -25,14 +25,32 @@ The primary's clocks and inputs are the same in both, so if it does not wait for
 | answer `-UNCERTAIN` if the pause has shown by the commit | Nobody is told that they have the lock. But the key is logged, can be read, and still ends early. |
 | set no deadline until peers have answered a message that was sent after the request came | It would mend it. Every write with a time to live takes a second round trip, or waits 50 ms for a heartbeat, and so does all that is pipelined behind it. |
 
-So a fix is possible, but only by changing how every such write is served. **The last remedy was not tried.** It needs a new wait in the server and a new rule for a peer that answers with a wrong clock,
-and there was no time left to attack those. Each earlier change to the clock had brought new bugs.
+## The fix
 
-## What was tried
+The last remedy. A write that would set a deadline commits only if the clock has been *checked* since the request came. Otherwise it writes nothing, waits, and runs again.
 
-The second remedy, as far as it is small: a primary that serves slews over a lag of up to 2 s, and does not step. The lock then lasted 2.87 s.
-But with the primary killed after its answer it still lasted 2.41 s, since the successor steps. Six of the clock's unit tests failed too, and the rest had not all ended after five minutes. It was not kept.
+- **Who checks.** Each stamp now repeats the receiver's last monotonic reading as it came, which shows that it was made after that moment. The echo would not do, since the peer runs it on through the pause.
+- **One peer is enough if its time shows no lag** of over 0.1 s beyond the allowance, since either its clocks or the primary's are right. Its time is the earlier of its wall clock and the utmost that it tells, so a wall clock that is ahead seldom holds anything up.
+- **If every answer shows a lag,** all peers with a vote must answer. The old rules then step or refuse, on readings that all came after the request. No rule that moves the clock has changed.
+- **Heartbeats would take up to 0.1 s,** so a waiting request has each peer sent a question, one at a time. Questions and answers have no part in setting the clock: at thousands a second, the 5% of slewing would be rounded away, and a silent witness would count as gone too soon.
+- **A pipeline shares one check.** A connection notes by when the bytes in its buffer had come.
 
-## Test
+## What failed
 
-`tests/bugs/unseen_pause_ends_keys_early.py` is expected to fail. Its mode `kill` is the case that the attempt failed.
+At first a waiting write was refused as soon as the lease lapsed. Behind a round trip of 0.4 s the lease flickers, and 12 such writes of 43 were refused, against 2 of 77 before; B212's script could not set its scene.
+Now it outlasts a lapse of up to 5 s, as a logged write does, and 1 of 40 was refused.
+
+Earlier, the second remedy was tried as far as it is small: a primary that serves slews over a lag of up to 2 s. With the primary killed after its answer the lock still lasted 2.41 s, since the successor steps. It was not kept.
+
+## What it cost
+
+- A write that sets a deadline takes one more round trip to the quickest peer, and so does what is pipelined behind it. It runs twice, however large it is. Behind a round trip of 0.4 s it takes 0.85 s, not 0.42 s.
+- COST
+- If every quick peer's time shows a lag that the cluster's clock does not follow, it waits for heartbeats, or for the slowest peer.
+- In what is left of B192, refusals begin about 1 s sooner, and the first one comes after a wait of 5 s. Its script now counts that wait.
+- The stamp has a new field, and there are two new notes. The peer protocol is still 10, which was not released.
+
+## Tests
+
+`tests/bugs/unseen_pause_ends_keys_early.py`, with and without `kill`: the lock of 3 s lasts 2.98 to 3.08 s. `check_of_clock_outlasts_lease.py` fails on the first form of the fix.
+`clock/agreement/tests/jumps/checks.rs` has 1,000 seeded pauses among two to five nodes with slow links, and shows that one slow, deaf or dead peer holds nothing up.

@@ -12,10 +12,11 @@ try:
     client, refused, end = cl.conn(0), [], time.monotonic() + 5
     delays[0, 1], delays[2, 1] = 1000, 1000 * ("wholly" in sys.argv)
     while time.monotonic() < end:
+        sent = time.monotonic()
         if "clocks" in client("SET", "key", 1, "PX", 5000):
-            refused.append(time.monotonic())
+            refused.append((sent, time.monotonic()))
         time.sleep(0.01)
-    span = refused[-1] - refused[0] if refused else 0
+    span = refused[-1][1] - refused[0][0] if refused else 0
     print(f"{len(refused)} deadlines were refused, over {span:.1f} s")
     code = int(span > 1)
 except Exception as error:
