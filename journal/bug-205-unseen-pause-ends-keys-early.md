@@ -45,7 +45,7 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 ## What it cost
 
 - A write that sets a deadline takes one more round trip to the quickest peer, and so does what is pipelined behind it. It runs twice, however large it is. Behind a round trip of 0.4 s it takes 0.85 s, not 0.42 s.
-- COST
+- On one overloaded machine, medians of three runs of `SET … EX`: one client went from 1,100 to 560 a second, 32 clients from 9,300 to 5,800, and eight pipelines of 64 from 43,000 to 35,000. Plain writes differed by less than the runs did. The photo workload sets such keys, and was not measured.
 - If every quick peer's time shows a lag that the cluster's clock does not follow, it waits for heartbeats, or for the slowest peer.
 - In what is left of B192, refusals begin about 1 s sooner, and the first one comes after a wait of 5 s. Its script now counts that wait.
 - The stamp has a new field, and there are two new notes. The peer protocol is still 10, which was not released.

@@ -110,6 +110,10 @@ pub(crate) struct Manner {
 }
 
 impl Manner {
+    fn may_await_check(self) -> bool {
+        self.arrival.elapsed() < CHECK_WAIT
+    }
+
     fn refusal(self, writes: bool) -> Option<&'static str> {
         let ended = || errors::unavailable(Unavailable::Ended, writes);
         self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
@@ -213,11 +217,8 @@ impl Runner<'_> {
         if self.account.must_wait() {
             return Err(Pause::Memory);
         }
-        let is_checked = || self.service.is_some_and(|it| it.clock.is_checked_since(how.arrival));
-        let is_early = || how.arrival.elapsed() < CHECK_WAIT;
-        let awaits_check = self.held_back.check == Some(how.arrival) && is_early();
-        let leads = |service: &Service| service.sequencer.is_some() && !service.has_ended();
-        if awaits_check && !is_checked() && self.service.is_some_and(leads) {
+        let awaits_check = self.held_back.check == Some(how.arrival) && how.may_await_check();
+        if awaits_check && lacks_check(self.service, how) {
             return Err(Pause::Check(how.arrival));
         }
         let mut attempt = |pace| {
@@ -285,14 +286,8 @@ impl Runner<'_> {
             (Outcome::ClockHeld, _) => {
                 return hold_back(&mut self.held_back.clock, errors::CLOCKS_DISAGREE, &mut reply);
             }
-            // A slow attempt may have outlasted the wait, and the check have come meanwhile.
-            (Outcome::ClockUnchecked, _) if is_early() || is_checked() => {
-                self.held_back.check = Some(how.arrival);
-                return Err(Pause::Check(how.arrival));
-            }
             (Outcome::ClockUnchecked, _) => {
-                reply.error(errors::CLOCKS_DISAGREE);
-                return Ok(None);
+                return await_check(&mut self.held_back.check, self.service, how, &mut reply);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {
@@ -305,6 +300,21 @@ impl Runner<'_> {
             }
             (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
         };
+        self.finish(offset, position, drawn, writes, tentative, how);
+        Ok(Some((position, effect)))
+    }
+
+    /// Deals with the reply at `offset`, of a job that began with `drawn` bytes in the account.
+    #[inline]
+    fn finish(
+        self,
+        offset: usize,
+        position: Position,
+        drawn: usize,
+        writes: bool,
+        tentative: bool,
+        how: Manner,
+    ) {
         self.output.waits.add_lock_waits();
         if writes {
             self.held_back.overload = None;
@@ -319,8 +329,30 @@ impl Runner<'_> {
                 self.output.count_write(self.account.drawn() - drawn);
             }
         }
-        Ok(Some((position, effect)))
     }
+}
+
+/// Whether the node leads, and no peer has checked its clock since the request came.
+fn lacks_check(service: Option<&Service>, how: Manner) -> bool {
+    service.is_some_and(|it| {
+        it.sequencer.is_some() && !it.has_ended() && !it.clock.is_checked_since(how.arrival)
+    })
+}
+
+/// Has the request wait for a check of the clock, or refuses it if it has waited long enough.
+fn await_check<T>(
+    waiting: &mut Option<Moment>,
+    service: Option<&Service>,
+    how: Manner,
+    reply: &mut Reply<'_>,
+) -> Result<Option<T>, Pause> {
+    // A slow attempt may have outlasted the wait, and the check have come meanwhile.
+    if how.may_await_check() || !lacks_check(service, how) {
+        *waiting = Some(how.arrival);
+        return Err(Pause::Check(how.arrival));
+    }
+    reply.error(errors::CLOCKS_DISAGREE);
+    Ok(None)
 }
 
 /// Has the request wait, or refuses it with `error` if it has waited long enough.
