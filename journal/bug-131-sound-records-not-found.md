@@ -71,7 +71,8 @@ The idea as first noted gave the line only bytes with no such neighbour. That wo
 Nothing tells it from a burst that ends on the column. So such bytes are choices of their own, in place of those that would only have cut a burst into pieces.
 
 The search makes no more tries than it did, at most 2^10, so [B204](bug-204-join-solves-for-wrong-value.md)'s reckoning stands. Some of them now fall in the line's lane, which that reckoning assumes of all.
-The searches for a bad line were given random pairs with a line in 11 to 16 rows and bursts of 1 to 512 bytes, and were judged by the true bytes. No pair was lost, and none took more tries.
+The searches for a bad line were given random pairs with a line in 11 to 16 rows and bursts of 1 to 512 bytes, and were judged by the true bytes. None of those pairs was lost, and none took more tries.
+But the attack found others that were, so the former search now runs too: [B234](bug-234-join-lost-between-bursts.md).
 
 | bursts | pairs | joined before | joined now |
 | --- | --- | --- | --- |

@@ -4,11 +4,12 @@ tail: the value ends in zeros. One log has a sector that reads as zeros, the oth
 line: one log has a bad data line in 12 rows, the other one flipped bit among them.
 bursts: the same line, and the other log has two bursts of 40 bytes between its flips.
 cross: one of those bursts covers the line's column, in a later row.
+beside: the other log has bursts on both sides of one of the line's flips, and eight more.
 turns: a bad data line strikes 12 rows of the two logs by turns.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
 With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die before their disks have noted it as committed.
-usage: join_is_missed.py ABREAST tail|line|bursts|cross|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
+usage: join_is_missed.py ABREAST tail|line|bursts|cross|beside|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
 
 import glob, random, struct
 
@@ -80,6 +81,9 @@ def shows():
         damage(0, flip(*range(200, 200 + 64 * (8 if is_control else 12), 64))), damage(1, flip(*range(397, 437), *range(589, 629)))
     elif "cross" in sys.argv:
         damage(0, flip(*range(200, 968, 64))), damage(1, flip(*range(397, 437), *range(1012, 1052)))
+    elif "beside" in sys.argv:
+        more = (at + 64 * row for row in (0, 1, 4, 5, 6, 7, 8, 9) for at in range(220, 240))
+        damage(0, flip(*range(200, 968, 64))), damage(1, flip(*range(380, 392), *range(393, 410), *more))
     elif "turns" in sys.argv:
         damage(0, flip(*range(200, 968, 128))), damage(1, flip(*range(264, 968, 128)))
     else:

@@ -121,7 +121,7 @@ fn by_likeness(
 }
 
 /// Records that pass, from two copies that differ in more places of one lane than [`mix`] may try.
-/// Each of its three searches tries at most 2^10 choices in all, so the checksum can judge them.
+/// Each of its four searches tries at most 2^10 choices in all, so the checksum can judge them.
 fn by_bad_line(
     one: &[u8],
     other: &[u8],
@@ -152,7 +152,16 @@ fn by_bad_line(
     // Or the line that differs in most rows is one choice, and the rest is divided as usual.
     let rows = |within: &&usize| in_all_rows(**within).filter(|at| one[*at] != other[*at]).count();
     let Some(line) = lines.iter().max_by_key(rows) else { return joins };
-    joins.extend(around_line([one, other], *line, choices.min(MAX_CHOICES - 1), is_sound));
+    let choices = choices.min(MAX_CHOICES - 1);
+    for [start, rest] in [[one, other], [other, one]] {
+        let mut rest = rest.to_vec();
+        in_all_rows(*line).for_each(|at| rest[at] = start[at]);
+        let parts = differing_parts(start, &rest, choices);
+        let take = |bytes: &mut [u8], part: &Range<usize>| swap(bytes, [start, &rest], part);
+        joins.extend(walk(start, subsets(&parts), take, &is_sound));
+    }
+    // Or some bytes of that column belong to bursts.
+    joins.extend(around_line([one, other], *line, choices, is_sound));
     joins
 }
 
@@ -359,6 +368,21 @@ mod tests {
                 flip(bodies[1], (110..150).chain(240..280).chain(burst.clone()));
             };
             assert!(is_joined(&noise(seed, 2000), damage), "{burst:?}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_joined_with_bursts_on_both_sides_of_a_flip() {
+        for is_swapped in [false, true] {
+            let damage = |mut bodies: [&mut [u8]; 2]| {
+                bodies.rotate_left(is_swapped.into());
+                flip(bodies[0], (0..12).map(|row| 64 * row + 80));
+                flip(bodies[1], (260..290).filter(|at| *at != 272));
+                for row in [0, 1, 4, 5, 6, 7, 8, 9] {
+                    flip(bodies[1], (100..120).map(|at| 64 * row + at));
+                }
+            };
+            assert!(is_joined(&noise(is_swapped.into(), 1100), damage), "{is_swapped}");
         }
     }
 
