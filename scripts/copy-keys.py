@@ -67,18 +67,24 @@ def batches(rows):
 
 def copy(source, target, key):
     kind, deadline = source.pipeline().type(key).pexpiretime(key).execute()
+
+    def write(*command):
+        # One block, or a copy that is cut short could leave the key without its deadline.
+        block = target.pipeline().execute_command(*command)
+        if deadline >= 0:
+            block.pexpireat(key, deadline)
+        block.execute()
+
     target.delete(key)
     if kind == b"string":
         if (value := source.get(key)) is not None:
-            target.set(key, value)
+            write("SET", key, value)
     elif kind in COMMANDS:
         read, add = COMMANDS[kind]
         for batch in batches(rows(source, read, key)):
-            target.execute_command(add, key, *batch)
+            write(add, key, *batch)
     elif kind != b"none":
         sys.exit(f"{key!r} is a {kind.decode()}, which Abreast does not have")
-    if deadline >= 0:
-        target.pexpireat(key, deadline)
 
 
 def main():
