@@ -119,6 +119,11 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
     // A bare address has no flags, and clients believe the first one that they get. So a node that
     // is cut off, and would give the old one for ever, sends them to the next Sentinel.
     let gives_address = working.is_some() || known.is_some() && !is_cut_off(status);
+    // Some clients try the next Sentinel only after an error.
+    let sends_on = may_be_left_out(status) || server.primary_watch.is_left_out();
+    let mut send_on = |code| {
+        reply.error(&format!("{code} this node is cut off from the others: ask another Sentinel"));
+    };
     match (&subcommand[..], &args[2..]) {
         (b"get-master-addr-by-name", [name]) if is_ours(name) && gives_address => {
             let (host, port) = split(master);
@@ -127,16 +132,17 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
             reply.bulk(port);
         }
         (b"get-master-addr-by-name", [_]) => reply.null_array(),
+        // These two are redis-rs's questions, and it uses only this port. Older redis-py asks the
+        // first as well, and gives up after any error that it does not count as a connection's.
+        (b"masters", []) if sends_on && port == Port::Sentinel => send_on("LOADING"),
+        (b"slaves", [name]) if is_ours(name) && sends_on && port == Port::Sentinel => {
+            send_on("TRYAGAIN");
+        }
         (b"masters", []) => {
             reply.array(1);
             describe_primary(status, master, reply);
         }
-        // Some clients try the next Sentinel only after an error.
-        (b"master", [name])
-            if is_ours(name) && (may_be_left_out(status) || server.primary_watch.is_left_out()) =>
-        {
-            reply.error("TRYAGAIN this node is cut off from the others: ask another Sentinel");
-        }
+        (b"master", [name]) if is_ours(name) && sends_on => send_on("TRYAGAIN"),
         (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
         (b"replicas" | b"slaves", [name]) if is_ours(name) => {
             let replicas = || backups(status).filter(|(_, address)| *address != master);
