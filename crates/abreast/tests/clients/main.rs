@@ -132,7 +132,7 @@ fn ioredis_5_follows_with_the_documented_settings() {
 #[test]
 fn ioredis_6_follows_with_the_documented_settings() {
     let options = r#"{"failoverDetector": true, "sentinelCommandTimeout": 1000,
-        "autoResendUnfulfilledCommands": false, "commandTimeout": 5000}"#;
+        "autoResendUnfulfilledCommands": false, "commandTimeout": 5000, "socketTimeout": 5000}"#;
     ioredis_follows("ioredis6", options, &FAULTS);
 }
 
