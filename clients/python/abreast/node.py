@@ -16,7 +16,10 @@ class Node:
         self.redis = redis.Redis(host, port, retry=Retry(NoBackoff(), 0), **options)
 
     def ask(self, requests: list[tuple], writes: bool = False):
-        """Sends the requests once, and returns the last one's reply or raises the first error."""
+        """Sends the requests once, and returns the last one's reply or raises the first error.
+
+        The reply is left as bytes for `parse`, since decoding can fail after a block has run.
+        """
         pool = self.redis.connection_pool
         try:
             connection = pool.get_connection()
@@ -39,9 +42,18 @@ class Node:
 
     def parse(self, name: str, reply, options: dict):
         """Turns a reply into what redis-py's method for that command returns."""
+        reply = _decoded(reply, self.redis.get_encoder())
         callback = self.redis.response_callbacks.get(name)
         options = {key: value for key, value in options.items() if key != "keys"}
         return callback(reply, **options) if callback else reply
+
+
+def _decoded(reply, encoder):
+    if isinstance(reply, dict):
+        return {_decoded(key, encoder): _decoded(value, encoder) for key, value in reply.items()}
+    if isinstance(reply, (list, set)):
+        return type(reply)(_decoded(item, encoder) for item in reply)
+    return encoder.decode(reply)
 
 
 def _exchange(connection, requests: list[tuple]):
@@ -50,7 +62,7 @@ def _exchange(connection, requests: list[tuple]):
         connection.send_packed_command(connection.pack_commands(requests))
         for _ in requests:
             try:
-                reply = connection.read_response()
+                reply = connection.read_response(disable_decoding=True)
             except redis.ResponseError as error:
                 errors.append(error)
     except BaseException:
