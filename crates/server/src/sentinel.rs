@@ -122,7 +122,7 @@ pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Re
     // Some clients try the next Sentinel only after an error.
     let sends_on = may_be_left_out(status) || server.primary_watch.is_left_out();
     let mut send_on = |code| {
-        reply.error(&format!("{code} this node is cut off from the others: ask another Sentinel"));
+        reply.error(format!("{code} this node is cut off from the others: ask another Sentinel"));
     };
     match (&subcommand[..], &args[2..]) {
         (b"get-master-addr-by-name", [name]) if is_ours(name) && gives_address => {
