@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, Footing, Trouble, Weakening};
+use abreast_replication::{Command, CommandError, Footing, Trouble, Weakening};
 use abreast_sim::Fault::*;
-use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
+use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
 type Outcome = Result<(), Violation>;
 
@@ -398,5 +398,69 @@ fn torn_writes_need_no_operator_though_a_node_or_a_link_comes_back_late() {
         world.run_for(ms(15_000))?;
         world.inject(Heal);
         world.run_until_whole().map(drop)
+    });
+}
+
+/// Asks the primary to remove machine 2.
+fn remove_the_third(world: &mut World) -> Result<Result<(), CommandError>, Violation> {
+    world.inject(Command(0, Command::RemoveMember { name: name_of(2) }));
+    world.run_until(|world| world.outcome.is_some())?;
+    Ok(world.outcome.take().unwrap())
+}
+
+#[test]
+fn no_member_is_removed_until_a_backup_with_a_sound_store_stays() {
+    let mishaps: [&[Fault]; 3] =
+        [&[LoseDisk(1, Loss::Store), Start(1)], &[Corrupt(1)], &[Corrupt(1), Condemn(1)]];
+    for (mishap, is_stopped) in mishaps.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        story(None, |world| {
+            world.inject(HoldCopies(1, ms(6000)));
+            mishap.iter().for_each(|fault| world.inject(fault.clone()));
+            world.run_for(ms(2000))?;
+            if is_stopped {
+                world.inject(Kill(2));
+            }
+            world.run_for(ms(2000))?;
+            assert_eq!(world.config().sync_set.contains(&name_of(2)), !is_stopped);
+            assert!(world.config().sync_set.contains(&name_of(1)));
+            assert_eq!(remove_the_third(world)?, Err(CommandError::NoBackup));
+
+            world.inject(Condemn(1));
+            world.run_for(ms(10_000))?;
+            assert_eq!(remove_the_third(world)?, Ok(()));
+            world.inject(LoseDisk(0, Loss::Empty));
+            world.inject(Start(0));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_removal_is_given_up_if_the_store_that_stays_goes_wrong_meanwhile() {
+    story(None, |world| {
+        world.inject(CoordinatorFull(true));
+        world.inject(Command(0, Command::RemoveMember { name: name_of(2) }));
+        world.inject(Corrupt(1));
+        world.run_for(ms(500))?;
+        world.inject(CoordinatorFull(false));
+        world.run_until(|world| world.outcome.is_some())?;
+        assert_eq!(world.outcome.take(), Some(Err(CommandError::Unfinished)));
+        world.run_until(|world| world.config().sync_set.len() == 3).map(drop)
+    });
+}
+
+#[test]
+fn a_member_that_has_never_started_is_removed_whatever_stays() {
+    story(None, |world| {
+        (1..3).for_each(|machine| world.inject(Corrupt(machine)));
+        let name = name_of(3);
+        let add = Command::AddMember { name, peer_address: String::new() };
+        for command in [add, Command::RemoveMember { name }] {
+            world.run_for(ms(500))?;
+            world.inject(Command(0, command));
+            world.run_until(|world| world.outcome.is_some())?;
+            assert_eq!(world.outcome.take(), Some(Ok(())));
+        }
+        Ok(())
     });
 }

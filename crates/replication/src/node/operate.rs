@@ -2,7 +2,9 @@
 
 use abreast_log::{Epoch, Position};
 
+use super::elect::is_fit;
 use super::log::Work;
+use super::peers::Peer;
 use super::{Node, Phase, State};
 use crate::weakening::Weakening;
 use crate::{
@@ -78,16 +80,24 @@ impl Node {
             }
             Command::RemoveMember { name } => {
                 self.config.member(name).ok_or(CommandError::NotMember(name))?;
-                let others =
-                    self.peers.iter().any(|peer| peer.name != name && self.is_healthy(peer));
-                let needed = self.config.sync_set.contains(&name) && !others;
-                if needed { Err(CommandError::NoBackup) } else { Ok(Goal::Remove(name)) }
+                self.can_spare(name).then_some(Goal::Remove(name)).ok_or(CommandError::NoBackup)
             }
             Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
             Command::TrySwap => Ok(Goal::TrySwap(self.config.version)),
         }
+    }
+
+    /// Whether the loss of this node's disk would be survived without the member. That takes a backup
+    /// with a sound store: one that only saves the log is healthy too, but the log is trimmed. A
+    /// member that is down may have such a store, unless it has never started.
+    fn can_spare(&self, name: Name) -> bool {
+        let could_take_over = |peer: &Peer| {
+            peer.name != name && self.is_healthy(peer) && self.live_report(peer).is_some_and(is_fit)
+        };
+        self.peers.iter().any(could_take_over)
+            || self.peer(name).is_some_and(|peer| peer.incarnation.is_none())
     }
 
     pub(super) fn is_removing(&self, name: Name) -> bool {
@@ -188,7 +198,7 @@ impl Node {
         if !self.is_in_office() {
             return Some(Err(CommandError::Unfinished));
         }
-        if !self.config.sync_set.contains(&name) {
+        if !self.config.sync_set.contains(&name) && self.can_spare(name) {
             self.swap(|config| {
                 config.members.retain(|member| member.name != name);
                 config.outdated_by.remove(&name);
