@@ -464,3 +464,39 @@ fn a_member_that_has_never_started_is_removed_whatever_stays() {
         Ok(())
     });
 }
+
+#[test]
+fn a_forced_election_goes_to_the_store_that_reaches_a_suspect_nodes_log() {
+    for (asked, loss) in (0..3).flat_map(|asked| [(asked, Loss::Empty), (asked, Loss::Old)]) {
+        story(None, |world| {
+            world.inject(CopyDisk(0));
+            world.run_until(|world| (620..630).contains(&committed(world, 0).0))?;
+            world.inject(LoseDisk(2, Loss::Damaged));
+            world.inject(Corrupt(1));
+            world.run_for(ms(100))?;
+            let saved = committed(world, 0);
+            world.inject(LoseDisk(0, loss));
+            world.inject(Kill(1));
+            (0..3).for_each(|machine| world.inject(Start(machine)));
+            assert!(accept_loss(world, asked)? >= saved);
+            assert_eq!(world.config().leader, Some(name_of(2)));
+            world.inject(Condemn(1));
+            world.run_until_whole().map(drop)
+        });
+    }
+}
+
+#[test]
+fn it_goes_to_an_empty_node_only_if_the_one_with_data_could_not_take_office() {
+    for (hidden, leader) in [(0, 2), (0b100, 0)] {
+        story(None, |world| {
+            (0..2).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
+            world.inject(HideCoordinator(hidden));
+            (0..2).for_each(|machine| world.inject(Start(machine)));
+            world.run_for(ms(5000))?;
+            assert!(accept_loss(world, 0)? >= Position(300));
+            assert_eq!(world.config().leader, Some(name_of(leader)));
+            world.run_until_whole().map(drop)
+        });
+    }
+}

@@ -103,9 +103,18 @@ impl Node {
     /// sound store that has the least to fetch.
     fn forced_leader(&self, voices: &[Voice]) -> Name {
         let are_whole = voices.iter().all(|(_, report)| report.footing == Footing::Whole);
+        // Only a sound store is copied. And a node with no data would need a whole copy before it
+        // led, which is worth it only if the other could not take office.
+        let (holder, _) = self.best(voices.iter());
+        let can_follow = |(name, report): &Voice| {
+            *name == holder
+                && report.store == StoreHealth::Sound
+                && (self.log.durable > Position::ZERO || !report.coordinated)
+        };
+        let is_able = are_whole && voices.iter().any(can_follow);
         let sound = voices.iter().filter(|(_, report)| report.store == StoreHealth::Sound);
         let able = sound.max_by_key(|(name, report)| {
-            (are_whole && *name == self.name, report.durable, report.footing == Footing::Whole)
+            (is_able && *name == self.name, report.durable, report.footing == Footing::Whole)
         });
         able.map_or(self.name, |(name, _)| *name)
     }
