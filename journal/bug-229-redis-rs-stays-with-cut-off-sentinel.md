@@ -21,6 +21,11 @@ So the code for `masters` is `LOADING`, which it counts as a broken connection.
 
 `tests/bugs/redis_rs_stays_with_cut_off_sentinel.py` speaks the commands of redis-rs 0.32, and fails without the fix. It also checks how redis-py classes the error.
 
+## Attack
+
+The real redis-rs 0.32 gets past a cut-off node, and did not before. ioredis and node-redis are no worse.
+
 ## Cost
 
-On the Sentinel port redis-py retries such a node for some seconds before it asks the next, as it does a dead one. On the data port, which the documents advise for it, nothing has changed.
+On the Sentinel port, redis-py 6.4 and 7.1 retry such a node for 2 to 8 s before they ask the next, once for each `Sentinel` object. 8.2.1 does not, and nothing has changed on the data port.
+The advised `sentinel_kwargs` now turn those retries off, which took the delay away in all three versions.

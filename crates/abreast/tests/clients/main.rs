@@ -136,6 +136,14 @@ fn ioredis_6_follows_with_the_documented_settings() {
     ioredis_follows("ioredis6", options, &FAULTS);
 }
 
+/// With no `socketTimeout`, only the announcement of a new primary gets it past a freeze.
+#[test]
+fn ioredis_6_leaves_a_frozen_primary_on_the_news() {
+    let options = r#"{"failoverDetector": true, "sentinelCommandTimeout": 1000,
+        "autoResendUnfulfilledCommands": false, "commandTimeout": 5000}"#;
+    ioredis_follows("ioredis6", options, &FAULTS);
+}
+
 #[test]
 fn node_redis_follows_with_its_defaults() {
     let mut node = Command::new("node");
