@@ -240,7 +240,11 @@ impl Call {
 
 /// Where calls wait until their handshake is over.
 pub(crate) fn lobby(tls: Option<&PeerTls>, badge: Option<[u8; 16]>) -> io::Result<Lobby> {
-    let limits = Limits {
+    Lobby::new("peer-lobby", limits(tls, badge), tls.map(|tls| tls.acceptor.clone()))
+}
+
+pub(super) fn limits(tls: Option<&PeerTls>, badge: Option<[u8; 16]>) -> Limits {
+    Limits {
         // A node that runs out of descriptors has to stop.
         places: share_of_descriptors(16).clamp(192, 8192),
         bytes: 16 << 20,
@@ -249,8 +253,7 @@ pub(crate) fn lobby(tls: Option<&PeerTls>, badge: Option<[u8; 16]>) -> io::Resul
         threads: if tls.is_some() { 2 } else { 1 },
         farewell: b"",
         badge,
-    };
-    Lobby::new("peer-lobby", limits, tls.map(|tls| tls.acceptor.clone()))
+    }
 }
 
 /// Takes a call for a node that has not started yet, and tells the caller only that.

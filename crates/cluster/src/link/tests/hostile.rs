@@ -29,8 +29,8 @@ async fn sockets() -> (TcpStream, TcpStream) {
 }
 
 /// `a` calls `b`, and a go-between passes on every byte, opening TLS if there is any. Says
-/// whether `b` believed the call, and what `a` sent.
-async fn relayed(tls: Option<PeerTls>) -> (bool, Vec<u8>) {
+/// what `b` made of the call, and what `a` sent.
+async fn relayed(tls: Option<PeerTls>) -> (io::Result<()>, Vec<u8>) {
     let [a, b] =
         ["a", "b"].map(|name| Identity { tls: tls.clone(), ..identity(1, name, "secret") });
     let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -50,15 +50,15 @@ async fn relayed(tls: Option<PeerTls>) -> (bool, Vec<u8>) {
         };
         tokio::try_join!(forth, tokio::io::copy(&mut far.reading, &mut near.writing))
     };
-    let call = async { drop(a.call(b.name, &address, Purpose::Log, Duration::ZERO).await) };
-    let (believed, (), _) = tokio::join!(async { b.answer(called).await.is_ok() }, call, relay);
-    (believed, overheard)
+    let call = async { drop(a.call(b.name, &address, Purpose::Log, LEISURE).await) };
+    let (verdict, (), _) = tokio::join!(async { b.answer(called).await.map(drop) }, call, relay);
+    (verdict, overheard)
 }
 
 #[tokio::test]
 async fn under_tls_a_go_between_is_found_out_though_its_certificate_is_good() {
-    let (believed, overheard) = relayed(Some(certified())).await;
-    assert!(!believed);
+    let (verdict, overheard) = relayed(Some(certified())).await;
+    assert_eq!(verdict.unwrap_err().to_string(), "the peer secrets differ");
     assert!(overheard.len() > 3 * HEADER_SIZE + 32, "it got as far as the proof");
 }
 
@@ -86,8 +86,8 @@ async fn an_earlier_build_without_tls_is_told_from_a_node_that_is_gone() {
 
 #[tokio::test]
 async fn an_overheard_handshake_is_of_no_use_whole_or_altered() {
-    let (believed, overheard) = relayed(None).await;
-    assert!(believed);
+    let (verdict, overheard) = relayed(None).await;
+    verdict.unwrap();
     let mut rng = StdRng::seed_from_u64(1);
     for round in 0..1000 {
         let (mut stranger, called) = sockets().await;
@@ -101,7 +101,8 @@ async fn an_overheard_handshake_is_of_no_use_whole_or_altered() {
             }
             stranger.write_all(&frame(&payload, 0)).await.unwrap();
         }
-        assert!(identity(1, "b", "secret").answer(called).await.is_err());
+        let lobby = lobby(None, None).unwrap();
+        assert!(identity(1, "b", "secret").answer_in(lobby, called).await.is_err());
     }
 }
 

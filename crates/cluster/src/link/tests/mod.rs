@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use abreast_lobby::Guest;
+use abreast_lobby::{Guest, Limits, Lobby};
 use abreast_replication::Name;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -8,13 +8,21 @@ use super::*;
 
 mod hostile;
 
+/// What a handshake may take where time is not the subject. The crash tests share this process.
+const LEISURE: Duration = Duration::from_secs(300);
+
+fn patient_lobby(tls: Option<&PeerTls>) -> io::Result<Lobby> {
+    let limits = Limits { patience: LEISURE, ..handshake::limits(tls, None) };
+    Lobby::new("peer-lobby", limits, tls.map(|tls| tls.acceptor.clone()))
+}
+
 /// Takes `stream` through a lobby, as the peer port does.
 async fn in_lobby<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+    lobby: Lobby,
     stream: TcpStream,
-    tls: Option<&PeerTls>,
     talk: impl FnOnce(Guest) -> F + Send + 'static,
 ) -> io::Result<T> {
-    let (lobby, (tell, told)) = (lobby(tls, None)?, tokio::sync::oneshot::channel());
+    let (tell, told) = tokio::sync::oneshot::channel();
     let from = stream.peer_addr()?;
     lobby.receive(stream.into_std()?, from).unwrap().greet(|guest| async {
         _ = tell.send(talk(guest).await);
@@ -25,15 +33,24 @@ async fn in_lobby<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 
 
 impl Identity {
     async fn answer(&self, stream: TcpStream) -> io::Result<(Name, Purpose, Link)> {
+        self.answer_in(patient_lobby(self.tls.as_ref())?, stream).await
+    }
+
+    async fn answer_in(
+        &self,
+        lobby: Lobby,
+        stream: TcpStream,
+    ) -> io::Result<(Name, Purpose, Link)> {
         let identity = self.clone();
         let examine = |guest| async move { identity.examine(guest).await };
-        in_lobby(stream, self.tls.as_ref(), examine).await?.take().await
+        in_lobby(lobby, stream, examine).await?.take().await
     }
 }
 
 impl Transport {
     async fn answer(stream: TcpStream, tls: Option<&PeerTls>) -> io::Result<Self> {
-        let admitted = in_lobby(stream, tls, |guest| async { guest.admit() }).await?;
+        let admitted =
+            in_lobby(patient_lobby(tls)?, stream, |guest| async { guest.admit() }).await?;
         Self::resume(TcpStream::from_std(admitted.socket)?, admitted.session).await
     }
 }
@@ -51,7 +68,7 @@ async fn connect(caller: Identity, to: &str) -> (io::Result<Link>, io::Result<Li
         let (stream, _) = listener.accept().await?;
         Ok(identity(1, "b", "secret").answer(stream).await?.2)
     };
-    tokio::join!(caller.call(to.parse().unwrap(), &address, Purpose::Log, Duration::ZERO), answer)
+    tokio::join!(caller.call(to.parse().unwrap(), &address, Purpose::Log, LEISURE), answer)
 }
 
 async fn pair() -> (Sender, Receiver) {
@@ -90,7 +107,8 @@ async fn a_member_behind_a_slow_link_gets_in() {
                 tokio::io::copy(&mut answers, &mut back).await
             })
         });
-        identity(1, "b", "secret").answer(listener.accept().await?.0).await
+        let lobby = lobby(None, None)?;
+        identity(1, "b", "secret").answer_in(lobby, listener.accept().await?.0).await
     };
     let (caller, called) = tokio::join!(call, answer);
     caller.and(called).unwrap();
