@@ -38,7 +38,10 @@ The last remedy. A write that would set a deadline commits only if the clock has
 ## What failed
 
 At first a waiting write was refused as soon as the lease lapsed. Behind a round trip of 0.4 s the lease flickers, and 12 such writes of 43 were refused, against 2 of 77 before; B212's script could not set its scene.
-Now it outlasts a lapse of up to 5 s, as a logged write does, and 1 of 40 was refused.
+Then it outlasted a lapse of up to 5 s, as a logged write does, and 1 of 40 was refused.
+
+A tester found that this broke P78, which allows 3 s in all for a write that is then refused. Now the wait ends 3 s after the request came, and counts towards the waits for overload and for a clock that is held back.
+Once a write has waited in vain, its connection's later ones are refused at once until a check comes, as under overload.
 
 Earlier, the second remedy was tried as far as it is small: a primary that serves slews over a lag of up to 2 s. With the primary killed after its answer the lock still lasted 2.41 s, since the successor steps. It was not kept.
 
@@ -47,10 +50,12 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 - A write that sets a deadline takes one more round trip to the quickest peer, and so does what is pipelined behind it. It runs twice, however large it is. Behind a round trip of 0.4 s it takes 0.85 s, not 0.42 s.
 - On one overloaded machine, medians of three runs of `SET … EX`: one client went from 1,100 to 560 a second, 32 clients from 9,300 to 5,800, and eight pipelines of 64 from 43,000 to 35,000. Plain writes differed by less than the runs did. The photo workload sets such keys, and was not measured.
 - If every quick peer's time shows a lag that the cluster's clock does not follow, it waits for heartbeats, or for the slowest peer.
-- In what is left of B192, refusals begin about 1 s sooner, and the first one comes after a wait of 5 s. Its script now counts that wait.
+- In what is left of B192, refusals begin about 1 s sooner, and the first one comes after a wait of 3 s. Its script now counts that wait: without it the refusals span 1.0 s, which is just its limit.
+- A write with a deadline is refused if the lease lapses for 3 s, where a plain one that came with it waits 5 s for its commit.
 - The stamp has a new field, and there are two new notes. The peer protocol is still 10, which was not released.
 
 ## Tests
 
 `tests/bugs/unseen_pause_ends_keys_early.py`, with and without `kill`: the lock of 3 s lasts 2.98 to 3.08 s. `check_of_clock_outlasts_lease.py` fails on the first form of the fix.
+`check_of_clock_holds_write_too_long.py` fails on the second, with 5.07 s where it now takes 3.00 s. `a_write_is_held_for_three_seconds_in_all` in `runner.rs` adds up the waits.
 `clock/agreement/tests/jumps/checks.rs` has 1,000 seeded pauses among two to five nodes with slow links, and shows that one slow, deaf or dead peer holds nothing up.

@@ -32,7 +32,7 @@ use crate::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS};
 use crate::misses;
 use crate::naps::Visitor;
 use crate::relay::Listener;
-use crate::runner::{Pause, wait_or_refuse};
+use crate::runner::{Pause, time_for_check, wait_or_refuse};
 use crate::session::Session;
 use crate::subscriptions::{Message, next_message};
 use crate::worker::Worker;
@@ -54,7 +54,7 @@ const READ_THREAD_WAIT: Duration = Duration::from_secs(10);
 /// How soon to look again whether there is memory, or room for writes. Nothing announces it.
 const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
-/// How soon a request that waits for a check of the clock looks whether its time is up.
+/// How soon a request that waits for a check of the clock looks whether it is to be refused.
 const CHECK_POLL: Duration = Duration::from_millis(100);
 /// How long a client takes none of its piled-up replies before the connection reads ahead.
 const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
@@ -164,7 +164,7 @@ pub(crate) async fn serve(
             Pause::Close => course.closing = true,
             Pause::Output | Pause::Memory => deadline = Some(Instant::now() + MEMORY_POLL),
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
-            Pause::Check(_) => deadline = Some(Instant::now() + CHECK_POLL),
+            Pause::Check(arrival) => deadline = Some(next_look(arrival)),
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
             Pause::NextService | Pause::Errand(_) | Pause::Election => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
@@ -290,6 +290,10 @@ impl Course {
         }
         self.unread_since.get_or_insert_with(Instant::now).elapsed()
     }
+}
+
+fn next_look(arrival: Moment) -> Instant {
+    Instant::now() + time_for_check(arrival).min(CHECK_POLL)
 }
 
 async fn check_clock(service: Option<&Service>, arrival: Option<Moment>) {

@@ -15,13 +15,9 @@ use crate::execute::{Job, Outcome, execute};
 use crate::memory::{QUICK_LIMIT, must_drain_first};
 use crate::output::Output;
 
-/// How long an overloaded primary holds a client's writes back before it refuses them. A bulk load
-/// retries nothing, so it has to be slowed down instead.
-const OVERLOAD_WAIT: Duration = Duration::from_secs(3);
-
-/// How long a request waits for a check of the clock: as long as a write does for its commit, when
-/// the lease is lost.
-const CHECK_WAIT: Duration = Duration::from_secs(5);
+/// How long a primary holds a client's writes back before it refuses them, for overload and for its
+/// clock together. A bulk load retries nothing, so it has to be slowed down instead.
+const MAX_HOLD: Duration = Duration::from_secs(3);
 
 /// The CPU time that a request may use on a thread that has other clients.
 pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
@@ -110,10 +106,6 @@ pub(crate) struct Manner {
 }
 
 impl Manner {
-    fn may_await_check(self) -> bool {
-        self.arrival.elapsed() < CHECK_WAIT
-    }
-
     fn refusal(self, writes: bool) -> Option<&'static str> {
         let ended = || errors::unavailable(Unavailable::Ended, writes);
         self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
@@ -128,11 +120,46 @@ pub(crate) struct HeldBack {
     lock: Option<Backoff>,
     /// The arrival of the last requests that have had to wait for a check of the clock.
     check: Option<Moment>,
+    /// For how long the next request has been held for any of these but a lock, up to `paused_at`.
+    spent: Duration,
+    paused_at: Option<Instant>,
 }
 
-/// Notes that a request is held back, and says whether it may be any longer.
-fn may_wait(since: &mut Option<Instant>) -> bool {
-    since.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_WAIT
+impl HeldBack {
+    /// The session has stopped for `pause`.
+    #[inline]
+    pub(crate) fn pause(&mut self, pause: &Pause, now: impl FnOnce() -> Instant) {
+        self.paused_at = matches!(pause, Pause::Overload | Pause::Check(_)).then(now);
+    }
+
+    /// The session goes on.
+    #[inline]
+    pub(crate) fn resume(&mut self, now: Instant) {
+        if let Some(paused_at) = self.paused_at.take() {
+            self.spent += now - paused_at;
+        }
+    }
+
+    /// The request has been answered.
+    #[inline]
+    pub(crate) fn end_request(&mut self) {
+        self.spent = Duration::ZERO;
+    }
+}
+
+/// Notes that a request is held back, and says whether it may be any longer. What it has `spent` in
+/// being held for other reasons counts too.
+fn may_wait(since: &mut Option<Instant>, spent: Duration) -> bool {
+    since.get_or_insert_with(|| Instant::now() - spent).elapsed() < MAX_HOLD
+}
+
+/// How much longer a request may wait for a check of the clock.
+pub(crate) fn time_for_check(arrival: Moment) -> Duration {
+    MAX_HOLD.saturating_sub(arrival.elapsed())
+}
+
+fn may_await_check(arrival: Moment) -> bool {
+    !time_for_check(arrival).is_zero()
 }
 
 /// Has a request that was refused memory wait for it, or else returns the error to answer with.
@@ -217,8 +244,9 @@ impl Runner<'_> {
         if self.account.must_wait() {
             return Err(Pause::Memory);
         }
-        let awaits_check = self.held_back.check == Some(how.arrival) && how.may_await_check();
-        if awaits_check && lacks_check(self.service, how) {
+        let awaits_check =
+            self.held_back.check == Some(how.arrival) && may_await_check(how.arrival);
+        if awaits_check && lacks_check(self.service, how.arrival) {
             return Err(Pause::Check(how.arrival));
         }
         let mut attempt = |pace| {
@@ -255,7 +283,8 @@ impl Runner<'_> {
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
         }
-        self.held_back.clock.take_if(|_| outcome.is_answer());
+        let HeldBack { overload, clock, check, spent, .. } = self.held_back;
+        clock.take_if(|_| outcome.is_answer());
         let (position, effect, tentative) = match (outcome, first_wait_for) {
             (Outcome::Read(position, effect), _) => (position, effect, false),
             (Outcome::Tentative(position, effect), _) => (position, effect, true),
@@ -281,13 +310,13 @@ impl Runner<'_> {
                 return Ok(None);
             }
             (Outcome::Overloaded, _) => {
-                return hold_back(&mut self.held_back.overload, errors::OVERLOADED, &mut reply);
+                return hold_back(overload, *spent, errors::OVERLOADED, &mut reply);
             }
             (Outcome::ClockHeld, _) => {
-                return hold_back(&mut self.held_back.clock, errors::CLOCKS_DISAGREE, &mut reply);
+                return hold_back(clock, *spent, errors::CLOCKS_DISAGREE, &mut reply);
             }
             (Outcome::ClockUnchecked, _) => {
-                return await_check(&mut self.held_back.check, self.service, how, &mut reply);
+                return await_check(check, self.service, how.arrival, &mut reply);
             }
             (Outcome::Waking, _) => return Err(Pause::Overload),
             (Outcome::OverBudget(why), _) => {
@@ -332,10 +361,10 @@ impl Runner<'_> {
     }
 }
 
-/// Whether the node leads, and no peer has checked its clock since the request came.
-fn lacks_check(service: Option<&Service>, how: Manner) -> bool {
+/// Whether the node leads, and no peer has checked its clock since `arrival`.
+fn lacks_check(service: Option<&Service>, arrival: Moment) -> bool {
     service.is_some_and(|it| {
-        it.sequencer.is_some() && !it.has_ended() && !it.clock.is_checked_since(how.arrival)
+        it.sequencer.is_some() && !it.has_ended() && !it.clock.is_checked_since(arrival)
     })
 }
 
@@ -343,13 +372,15 @@ fn lacks_check(service: Option<&Service>, how: Manner) -> bool {
 fn await_check<T>(
     waiting: &mut Option<Moment>,
     service: Option<&Service>,
-    how: Manner,
+    arrival: Moment,
     reply: &mut Reply<'_>,
 ) -> Result<Option<T>, Pause> {
     // A slow attempt may have outlasted the wait, and the check have come meanwhile.
-    if how.may_await_check() || !lacks_check(service, how) {
-        *waiting = Some(how.arrival);
-        return Err(Pause::Check(how.arrival));
+    let is_overdue = |arrival| !may_await_check(arrival) && lacks_check(service, arrival);
+    // What was sent behind a request that waited in vain has been held with it.
+    if !is_overdue(arrival) && !waiting.is_some_and(is_overdue) {
+        *waiting = Some(arrival);
+        return Err(Pause::Check(arrival));
     }
     reply.error(errors::CLOCKS_DISAGREE);
     Ok(None)
@@ -358,12 +389,36 @@ fn await_check<T>(
 /// Has the request wait, or refuses it with `error` if it has waited long enough.
 fn hold_back<T>(
     since: &mut Option<Instant>,
+    spent: Duration,
     error: &str,
     reply: &mut Reply<'_>,
 ) -> Result<Option<T>, Pause> {
-    if may_wait(since) {
+    if may_wait(since, spent) {
         return Err(Pause::Overload);
     }
     reply.error(error);
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a request that has been through these pauses, of 1.5 s each, may be held again.
+    fn may_wait_after(held_back: &mut HeldBack, pauses: &[Pause]) -> bool {
+        for pause in pauses {
+            let now = Instant::now();
+            held_back.pause(pause, || now);
+            held_back.resume(now + MAX_HOLD / 2);
+        }
+        may_wait(&mut None, held_back.spent)
+    }
+
+    #[test]
+    fn a_write_is_held_for_three_seconds_in_all() {
+        let held_back = &mut HeldBack::default();
+        assert!(!may_wait_after(held_back, &[Pause::Check(Moment::now()), Pause::Overload]));
+        held_back.end_request();
+        assert!(may_wait_after(held_back, &[Pause::Input, Pause::Memory, Pause::Thread]));
+    }
 }

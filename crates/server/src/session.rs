@@ -134,6 +134,7 @@ impl Session {
         }
         let now = Instant::now();
         self.last_active = Some(now);
+        self.held_back.resume(now);
         let late =
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
@@ -151,7 +152,9 @@ impl Session {
             outlasts_service,
         };
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
-        match self.take_turn(input, manner, now + turn) {
+        let pause = self.take_turn(input, manner, now + turn);
+        self.held_back.pause(&pause, Instant::now);
+        match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
             Pause::Input if late && input.backlog() < backlog => Pause::Turn,
             pause => pause,
@@ -193,6 +196,7 @@ impl Session {
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
                 self.arrived.0 -= len;
+                self.held_back.end_request();
                 (self.deadline, self.parks, manner.may_park) = (None, 0, true);
                 self.waiting_since = None;
                 self.account.end_wait();
