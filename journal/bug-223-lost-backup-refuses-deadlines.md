@@ -11,10 +11,21 @@ Before that fix it took a backup that was already down at the election, and last
 
 With two peers the median clock is a late reading, so the cluster's clock keeps its lag. With one peer the range ends at the node's own clock. It then counts as lagging, and slews the difference off at 5% (`settle` in `clock/agreement.rs`).
 
-## Fix
+## A fix that was undone
 
-None was tried, since no time was left to attack another change to the clock. B213's fix stays, because keys that end early are worse.
-The refusal protects nothing, as the allowance in a deadline covers that lag already. So the clock could count as lagging only beyond what the peer's round trip explains.
+The refusal protects nothing, as the allowance in a deadline covers that lag already. So in the attempt the clock did not count as lagging if all of this held:
+
+- No peer's reading was over 0.1 s ahead of it.
+- Each peer's round trip explained the lag.
+- The allowance of at most 0.5 s covered it.
+
+Only the refusal changed, and not how the clock steps or slews. This bug's script passed, and so did a schedule that was written for it.
+
+A tester then merged it with the attempt at [B224](bug-224-two-distant-nodes-refuse-deadlines.md) and the fix of [B205](bug-205-unseen-pause-ends-keys-early.md).
+The script of [B189](bug-189-successor-refuses-deadlines.md) failed in 4 runs of 5, where it held in 5 of 5 with B205's fix alone. Both attempts were left out.
+They were not tried against that script singly, or without B205's fix, so it is not known which of them was at fault, or why. This one may be sound.
+
+B213's fix stays, because keys that end early are worse.
 
 ## Test
 
