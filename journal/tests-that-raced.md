@@ -20,6 +20,11 @@ none did so, and they took half the CPU time. Now a third as many run at once as
 Two tests start a second cluster while they hold a first: `matching_a_pattern_counts_as_work_…` and `the_script_that_copies_keys_…`. With four cores or fewer a test program
 has one turn, so the second waited for the first for ever. A test that has a turn now needs no other.
 
+`under_tls_a_go_between_is_found_out_…` failed once in CI, and that blocked a landing. A handshake may take 2 s, and the caller had not got as far as its proof. The test beside it took over a minute in that run, so we infer that the process stood still.
+Why it did is not known: 6,600 runs passed, most of them beside the crash tests that share it. But stopping the process for 2.5 s gives the very same failure, 20 times in 20.
+The test was wrong to depend on the clock, and a timeout after the proof would even have passed it. It now demands the refusal that a go-between earns, and it and the other link tests that are not about time allow a handshake five minutes.
+It passes such a stop 20 times in 20. The test of a slow link, and the replays, keep the real limits.
+
 The scripts of `tests/bugs` were run in the same way. These races were the scripts' own.
 
 | script | the race | now |
