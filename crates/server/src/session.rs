@@ -39,12 +39,14 @@ const TURN_BYTES: usize = 256 << 10;
 /// `AT` and `WAIT` wait no longer than this, whatever they are told.
 const MAX_WAIT: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// A block may be run more than once, has one user, and gives one reply for each command.
-const NOT_IN_BLOCKS: [&str; 8] = [
+/// A block may be run more than once, has one user, and gives one reply for each command. Its
+/// position is not known until all of it has run.
+const NOT_IN_BLOCKS: [&str; 9] = [
     "abreast",
     "auth",
     "client|kill",
     "hello",
+    "position",
     "psubscribe",
     "punsubscribe",
     "subscribe",

@@ -26,6 +26,16 @@ fn position_is_that_of_the_last_data_command() {
 }
 
 #[test]
+fn position_is_refused_in_a_block_and_nothing_is_written() {
+    let cluster = Cluster::start(2);
+    let mut primary = cluster.connect_primary();
+    let replies = primary.pipeline(&["MULTI", "INCR n", "POSITION", "EXEC", "EXISTS n"]);
+    assert_eq!(replies.list()[2].code(), "ERR");
+    assert_eq!(replies.list()[3].code(), "EXECABORT");
+    assert_eq!(replies.list()[4].int(), 0);
+}
+
+#[test]
 fn at_wraps_replies_and_not_errors() {
     let cluster = Cluster::start(2);
     let (mut primary, mut backup) = (cluster.connect_primary(), cluster.connect_backup());
