@@ -26,3 +26,12 @@ It refuses if that does not succeed. A node that is busy with another command ma
 
 `tests/bugs/trust_with_full_coordinator.py full` fails without it. The simulator has `a_trial_swap_shows_a_full_coordinator_and_stops_no_writes`.
 It costs one swap, or 10 s before the refusal. No node sends the new command to another, so no message changed.
+
+**Second attack.** `trust` still stopped a cluster with all members up, in two ways. If the trusted node alone could not reach the coordinator and another was asked, the trial succeeded on the wrong node: 3 times in 3.
+And if two ran at once while the coordinator was full, the second found the node busy with the first one's trial, and went ahead without one: 2 times in 3.
+
+**Third fix.** The trusted node makes the trial, since it is the one that has to be elected, and only a trial that succeeds counts. A node that is busy is asked again for 2 s, and then `trust` refuses.
+`tests/bugs/trust_skips_its_trial.py` has both cases. `twice` is a race, so it sends 16 requests at once. Without the fix it failed 2 times in 4.
+
+It costs one round trip, and a second run of `trust` if the node stays busy. `TrySwap` now goes from one node to another. The peer protocol's version stays: a build that does not know the command gives no answer, so `trust` refuses and asks for a `verify`.
+The coordinator can still fail between the trial and the election.

@@ -28,6 +28,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(3);
 const MAX_UNANNOUNCED: Duration = Duration::from_secs(10);
 /// How long `trust` waits for digests that may be on their way, before it does without.
 const DIGEST_GRACE: Duration = Duration::from_secs(1);
+/// How long `trust` waits for the trusted member to finish another command, before it refuses.
+const BUSY_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -386,14 +388,23 @@ async fn await_stop(shared: &Shared, mut serving: Vec<Name>) {
     }
 }
 
-/// A quiet cluster makes no swaps, so only a trial shows that the coordinator is full. A node that
-/// is busy with another command makes none, and goes by its `status`.
+/// A quiet cluster makes no swaps, so only a trial shows that the coordinator is full. The member
+/// makes it itself, as it will have to make the swap that elects it.
 async fn can_take_over(shared: &Arc<Shared>, status: &Status, name: Name) -> bool {
     let bars_elections =
         |it: &Trouble| matches!(it, Trouble::NoCoordinator | Trouble::CoordinatorRefuses);
-    status.members.iter().any(|member| member.name == name && member.in_sync_set)
-        && !status.troubles.iter().any(bars_elections)
-        && command(shared, Command::TrySwap).await != Err(CommandError::Unfinished)
+    let is_in_sync_set = status.members.iter().any(|it| it.name == name && it.in_sync_set);
+    if !is_in_sync_set || status.troubles.iter().any(bars_elections) {
+        return false;
+    }
+    let deadline = clock::now() + BUSY_GRACE;
+    loop {
+        match ask(shared, name, Request::Command(Command::TrySwap)).await {
+            Err(RequestError::Refused(CommandError::Busy)) if clock::now() < deadline => {}
+            outcome => return outcome.is_ok(),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Whether the member is empty though another is not, or is waiting for a copy for no fault of its store.

@@ -44,7 +44,7 @@ pub enum Command {
         doubt: u64,
     },
     /// To any node: find out whether the coordinator takes changes, by one that only raises the
-    /// version. It ends unfinished if not. No node sends this to another.
+    /// version. It ends unfinished if not.
     TrySwap,
 }
 
