@@ -288,7 +288,7 @@ pub(crate) async fn receive_notes(
     // If the peer has only just started, this node's next call will get through.
     let mut ask_at = clock::now() + 4 * REDIAL_PAUSE;
     loop {
-        let (reading, note): Stamped = link.receiver.receive().await?;
+        let (reading, note): Stamped = link.receiver.receive_note().await?;
         if note.sets_clock() {
             shared.clock.hear(from, reading);
         }

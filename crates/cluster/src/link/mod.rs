@@ -28,6 +28,9 @@ use self::transport::{Reading, Socket, Transport, Writing};
 const HEADER_SIZE: usize = 12;
 /// The largest frame that holds a message.
 const MAX_MESSAGE_SIZE: usize = 256 << 10;
+/// The largest on a control connection, where a message may list every epoch of a log, in up to
+/// about 18 bytes each.
+const MAX_NOTE_SIZE: usize = 4 << 20;
 /// The largest frame of data.
 const MAX_DATA_SIZE: usize = Batch::MAX_SIZE;
 /// Messages are read into a buffer with at least this much room.
@@ -144,7 +147,16 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let frame = self.next_frame(MAX_MESSAGE_SIZE).await?;
+        self.next_message(MAX_MESSAGE_SIZE).await
+    }
+
+    /// The next message of a control connection, which may be larger than others.
+    pub(crate) async fn receive_note<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.next_message(MAX_NOTE_SIZE).await
+    }
+
+    async fn next_message<T: DeserializeOwned>(&mut self, max_size: usize) -> io::Result<T> {
+        let frame = self.next_frame(max_size).await?;
         frame.message()?.ok_or_else(|| io::Error::other("data came in place of a message"))
     }
 
