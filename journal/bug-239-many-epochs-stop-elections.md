@@ -8,7 +8,7 @@
 
 **Fix.** A control connection takes messages of 4 MiB (`MAX_NOTE_SIZE` in `cluster/src/link/mod.rs`). That also covers the `Descent` in a report. The handshake and all other connections keep their limits, and no rule of replication has changed.
 
-**Test.** `many_epochs_stop_elections.py`.
+**Test.** `many_epochs_stop_elections.py`, which fails without the fix. By hand it also passed with 200,000 epochs, on loopback.
 
 **Cost.** A caller that has shaken hands can make a node hold a frame of 4 MiB, and what that decodes to, for its control connection. It could already send 65 MiB of data on a log connection. No message is larger than before.
 

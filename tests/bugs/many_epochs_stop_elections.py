@@ -74,10 +74,10 @@ def main():
     json.dump(value, open(f"{cl.dir}/coord/{version}", "w"))
     for i in range(3):
         cl.start(i)
-    primary = cl.ready()
-    if primary is None and sys.argv[2:] and all(cl.alive(i) for i in range(3)):
-        print(f"no primary for 30 s after {last} epochs", cl.cli("status", 0)[1], cl.log(0), sep="\n")
+    if sys.argv[2:] and cl.primary(20) is None and all(cl.alive(i) for i in range(3)):
+        print(f"no primary for 20 s after {last} epochs", cl.cli("status", 0)[1], cl.log(0), sep="\n")
         return 1
+    primary = cl.ready()
     assert cl.conn(primary)("GET", "k") == b"v"
     for done in range(SWITCHOVERS):
         cl.conn(primary)("ABREAST", "SWITCHOVER")
