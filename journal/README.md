@@ -286,7 +286,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B202](bug-202-third-loss-names-wrong-position.md): a third `accept-loss` named too late a position
 - [B203](bug-203-join-takes-first-choice.md): a join takes the first choice that passes, and nodes diverge
 - [B204](bug-204-join-solves-for-wrong-value.md): a join solves for a value that nobody wrote
-- [B205](bug-205-unseen-pause-ends-keys-early.md): a pause that both clocks miss ends keys early (**open**)
+- [B205](bug-205-unseen-pause-ends-keys-early.md): a pause that both clocks miss ends keys early
 - [B206](bug-206-headless-log-drops-new-epoch.md): a log without its segment's header gave up the first write of a new epoch
 - [B207](bug-207-large-torn-write-holds-up-restart.md): a crash during one large write holds up the restart (**open**)
 - [B208](bug-208-node-redis-watcher-hangs.md): node-redis's advised watcher hung on a frozen primary
@@ -307,3 +307,21 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B223](bug-223-lost-backup-refuses-deadlines.md): with right clocks, the loss of a backup has deadlines refused for seconds (**open**)
 - [B224](bug-224-two-distant-nodes-refuse-deadlines.md): a primary that is elected while two nodes are very late refuses all deadlines (**open**)
 - [B225](bug-225-bad-line-and-bursts.md): a bad line in one log and two bursts in the other were not joined
+- [B226](bug-226-removal-leaves-one-store.md): `member remove` could leave one sound store
+- [B227](bug-227-accept-loss-elects-empty-node.md): `accept-loss` could elect an empty node although another had data
+- [B228](bug-228-interrupted-copy-loses-deadline.md): an interrupted copy left a key that lasted for ever
+- [B229](bug-229-redis-rs-stays-with-cut-off-sentinel.md): redis-rs stayed with a Sentinel that was cut off
+- [B230](bug-230-ioredis-misses-failover.md): ioredis missed a failover, and stayed with a silent primary
+- [B231](bug-231-python-threads-exhaust-pool.md): many threads exhausted the Python package's connections
+- [B232](bug-232-ioredis-waits-for-loading-node.md): ioredis waited for a node that was loading
+- [B233](bug-233-python-undecodable-reply.md): a reply that was no UTF-8 left a session's position behind
+- [B234](bug-234-join-lost-between-bursts.md): B131's fourth fix lost joins that were made before
+- [B235](bug-235-position-in-block-is-stale.md): `POSITION` inside a block gave the position from before the block
+- [B236](bug-236-sigterm-skips-handover.md): on SIGTERM a primary gives up its handover at the first refusal (**open**)
+- [B237](bug-237-ioredis-stays-on-stale-backup.md): ioredis never left a stale backup
+- [B238](bug-238-redis-py-retries-dead-sentinel.md): redis-py 6.0 to 8.1 retried a dead Sentinel
+- [B239](bug-239-many-epochs-stop-elections.md): a log of 19,000 epochs stopped all elections
+- [B240](bug-240-ready-flickers.md): a backup that is catching up says that it is ready, and then refuses reads (**open**)
+- [B241](bug-241-far-more-epochs-stop-elections.md): a log of over about 230,000 epochs stops all elections (**open**)
+- [B246](bug-246-successor-refuses-new-readers.md): in a slow failover the successor refuses new connections' reads (**open**)
+- [B247](bug-247-removal-after-remade-value.md): after the value is made anew, a removal can still leave one sound store (**open**)

@@ -48,7 +48,7 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 ## What it cost
 
 - A write that sets a deadline takes one more round trip to the quickest peer, and so does what is pipelined behind it. It runs twice, however large it is. Behind a round trip of 0.4 s it takes 0.85 s, not 0.42 s.
-- On one overloaded machine, medians of three runs of `SET … EX`: one client went from 1,100 to 560 a second, 32 clients from 9,300 to 5,800, and eight pipelines of 64 from 43,000 to 35,000. Plain writes differed by less than the runs did. The photo workload sets such keys, and was not measured.
+- On one overloaded machine, medians of three runs of `SET … EX`: one client went from 1,100 to 560 a second, 32 clients from 9,300 to 5,800, and eight pipelines of 64 from 43,000 to 35,000. Plain writes differed by less than the runs did. The photo workload sets such keys, and [stayed fresh](cost-of-the-fixes.md#the-main-job) at 200,000 writes a second.
 - A tester found that one connection therefore moves only 64 KiB of such writes for each round trip. At 40 ms, 300 values of 30 kB took 7.3 s, not 0.33 s, and with `CLIENT MAX-DELAY 1000` an idle node refused 241 of them.
   At 20 ms, 50,000 values of 100 bytes took 4.3 s, not 0.55 s. With two nodes, and the backup's time of day 0.3 s ahead, checks wait for heartbeats: the 300 values then took 7.0 s on a quick link, not 0.12 s.
   This was not mended. To count the bytes in the socket as having come is unsound beneath TLS, and to read ahead would change how clients share memory.
@@ -62,3 +62,8 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 `tests/bugs/unseen_pause_ends_keys_early.py`, with and without `kill`: the lock of 3 s lasts 2.98 to 3.08 s. `check_of_clock_outlasts_lease.py` fails on the first form of the fix.
 `check_of_clock_holds_write_too_long.py` fails on the second, with 5.07 s where it now takes 3.00 s. `a_write_is_held_for_three_seconds_in_all` in `runner.rs` adds up the waits.
 `clock/agreement/tests/jumps/checks.rs` has 1,000 seeded pauses among two to five nodes with slow links, and shows that one slow, deaf or dead peer holds nothing up.
+
+## Attack
+
+In 84 unseen pauses on two to four nodes, no lock ended over 250 ms early. Of 147,000 operations under kills, cuts, handovers and half-closed connections, none was lost, doubled, reordered or hung.
+TLS, and a shortage of memory during the wait, were not tried. The tester also found what the wait does to long pipelines, and to a client that hangs up without reading: B242 and B243.

@@ -20,3 +20,5 @@ and `a_removal_is_given_up_…` one that goes wrong during the command. All fail
 **Cost.** A dead member cannot be removed while no backup is fit. Mend one or add one first.
 
 **What remains.** The primary goes by the backup's last report, so damage that the backup has not found yet does not stop a removal.
+
+**Attack.** It held after a restart of the primary, after a switchover, in a cluster of two, and with an empty, rebuilding or suspect backup. It did not once the coordinator's value was made anew: [B247](bug-247-removal-after-remade-value.md).

@@ -21,3 +21,7 @@ Every write is one block with the key's `PEXPIREAT`. A key whose deadline passes
 ## Cost
 
 Two or three more commands for each write, and one round trip less for a key with a deadline.
+
+## Attack
+
+It held with collections of 60,000 members, deadlines that passed in mid-copy, reruns, and values near 64 MiB.

@@ -22,3 +22,7 @@ That fails if `autoResendUnfulfilledCommands` is turned on.
 ## Cost
 
 A connection that owes a reply and is silent for 5 s is dropped. Its commands had timed out by then anyway.
+
+## Attack
+
+Under failovers, delayed handshakes and racing quits, all 120 writers recovered, and nothing was lost or applied twice. `WAIT` and idle connections were not disturbed.

@@ -21,3 +21,7 @@ The package's default is `max_connections=2**31`. An application can still give 
 ## Cost
 
 A process can have as many connections to a node as it has threads.
+
+## Attack
+
+A tester found nothing. The script could wrongly fail if writes were refused for 3 s and then resumed, which was never seen.

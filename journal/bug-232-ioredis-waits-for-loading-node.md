@@ -24,3 +24,7 @@ The advised code drops a connection that is not ready after 2 s, so that the cli
 ## Cost
 
 One more line for the application, and a reconnection every 2 s while the node that is named is loading.
+
+## Attack
+
+It was attacked with [B230](bug-230-ioredis-misses-failover.md), and held. The case for ioredis 6 passes without the fix too.

@@ -22,3 +22,7 @@ Replies are read as bytes, and decoded after both have been noted. The error is 
 ## Cost
 
 One more pass over each reply, which was not measured.
+
+## Attack
+
+7,560 replies were compared with the old package's, in three versions of redis-py and both protocols, with and without hiredis. The one difference is that a command's error now comes before a `UnicodeDecodeError`.

@@ -30,3 +30,7 @@ Crowded copies get up to 2^10 more tries. By [B204](bug-204-join-solves-for-wron
 ## Tests
 
 `join_is_missed.py beside last`, and `a_bad_line_is_joined_with_bursts_on_both_sides_of_a_flip` in `joining.rs`.
+
+## Attack
+
+A tester read it, found the former search restored unchanged, and ran eight cases of joins. No random pairs were tried.

@@ -37,6 +37,16 @@ The same on `f9b4d84`, after the mends up to B187, now with the final `verify`. 
 
 Two more pairs, on another day, went the other way: 117 and 121 s against 128 and 139 for the primary, and 58 and 60 against 67 and 71 for a backup. Their p99 was 5.9 to 6.5 ms on both builds.
 
+The same on `93d4f86`, after the mends up to B234, among them [B205](bug-205-unseen-pause-ends-keys-early.md)'s check of the clock. All six were fresh, with no wrong answer.
+
+| | a240445 | 93d4f86 |
+| --- | --- | --- |
+| 99% of acknowledgements, ms | 9.6 (6.3 to 10.2) | 7.2 (6.4 to 8.4) |
+| the primary's CPU, s | 135 (124 to 137) | 145 (134 to 150) |
+| a backup's CPU, s | 67 (61 to 73) | 75 (69 to 79) |
+
+That is 8% more CPU on the primary, and 12% on a backup, with `verify`. Clients that set a deadline with every write pay far more: see B205.
+
 ## Ten minutes
 
 The same job with `--seconds 600`, **one run each**, on an AMD EPYC host. The data outgrew memory. Both were fresh, with no wrong answer, and `verify` found the four nodes identical after 120 million records.

@@ -446,3 +446,15 @@ Read by another tester who wrote none of them. Only B190's script was also run.
 | the watcher in B126's script; the helpers of the room tests | the same limits and workloads |
 
 A third tester read the edits from there to `6083596`. One had changed a workload needlessly: when B207's shortcut was undone, its case grew from 10 MiB to 32. The case of 10 is back beside it. The rest ease nothing.
+
+## The edits since 29b5690
+
+Read by testers who wrote none of them.
+
+| the edit | verdict |
+| --- | --- |
+| `cad9401`: scripts wait until a stopped node has stopped, and `join_is_missed.py last` puts back the nodes' notes | As strict. That script no longer meets, by chance, a last write that both nodes have noted. The cluster then waits for `accept-loss`, as the documents say, and that loses nothing |
+| `472e612`: three scripts run with nothing beside them | as strict: the scripts are unchanged, and their verdicts count |
+| `1f88800`: a test may start a second cluster | as strict: only the count of clusters changed |
+| `17f7467`: the test of ioredis 6 gains `socketTimeout` | **Eased, and restored** as a second test. With that setting it would have passed though the failover detector heard nothing |
+| `2d9ec39`: the link tests that are not about time [allow a handshake five minutes](tests-that-raced.md) | As strict, and the go-between's is stricter. That one fails with the binding to TLS taken out. The slow link's test could still fail in a long stall |
