@@ -33,7 +33,7 @@ The last remedy. A write that would set a deadline commits only if the clock has
 - **One peer is enough if its time shows no lag** of over 0.1 s beyond the allowance, since either its clocks or the primary's are right. Its time is the earlier of its wall clock and the utmost that it tells, so a wall clock that is ahead seldom holds anything up.
 - **If every answer shows a lag,** all peers with a vote must answer. The old rules then step or refuse, on readings that all came after the request. No rule that moves the clock has changed.
 - **Heartbeats would take up to 0.1 s,** so a waiting request has each peer sent a question, one at a time. Questions and answers have no part in setting the clock: at thousands a second, the 5% of slewing would be rounded away, and a silent witness would count as gone too soon.
-- **A pipeline shares checks.** A connection notes by when the bytes in its buffer had come, which are about 64 KiB at most.
+- **A pipeline shares checks.** A connection notes by when the bytes in its buffer had come, which are about 64 KiB at most. Since [B242](bug-242-deadline-pipeline-crawls.md) those in a plain socket count too.
 
 ## What failed
 
@@ -49,9 +49,9 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 
 - A write that sets a deadline takes one more round trip to the quickest peer, and so does what is pipelined behind it. It runs twice, however large it is. Behind a round trip of 0.4 s it takes 0.85 s, not 0.42 s.
 - On one overloaded machine, medians of three runs of `SET … EX`: one client went from 1,100 to 560 a second, 32 clients from 9,300 to 5,800, and eight pipelines of 64 from 43,000 to 35,000. Plain writes differed by less than the runs did. The photo workload sets such keys, and [stayed fresh](cost-of-the-fixes.md#the-main-job) at 200,000 writes a second.
-- A tester found that one connection therefore moves only 64 KiB of such writes for each round trip. At 40 ms, 300 values of 30 kB took 7.3 s, not 0.33 s, and with `CLIENT MAX-DELAY 1000` an idle node refused 241 of them.
+- A tester found that one connection therefore moved only 64 KiB of such writes for each round trip. At 40 ms, 300 values of 30 kB took 7.3 s, not 0.33 s, and with `CLIENT MAX-DELAY 1000` an idle node refused 241 of them.
   At 20 ms, 50,000 values of 100 bytes took 4.3 s, not 0.55 s. With two nodes, and the backup's time of day 0.3 s ahead, checks wait for heartbeats: the 300 values then took 7.0 s on a quick link, not 0.12 s.
-  This was not mended. To count the bytes in the socket as having come is unsound beneath TLS, and to read ahead would change how clients share memory.
+  That is [B242](bug-242-deadline-pipeline-crawls.md). The refusals are mended, and without TLS the 7.3 s are now 1.7 s. With TLS it is as slow as it was.
 - If every quick peer's time shows a lag that the cluster's clock does not follow, it waits for heartbeats, or for the slowest peer.
 - In what is left of B192, refusals begin about 1 s sooner, and the first one comes after a wait of 3 s. Its script now counts that wait: without it the refusals span 1.0 s, which is just its limit.
 - A write with a deadline is refused if the lease lapses for 3 s, where a plain one that came with it waits 5 s for its commit.

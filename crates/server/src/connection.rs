@@ -100,17 +100,18 @@ struct Waits {
     deadline: Option<Instant>,
 }
 
-/// Serves one client until either side closes.
+/// Serves one client until either side closes. Its socket `is_plain` if there is no TLS.
 pub(crate) async fn serve(
     worker: &Worker,
     client: Client,
     input: Input,
+    is_plain: bool,
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut tenure = Tenure::new(client.server.budget);
     let mut announcements = client.server.primary_watch.subscribe();
-    let mut state = Box::new(State { input, session: Session::new(client) });
+    let mut state = Box::new(State { input, session: Session::new(client, is_plain) });
     let (mut listener, mut course, mut unsent_turns) = (None, Course::default(), 0);
     loop {
         course.is_deposed = follow(worker, &mut listener, &mut state.session);

@@ -14,6 +14,14 @@ use crate::registry::Entry;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How many bytes have come and wait in the socket. Only the socket's owner may call it.
+#[expect(unsafe_code, reason = "the socket is inside halves that do not show it")]
+pub(crate) fn unread_bytes(entry: &Entry) -> usize {
+    // SAFETY: the caller owns the socket, so the descriptor is open throughout.
+    let socket = unsafe { BorrowedFd::borrow_raw(entry.fd) };
+    rustix::io::ioctl_fionread(socket).map_or(0, |bytes| bytes as usize)
+}
+
 #[derive(Default)]
 pub(crate) struct Lookout {
     next_look: Option<Instant>,

@@ -88,6 +88,10 @@ pub(crate) struct Session {
     /// The next so many bytes of input had come by that moment. So one check of the clock serves
     /// a whole pipeline, and more input does not put it off.
     arrived: (usize, Moment),
+    /// The socket carries requests as they are, with no TLS.
+    is_plain: bool,
+    /// When the session paused, if that was for a check of the clock.
+    check_began: Option<Instant>,
     /// For all that the connection [holds](Self::held), and for the request that is running.
     pub(crate) account: Account,
     /// What the connection's input counts as.
@@ -101,7 +105,7 @@ pub(crate) struct Session {
 type Handled = Result<(), Pause>;
 
 impl Session {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, is_plain: bool) -> Self {
         let (output, multi, queue, watched) = Default::default();
         Self {
             account: Account::new(client.server.budget),
@@ -123,6 +127,8 @@ impl Session {
             max_wait: MAX_WAIT,
             held_back: HeldBack::default(),
             arrived: Default::default(),
+            is_plain,
+            check_began: None,
             last_active: None,
             last_command: None,
         }
@@ -137,6 +143,10 @@ impl Session {
         let now = Instant::now();
         self.last_active = Some(now);
         self.held_back.resume(now);
+        // The node was waiting for a peer, not short of CPU.
+        if let Some(began) = self.check_began.take() {
+            input.excuse(now - began);
+        }
         let late =
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
@@ -156,6 +166,7 @@ impl Session {
         let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
         let pause = self.take_turn(input, manner, now + turn);
         self.held_back.pause(&pause, Instant::now);
+        self.check_began = matches!(pause, Pause::Check(_)).then(Instant::now);
         match pause {
             // Refusing outruns the network. Only after a pause does an empty socket mean anything.
             Pause::Input if late && input.backlog() < backlog => Pause::Turn,
@@ -190,8 +201,10 @@ impl Session {
             manner.outlasts_service = !self.used_primary;
             let len = request.bytes.len();
             if self.arrived.0 < len {
+                // Counted before the moment is taken, so that all of them had come by then.
+                let bytes = input.backlog() + self.known_in_socket(input, manner.patience);
                 manner.arrival = Moment::now();
-                self.arrived = (input.backlog(), manner.arrival);
+                self.arrived = (bytes, manner.arrival);
             }
             let handled = request.with_args(|args| self.handle(&request, args, manner));
             manner.slow = false;
@@ -216,6 +229,19 @@ impl Session {
             if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
+        }
+    }
+
+    /// How many bytes of requests have surely come, and wait in the socket. Beneath TLS that is not
+    /// known. It takes a system call, so only a long pipeline that needs checks of the clock asks.
+    #[inline]
+    fn known_in_socket(&self, input: &Input, patience: Pace) -> usize {
+        // A patient thread does not own the socket, which may be closed meanwhile.
+        let may_ask = self.is_plain && patience == Pace::Quick;
+        if may_ask && self.held_back.has_awaited_check() && input.read_much() {
+            crate::hangups::unread_bytes(&self.client.entry)
+        } else {
+            0
         }
     }
 

@@ -74,12 +74,12 @@ impl Worker {
         socket.set_nodelay(true)?;
         let Some(session) = session else {
             let (reader, writer) = socket.split();
-            return connection::serve(self, client, input, reader, writer).await;
+            return connection::serve(self, client, input, true, reader, writer).await;
         };
         // Boxed, so that plain connections do not carry room for TLS.
         Box::pin(async {
             let (reader, writer) = tokio::io::split(Box::pin(session.resume(socket)).await?);
-            connection::serve(self, client, input, reader, writer).await
+            connection::serve(self, client, input, false, reader, writer).await
         })
         .await
     }
