@@ -66,4 +66,4 @@ Earlier, the second remedy was tried as far as it is small: a primary that serve
 ## Attack
 
 In 84 unseen pauses on two to four nodes, no lock ended over 250 ms early. Of 147,000 operations under kills, cuts, handovers and half-closed connections, none was lost, doubled, reordered or hung.
-TLS, and a shortage of memory during the wait, were not tried. The tester also found what the wait does to long pipelines, and to a client that hangs up without reading: B242 and B243.
+TLS, and a shortage of memory during the wait, were not tried. The tester also found what the wait does to long pipelines, and to a client that hangs up without reading: B242 and [B243](bug-243-hang-up-loses-deadline-write.md).

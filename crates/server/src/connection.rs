@@ -56,6 +56,8 @@ const MEMORY_POLL: Duration = Duration::from_millis(25);
 const OVERLOAD_POLL: Duration = Duration::from_millis(5);
 /// How soon a request that waits for a check of the clock looks whether it is to be refused.
 const CHECK_POLL: Duration = Duration::from_millis(100);
+/// How long after it came a request still waits for that check, if its client has gone.
+const ORPHANED_CHECK_WAIT: Duration = Duration::from_secs(1);
 /// How long a client takes none of its piled-up replies before the connection reads ahead.
 const READ_AHEAD_AFTER: Duration = Duration::from_millis(200);
 /// And before the connection fails, if it has read ahead as far as it may.
@@ -87,6 +89,8 @@ struct Course {
     held_since: Option<(Position, Instant)>,
     /// The errand that the next reply is waiting for.
     errand: Option<Errand>,
+    /// How the socket failed, while a request was waiting for a check of the clock.
+    failure: Option<io::Error>,
     lookout: Lookout,
     visitor: Visitor,
 }
@@ -186,9 +190,28 @@ pub(crate) async fn serve(
         unsent_turns = 0;
         let wanted = wanted.into_iter().chain(session.output.waiting_for()).min();
         let deadline = deadline.into_iter().chain(next_review(verdict)).min();
+        // A client that hangs up without reading resets the connection at its first reply. What it
+        // has sent would have run before that, but for the check, so the failure is put off.
+        let check = match pause {
+            Pause::Check(arrival) if arrival.elapsed() < ORPHANED_CHECK_WAIT => Some(arrival),
+            _ => None,
+        };
+        if check.is_some() && course.failure.is_some() {
+            tokio::select! {
+                () = check_clock(session.service.as_deref(), check) => {}
+                () = sleep_until(deadline) => {}
+            }
+            continue;
+        }
+        if let Some(failure) = course.failure.take() {
+            return Err(failure);
+        }
         let waits = Waits { pause, has_room, wanted, deadline };
         let (socket, sources) = ((&mut reader, &mut writer), (&mut listener, &mut announcements));
-        tenure.note_traffic(course.wait(waits, &mut state, socket, sources).await?);
+        match course.wait(waits, &mut state, socket, sources).await {
+            Err(failure) if check.is_some() => course.failure = Some(failure),
+            traffic => tenure.note_traffic(traffic?),
+        }
     }
 }
 
