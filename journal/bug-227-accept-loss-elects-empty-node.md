@@ -10,7 +10,7 @@ The search was some 700 runs in the simulator, of one empty node and two with em
 
 **Cause.** `forced_leader` in `replication/src/node/loss.rs` preferred the node that was asked whenever every log stood on a store. It took for granted that this node could fetch whatever it lacked.
 
-**Fix.** The node that was asked is preferred only if the holder of the best log has a sound store. If it is empty, it is preferred only if that holder has no working coordinator, and so could not take office.
+**Fix.** The node that was asked is preferred only if the holder of the best log has a sound store. If it is empty, it is preferred only if that holder has no working coordinator, or is far, and so could not take office.
 Otherwise the epoch goes to the sound store with the best log, as it already did when some node had no store. How logs are compared, and so which history is kept, has not changed.
 
 Ranking by the log alone was not chosen. The best log may be on a node that cannot lead, and asking another node is the operator's way round that.
@@ -21,3 +21,5 @@ Ranking by the log alone was not chosen. The best log may be on a node that cann
 
 **What remains.** If no sound store reaches the best log, the epoch may still go to an empty node. With a suspect holder that election fails, and gives up nothing.
 If the holder has lost its store, the log is of no use, and `accept-loss` names position 0 and goes on empty (B5).
+
+**Attack.** A tester lost no write, but found [B245](bug-245-accept-loss-elects-distant-holder.md).

@@ -49,7 +49,8 @@ const HEARD_LATELY: Duration = Duration::from_secs(1);
 /// The pause after any attempt to hand over.
 const PAUSE: Duration = Duration::from_secs(5);
 
-/// On a primary, the backups that could take over and have the room, best replayed first.
+/// On a primary, the backups that could take over and have the room. Those that reach the coordinator
+/// come first, and of those the best replayed.
 fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
     let status = driver.leadership.as_ref().map(|_| driver.machine.status())?;
     let mut members = status.members;
@@ -58,7 +59,9 @@ fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
         let has_room = driver.peers.remarks(member.name).room.is_ample();
         is_sound && has_room && member.reachable && member.in_sync_set && member.name != status.name
     });
-    members.sort_by_key(|member| std::cmp::Reverse(member.report.map(|r| r.readable)));
+    members.sort_by_key(|member| {
+        std::cmp::Reverse(member.report.map(|r| (r.coordinated, r.readable)))
+    });
     Some(members.into_iter().map(|member| member.name))
 }
 

@@ -197,6 +197,19 @@ fn a_switchover_without_the_coordinator_stops_no_writes() {
 }
 
 #[test]
+fn a_switchover_passes_over_a_backup_that_cannot_reach_the_coordinator() {
+    for (hidden, other) in [(1, 2), (2, 1)] {
+        story(3, |world| {
+            world.inject(HideCoordinator(1 << hidden));
+            world.run_for(ms(4000))?;
+            let outcome = command(world, 0, Command::Switchover { to: None });
+            assert_eq!((outcome, world.primary()), (Ok(()), Some(other)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_member_is_replaced_by_a_new_one() {
     story(2, |world| {
         let remove = |machine| Command::RemoveMember { name: name_of(machine) };

@@ -14,7 +14,7 @@ use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
 use crate::weakening::Weakening;
-use crate::{CommandError, Footing, LogId, Name, Report, StoreHealth};
+use crate::{CommandError, Footing, LogId, Name, Reach, Report, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +109,9 @@ impl Node {
         let can_follow = |(name, report): &Voice| {
             *name == holder
                 && report.store == StoreHealth::Sound
-                && (self.log.durable > Position::ZERO || !report.coordinated)
+                && (self.log.durable > Position::ZERO
+                    || !report.coordinated
+                    || report.reach == Reach::Far)
         };
         let is_able = are_whole && voices.iter().any(can_follow);
         let sound = voices.iter().filter(|(_, report)| report.store == StoreHealth::Sound);

@@ -68,7 +68,10 @@ impl Node {
                 Ok(Goal::Switchover(to, self.log.committed))
             }
             Command::Switchover { to: None } => {
-                let (_, to) = self.successors().into_iter().max().ok_or(CommandError::NoBackup)?;
+                // It takes office by a swap, so it had better reach the coordinator.
+                let rank = |it: &(Position, Name)| (self.is_coordinated(it.1), *it);
+                let best = self.successors().into_iter().max_by_key(rank);
+                let (_, to) = best.ok_or(CommandError::NoBackup)?;
                 Ok(Goal::Switchover(to, self.log.committed))
             }
             Command::AddMember { name, peer_address } => match self.config.member(name) {
@@ -144,6 +147,10 @@ impl Node {
         }
     }
 
+    fn is_coordinated(&self, name: Name) -> bool {
+        self.peer(name).and_then(|peer| peer.report).is_some_and(|it| it.coordinated)
+    }
+
     fn advance_switchover(
         &mut self,
         to: Name,
@@ -158,8 +165,8 @@ impl Node {
         let is_ready = |&(readable, name): &(Position, Name)| name == to && readable >= replayed;
         // By now the successor would have noticed too, if the coordinator were down.
         let is_long = |since: Time| !self.is_within(self.timing.patience / 2, since);
-        let is_left_to_successor = self.coordinator.failing_since.is_some_and(is_long)
-            && self.peer(to).and_then(|peer| peer.report).is_some_and(|it| it.coordinated);
+        let is_left_to_successor =
+            self.coordinator.failing_since.is_some_and(is_long) && self.is_coordinated(to);
         if (self.has_lease() || self.is_waking())
             && self.log.work == Work::Appending
             && (self.coordinator.can_swap() || is_left_to_successor)
