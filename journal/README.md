@@ -329,3 +329,4 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B245](bug-245-accept-loss-elects-distant-holder.md): B227's fix gave the epoch to a distant node
 - [B246](bug-246-successor-refuses-new-readers.md): in a slow failover the successor refuses new connections' reads (**open**)
 - [B247](bug-247-removal-after-remade-value.md): after the value is made anew, a removal can still leave one sound store (**open**)
+- [B248](bug-248-many-epochs-stop-search.md): a log of 19,000 epochs stopped the search for damaged records

@@ -35,3 +35,5 @@ And if two ran at once while the coordinator was full, the second found the node
 
 It costs one round trip, and a second run of `trust` if the node stays busy. `TrySwap` now goes from one node to another. The peer protocol's version stays: a build that does not know the command gives no answer, so `trust` refuses and asks for a `verify`.
 The coordinator can still fail between the trial and the election.
+
+**Third attack.** `trust` succeeded alone and 12 at once. It refused in 0.9 s if the trusted node was frozen, and in 11 s if that had just lost the coordinator. A suspect node and a slow link were not tried.

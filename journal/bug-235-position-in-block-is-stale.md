@@ -15,3 +15,5 @@ We considered filling the position in afterwards. That would touch every path by
 **Cost.** A program that sends `POSITION` in a block now gets an error, even if no data command comes before it there. No format or message changed.
 
 **Test.** `tests/bugs/position_in_block_is_stale.py`, and `position_is_refused_in_a_block_and_nothing_is_written` in the contract tests.
+
+**Attack.** A tester searched the documents and scripts for another `POSITION` in a block, and found none.

@@ -7,3 +7,5 @@ Found by a tester of the clients. With the first node of its list frozen, findin
 **Fix.** docs/clients.md has `retry` in `sentinel_kwargs` too. The cost is that a Sentinel which fails once is passed over.
 
 **Test.** `tests/bugs/redis_py_retries_dead_sentinel.py`, which reads that setting from the page.
+
+**Attack.** A tester read it and ran its script four times, and found nothing.

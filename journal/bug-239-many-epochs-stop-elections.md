@@ -13,3 +13,5 @@
 **Cost.** A caller that has shaken hands can make a node hold a frame of 4 MiB, and what that decodes to, for its control connection. It could already send 65 MiB of data on a log connection. No message is larger than before.
 
 **What remains.** The limit is 16 times as far off, and is not gone: see B241.
+
+**Attack.** A search had the same limit: [B248](bug-248-many-epochs-stop-search.md). By reading, 256 callers that know the cluster's id and secrets can now make a node hold 1 GiB in such frames, where it was 64 MiB.

@@ -88,9 +88,14 @@ def main():
     return 0
 
 
-try:
-    code = main()
-except Exception:
-    traceback.print_exc()
-    code = 2
-sys.exit(code)
+def run(main):
+    try:
+        code = main()
+    except Exception:
+        traceback.print_exc()
+        code = 2
+    sys.exit(code)
+
+
+if __name__ == "__main__":
+    run(main)

@@ -624,7 +624,7 @@ async fn ask(
     let contact = shared.driver.lock().peers.contact(peer);
     let (mut link, _loan) = callback::connect(shared, &contact, Flow::Search).await?;
     link.sender.send(&(after, is_torn)).await?;
-    let offer = timeout(PATIENCE, link.receiver.receive()).await??;
+    let offer = timeout(PATIENCE, link.receiver.receive_note()).await??;
     let (reply, order) = oneshot::channel();
     _ = answers.send((peer, Answer::Offer(offer, reply))).await;
     link.sender.send(&order.await.map_err(io::Error::other)?).await?;
@@ -652,7 +652,7 @@ pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<(
     let end = is_sound.then(|| log.history().end);
     link.sender.send(&Offer { outlines: outlines.into_iter().flatten().collect(), end }).await?;
 
-    let (wanted, gaps): Order = link.receiver.receive().await?;
+    let (wanted, gaps): Order = link.receiver.receive_note().await?;
     let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
     let mut within = wanted.clone();
     within.limit(|_| last.1);

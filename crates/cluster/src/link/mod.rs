@@ -28,7 +28,7 @@ use self::transport::{Reading, Socket, Transport, Writing};
 const HEADER_SIZE: usize = 12;
 /// The largest frame that holds a message.
 const MAX_MESSAGE_SIZE: usize = 256 << 10;
-/// The largest on a control connection, where a message may list every epoch of a log, in up to
+/// The largest in a note or a search, where a message may list every epoch of a log, in up to
 /// about 18 bytes each.
 const MAX_NOTE_SIZE: usize = 4 << 20;
 /// The largest frame of data.
@@ -150,7 +150,7 @@ impl Receiver {
         self.next_message(MAX_MESSAGE_SIZE).await
     }
 
-    /// The next message of a control connection, which may be larger than others.
+    /// The next message, if it may list a log's epochs, and so be larger than others.
     pub(crate) async fn receive_note<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.next_message(MAX_NOTE_SIZE).await
     }
