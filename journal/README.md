@@ -324,7 +324,7 @@ B1 to B79 come from a review of a240445. The later ones were found while those w
 - [B240](bug-240-ready-flickers.md): a backup that is catching up says that it is ready, and then refuses reads (**open**)
 - [B241](bug-241-far-more-epochs-stop-elections.md): a log of over about 230,000 epochs stops all elections (**open**)
 - [B242](bug-242-deadline-pipeline-crawls.md): a pipeline that sets deadlines crawls, and an idle node refuses it (open with TLS) (**open**)
-- [B243](bug-243-hang-up-loses-deadline-write.md): a write with a deadline is dropped if its client hangs up without reading
+- [B243](bug-243-hang-up-loses-deadline-write.md): a write with a deadline is dropped if its client hangs up without reading (**open**)
 - [B244](bug-244-handover-to-node-without-coordinator.md): a handover went to a backup that could not reach the coordinator
 - [B245](bug-245-accept-loss-elects-distant-holder.md): B227's fix gave the epoch to a distant node
 - [B246](bug-246-successor-refuses-new-readers.md): in a slow failover the successor refuses new connections' reads (**open**)

@@ -29,3 +29,7 @@ One system call for each lot of such a pipeline. On a node that is short of CPU,
 ## Tests
 
 `tests/bugs/deadline_pipeline_crawls.py` shows the crawl, and with `tls refused` the refusals. Both fail without the fix. With `tls` alone it is expected to fail.
+
+## Attack
+
+Six unseen pauses in the middle of long pipelines cut none of about 6,900 locks short. `MAX-DELAY` still refuses a flood of such writes on a node that is short of CPU.
