@@ -17,7 +17,8 @@ Both put those that reach it first. It is a preference and no filter, so that a 
 
 ## Cost
 
-The successor may be one that has replayed less.
+The successor may be one that has replayed less, or is further away. A tester had the near backups lose the coordinator and regain it just after the command, with a third backup 300 ms away.
+The role went to that one, writes stopped for 2.0 s and not 0.3 s, and they were still slow 8 s later. If the outage lasts, the gap is 2.0 s where it was 5.1 s. The attack found nothing else.
 
 ## Tests
 

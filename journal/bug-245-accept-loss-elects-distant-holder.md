@@ -17,9 +17,13 @@ It asks that too.
 
 ## Cost
 
-None is known. Where the holder's store is suspect, the epoch still goes to the best sound store, though that is far or has no coordinator. The command then says that it did not finish, and a primary with all writes followed within 11 s.
+Where the holder's store is suspect, the epoch still goes to the best sound store, though that is far or has no coordinator. The command then says that it did not finish, and a primary with all writes followed within 11 s.
 Before B227's fix such a command could fail every time, and giving way to a worse store would risk that again.
 
 ## Test
 
 `tests/bugs/accept_loss_with_distant_holder.py`.
+
+## Attack
+
+Every key was read back right in nine scenes, with a far holder, all nodes far, 200 MB of data, a missing member or a node killed midway. If the asked node is killed while it fetches, `accept-loss` must now be run again.
