@@ -6,7 +6,7 @@ The machine had 32 cores and a load of 30 to over 800, so the runs say little ab
 **No run on the mended builds lost a write.** The first series found [B94](bug-94-kept-logs-fill-shared-disk.md), which `a240445` has too. [The second](#the-second-series-b95-on) met slow and lossy links:
 backups showed keys slightly too long (B110), and there were outages (B112, B143, B144).
 [The third](#the-third-series-b162-on) found [B189](bug-189-successor-refuses-deadlines.md), which the mend of B178 had brought.
-[The fourth](#the-fourth-series-b193-on) found nothing.
+[The fourth](#the-fourth-series-b193-on) found nothing. [The fifth](#the-fifth-series-b226-on) met refused reads (B240, B246).
 
 ## What was added
 
@@ -361,3 +361,67 @@ The list gained P130 to P136. Three older rows that only pointed at an open bug,
 `abreast-check run --seed 4001 --seconds 3660 --think-micros 8000 --ballast 2 --large` ran once, on `2ba1921`, with the machine's load at 40 to 70. It passed: 9,836,948 operations, 476 faults of all 30 kinds, and 400 failovers.
 The gap in writes at a failover had a median of 0.64 s. Its worst was 0.69 s after a killed primary, 1.0 s after a frozen or isolated one, and 6.6 s after a lost copy.
 The later fixes of the log's recovery, `accept-loss`, `trust`, full disks and the clock have had only the short runs above. `scripts/mutate-syncs.sh` was not run again after the fixes.
+
+## The fifth series: B226 on
+
+The load was up to 150. No check or fault was added or changed, so the scripts of B205 and B226 onwards remain the sharper test of those bugs. **No run lost a write or got a wrong answer.**
+
+### An earlier tester's eleven runs
+
+They were on `29b5690`. The record was lost but for these totals, so the reviewer could judge none of it again: 1,140,310 requests, and 94 faults of all 48 kinds. The 28 scenes and `abreast-check` passed. **Four runs failed** a check:
+
+- Two failed `serving`: backups refused reads of expired keys during a stall of commits of 2.5 s. That was probably overload, but **it was not proved**, and it has no bug's number.
+- One met the `TRYAGAIN` that is now B246.
+- One was an artefact of the harness.
+
+An hour's run was begun on that commit, and its result was lost.
+
+### A tester's seven runs
+
+They had 1,716,009 requests, 360,022 acknowledged writes, and 86 faults of all 48 kinds.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4e69073` | 801 | 150 s, etcd1, TLS peers,http, sharded × 2, 256 MiB, flush 0, crowd 2000 | distant_backup, distant_primary, freeze, hiccups, isolate, kill_primary, slow_link_and_late_clock, small_clock_error, two_distant_backups | 237,707 | 9 | **failed** `serving` (13) |
+| `4e69073` | 802 | 150 s, etcd3, TLS none, serial × 2, 32 MiB, flush 0, crowd 5000 | damage_where_the_newest_writes_are, damaged_disk, damaged_logs_apart, empty_disk, greedy_neighbour, old_disk, one_write_damaged_twice, torn_write, two_damaged_logs, two_old_disks | 181,945 | 11 | held |
+| `4e69073` | 803 | 190 s, etcd3, TLS all, sharded × 2, 256 MiB, flush 1, crowd 0 | backups_without_etcd, etcd_member_and_primary, etcd_paused, etcd_value_lost, kill_all, old_value, operator_errs, primary_without_etcd, rebuild, replace_member, sigterm, sigterm_all, switchover, twin | 250,362 | 16 | held |
+| `4e69073` | 804 | 240 s, etcd1, TLS peers,http, serial × 8, 32 MiB, flush 1, crowd 5000 | all_apart, archive_at_failover, cold_queue, cut_one_way, down_to_two, failover_with_a_backlog, halves, hot_backlog, kill_backup, primary_reaches_one_backup, restart_primary_at_once, slow_backup, storm, stuck_primary, stutter | 308,769 | 19 | **failed** `serving` (14, 15) |
+| `4e69073` | 805 | 150 s, etcd1, TLS all, graph × 8, 64 MiB, flush 0, crowd 0 | backups_without_etcd, cold_queue, distant_backup, distant_primary, down_to_two, primary_reaches_one_backup, replace_member, storm | 225,328 | 8 | held |
+| `4e69073` | 806 | 150 s, etcd1, TLS none, serial × 8, 32 MiB, flush 0, crowd 2000 | archive_at_failover, cold_queue, damage_where_the_newest_writes_are, distant_backup, distant_primary, empty_disk, etcd_paused, etcd_value_lost, primary_reaches_one_backup, rebuild, stutter, switchover | 265,364 | 12 | **failed** `serving` (13) |
+| `4e69073` | 807 | 130 s, file, TLS all, sharded × 8, 32 MiB, flush 0, crowd 0 | down_to_two, halves, kill_all, kill_backup, rebuild, replace_member, sigterm, slow_link_and_late_clock, small_clock_error, torn_write, twin | 246,534 | 11 | held |
+
+13. [B246](bug-246-successor-refuses-new-readers.md), which is open: after `distant_backup` the successor refused reads on new connections for 0.23 and 0.56 s. That breaks P37.
+14. [B240](bug-240-ready-flickers.md), which is open: a restarted backup began to serve, and then refused for 0.11 s. That breaks P42.
+15. The tester found this second complaint to be the check's fault. Half a second after `all_apart` had healed, `settled` took a backup for recovered because its 2 s of freshness had not run out.
+    Its link to the primary was still dead, so it was right to refuse for 0.42 s. `settled` should also ask for a small lag. It is unchanged, and this was not staged.
+
+The self-test and all 28 scenes passed. So did `abreast-check run` for 90 s with seeds 41 (`--large`), 42 (`--crowd --rate 5000 --nuisance slow-command`) and 43: 1,788,856 operations and 57 faults.
+The tester's own checker held in six runs of 2 to 7 nodes, with overlapping kills, freezes, handovers and rebuilds. So did its trials of paused replay, 4,400 switchovers, 1,200 more with two members away, and the expiry of large blocks.
+Its staged scenes found [B239](bug-239-many-epochs-stop-elections.md) (2 of 2), and showed B240 (3 of 5; two set no scene) and B246 (3 of 3). Their controls passed, but for one of B246's, which met a single refusal in a quick failover; that script now lets 0.1 s pass.
+
+### An hour, again
+
+`abreast-check run --seed 5002 --seconds 3660 --think-micros 8000 --ballast 2 --large` ran on `2d9ec39`. It passed: 11,658,634 operations, 586 faults of all 30 kinds, and 473 failovers.
+The gap in writes at a failover had a median of 0.60 s. Its worst was 0.65 s after a killed primary, 1.0 s after a frozen or isolated one, and 6.2 s after a lost copy. The fixes that came later have had only the short runs below.
+
+### The runs on the merged fixes
+
+Seeds from 901 are the reviewer's, who wrote none of the code. Those from 811 are a developer's, as far as they had ended when this was written.
+The program that is called `443a787` here was built from that work half a minute before it was committed.
+
+| commit | seed | settings | faults played | requests | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4292fa7` | 811 | 90 s, etcd3, TLS none, graph × 8, 256 MiB, flush 1, crowd 5000 | distant_primary, hiccups, kill_primary, slow_link_and_late_clock, small_clock_error | 219,194 | 5 | held |
+| `4292fa7` | 812 | 90 s, etcd1, TLS none, sharded × 2, 32 MiB, flush 1, crowd 2000 | empty_disk, etcd_value_lost, one_write_damaged_twice, operator_errs, replace_member, torn_write, two_damaged_logs | 212,266 | 13 | held |
+| `443a787` | 813 | 75 s, file, TLS peers,http, sharded × 8, 64 MiB, flush 1, crowd 5000 | backups_without_etcd, distant_primary, kill_primary, sigterm, switchover, two_damaged_logs | 183,137 | 9 | held |
+| `4292fa7` | 901 | 90 s, etcd3, TLS none, sharded × 2, 256 MiB, flush 0, crowd 5000 | damaged_logs_apart, one_write_damaged_twice, operator_errs, replace_member, sigterm, slow_link_and_late_clock, switchover, two_damaged_logs | 235,799 | 9 | held |
+| `443a787` | 902 | 60 s, file, TLS peers,http, graph × 2, 64 MiB, flush 1, crowd 2000 | distant_primary, slow_link_and_late_clock, small_clock_error | 158,930 | 3 | held |
+| `443a787` | 903 | 40 s, etcd3, TLS peers,http, sharded × 8, 64 MiB, flush 0, crowd 5000 | damaged_logs_apart, operator_errs, replace_member, sigterm, switchover, two_damaged_logs | 111,825 | 6 | held |
+
+| commit | check | result |
+| --- | --- | --- |
+| `c5c65b8` | all 28 scenes, once | held: all 105 checks, by its output; its exit status was not kept |
+| `443a787` | `abreast-check run --seed 51 --seconds 45` | passed: 872,852 operations, 10 faults |
+
+None of these runs had `distant_backup` or a backlog, which met B246 and B240, so they say nothing of those. The reviewer ran no script of `tests/bugs`.
+The list gained P137 to P141. Three more of its rows now say **BROKEN**: P37 (B246), and P10 and P36 (B241).
