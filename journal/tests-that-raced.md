@@ -13,6 +13,8 @@ These failures were races in the tests, which an idle machine can lose too. None
 | `the_room_for_a_checkpoint_…` | the writes' first checkpoint could end before the test held it up | it is held up before the writes. The test still fails if room is counted in packed bytes |
 | `a_digest_that_nobody_could_compare_…` | a wrong backup got no copy in 60 s. We infer that it asked during the primary's audit. With that test's poll of 30 s it asks again only after 60 | the real poll, as in the tests beside it |
 | `a_rebuild_ends_under_load_though_the_primary_…` | a bystander was 6,000 records behind when the disks shrank, and then needed a copy too | the disks shrink once it has caught up |
+| `a_full_backup_takes_a_copy_once_…` | it wrote every 2 ms while it waited for a checkpoint and for the disk to be measured, and each write is 4 KiB that the backup owes. Beyond about 705,000 bytes no copy fits, and the failed run's log had 708,608 | it writes every 100 ms during the first wait, and not during the second |
+| `a_run_that_is_cut_between_rounds_…` | the primary handed over to a bystander that was meant to be short of room. We infer that it had just saved 16 MiB of log, which counts as room until it is trimmed. A pretended disk gains nothing by trimming | it waits until the bystanders have trimmed their logs |
 
 The cluster's stories also ran 32 at a time, so 128 nodes shared one address space. Beside other work, 8 and 10 of the 84 then failed, mostly on a timeout of 2 s. With 12 at a time
 none did so, and they took half the CPU time. Now a third as many run at once as there are cores.

@@ -316,13 +316,17 @@ fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
     let (service, full) = (cluster.primary().1, cluster.backup());
     let store = Arc::clone(&cluster.node(full).service().unwrap().store);
     let written = service.store.readable().position;
+    // Each tick takes a block of the log, and is owed until a checkpoint. After some 170 no copy
+    // would fit, so there are few while that is written, and none until the disk has been measured.
     eventually(|| {
         put(&service, b"tick", b"");
+        std::thread::sleep(Duration::from_millis(100));
         (store.checkpointed().position >= written).then_some(())
     });
     drop(store);
-    // It owes about a mebibyte, so half of its margin is left.
+    // It owes 0.7 MiB, so less than its margin is left.
     cluster.set_free_bytes(full, 3 << 19);
+    wait_for_trouble(&cluster, full, &format!("the disk of {}", name(full)));
     eventually(|| {
         let position = put(&service, b"tick", b"")?;
         (cluster.node(full).status().members[full].durable.0 + 100 < position.0).then_some(())
@@ -594,6 +598,9 @@ fn a_run_that_is_cut_between_rounds_is_sent_again_under_its_name() {
     // The log that follows the first round cannot be kept, so there is another. Nobody can take over.
     for index in (0..4).filter(|index| ![backup, primary].contains(index)).chain([primary]) {
         cluster.set_free_bytes(index, SHORT);
+        // Log that a node could give up counts as room, so one that still has the members' may seem roomy.
+        let has_trimmed = || cluster.node(index).status().log_bytes < 4 << 20;
+        eventually(|| (index == primary || has_trimmed()).then_some(()));
         wait_for_trouble(&cluster, primary, &format!("the disk of {}", name(index)));
     }
     let is_stump = |file: &ExportedFile| file.name == run.name && file.size < run.size;
