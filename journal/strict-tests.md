@@ -459,3 +459,4 @@ Read by testers who wrote none of them.
 | `17f7467`: the test of ioredis 6 gains `socketTimeout` | **Eased, and restored** as a second test. With that setting it would have passed though the failover detector heard nothing |
 | `2d9ec39`: the link tests that are not about time [allow a handshake five minutes](tests-that-raced.md) | As strict, and the go-between's is stricter. That one fails with the binding to TLS taken out. The slow link's test could still fail in a long stall |
 | `92ef16a`: B192's script counts refusals from when the first was sent, since that write is now held for 3 s | stricter |
+| `7506b84`: two stories of full disks [set their scenes without racing a checkpoint](tests-that-raced.md) | Both were wrong, and are as strict, by reading: no assertion or limit changed. One writes more slowly while it sets its scene. The other keeps a narrow race, since the primary hears of a trimmed log a moment late |

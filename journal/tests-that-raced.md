@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 The test programs with real processes, threads or clocks were run over and over on a busy machine, with their files on a disk and in memory.
-These failures were races in the tests, which an idle machine can lose too. None was the system's fault, but for the first election ([B181](bug-181-second-member-starts-as-primary.md)). No limit, workload or seed changed.
+These failures were races in the tests, which an idle machine can lose too. None was the system's fault, but for the first election ([B181](bug-181-second-member-starts-as-primary.md)). No limit or seed changed, and no workload but the pace at which one scene is set.
 
 | test | the race | now |
 | --- | --- | --- |

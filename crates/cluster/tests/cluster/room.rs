@@ -316,7 +316,7 @@ fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
     let (service, full) = (cluster.primary().1, cluster.backup());
     let store = Arc::clone(&cluster.node(full).service().unwrap().store);
     let written = service.store.readable().position;
-    // Each tick takes a block of the log, and is owed until a checkpoint. After some 170 no copy
+    // Each tick takes a block of the log, and is owed until a checkpoint. After 110 to 170 no copy
     // would fit, so there are few while that is written, and none until the disk has been measured.
     eventually(|| {
         put(&service, b"tick", b"");
