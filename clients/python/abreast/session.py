@@ -82,7 +82,7 @@ class Block(CoreCommands):
 
     # `on_primary` is off by default, so that the backups take the reads. Turn it on for a read that
     # must not miss others' writes of the last 2 s. It costs a `ROLE`, and load on the primary;
-    # neither was measured. See journal/bug-17-python-on-primary.md.
+    # neither was measured. See journal/bugs/017-python-on-primary.md.
     def execute(self, *, on_primary: bool = False) -> Result:
         """Runs the commands, and returns the list of their values.
 

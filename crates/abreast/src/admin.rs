@@ -68,7 +68,7 @@ pub(crate) enum Command {
         // Off by default, since it can give up acknowledged writes for good. It lets a cluster go
         // on that would wait for ever; that is no gain to measure. Give it once the missing nodes
         // are known to be lost, and the report without it has been read. See
-        // journal/bug-10-accept-loss-names-wrong-position.md.
+        // journal/bugs/010-accept-loss-names-wrong-position.md.
         /// Really do it. Without this it only says what may be lost.
         #[arg(long)]
         yes: bool,

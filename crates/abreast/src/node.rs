@@ -64,7 +64,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", env = "ABREAST_REPLAY_THREADS")]
     replay_threads: Option<std::num::NonZeroUsize>,
     // `serial` and `graph` are off by default, and gain no speed. `Strategy` has the figures, and
-    // says when to choose them. See journal/replay-analyser.md.
+    // says when to choose them. See journal/decisions/replay-analyser.md.
     /// serial, graph or sharded.
     #[arg(long, value_name = "STRATEGY", default_value = "sharded", env = "ABREAST_REPLAY")]
     replay: Strategy,
@@ -73,13 +73,13 @@ pub(crate) struct Args {
     pub(crate) memory: Option<ByteSize>,
     // Off by default, since it is one more port to choose and to guard. Set it wherever a balancer
     // or a scraper watches the node. It answers from two reports a second, however many ask;
-    // neither gain nor cost was measured. See journal/monitor.md.
+    // neither gain nor cost was measured. See journal/decisions/monitor.md.
     /// Where to serve metrics, health checks and the dashboard.
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_HTTP_LISTEN")]
     http_listen: Option<String>,
     // Off by default, since the client port answers as a Sentinel too. Set it for a client such as
     // redis-rs, which insists that a Sentinel's ROLE is `sentinel` and could not find the primary
-    // otherwise. There is no gain in speed to measure. See journal/failover.md.
+    // otherwise. There is no gain in speed to measure. See journal/decisions/failover.md.
     /// Where to answer as a Sentinel, for clients that insist on a port of its own.
     #[arg(long, value_name = "HOST:PORT", env = "ABREAST_SENTINEL_LISTEN")]
     sentinel_listen: Option<String>,
@@ -89,7 +89,7 @@ pub(crate) struct Args {
     // Off by default, since a bulk load such as `redis-cli --pipe` is always behind and retries
     // nothing. Under overload, 500 held the longest wait at 0.5 to 1.1 s, against 5 to 7 s and
     // growing, and cost up to a quarter of the throughput. Set it if every client retries TRYAGAIN.
-    // See journal/request-path.md.
+    // See journal/decisions/request-path.md.
     /// Refuse a connection's requests once this far behind with them, unless it sets CLIENT MAX-DELAY. 0 is never.
     #[arg(long, value_name = "MS", default_value_t = 0, env = "ABREAST_MAX_DELAY_MS")]
     max_delay_ms: u64,

@@ -20,7 +20,7 @@ pub(crate) struct Security {
     // Passwords, users and the peer secret keep strangers out. They are off by default, since only
     // the operator can supply them, and a node listens on loopback unless told otherwise. Set them
     // before it listens anywhere else. Their cost was measured only together with `--tls`. See
-    // journal/security.md.
+    // journal/decisions/security.md.
     /// A file that holds the password of the user `default`, an admin. Or use ABREAST_PASSWORD.
     #[arg(long, value_name = "FILE", env = "ABREAST_PASSWORD_FILE")]
     password_file: Option<PathBuf>,
@@ -41,7 +41,7 @@ pub(crate) struct Security {
     // Off by default, since anyone who can reach the ports could then read or wipe the data, or
     // pose as a member. It only saves handing out secrets; any gain in speed was not measured on
     // its own. Turn it on only for a trial on a network that nobody else can reach. See
-    // journal/security.md.
+    // journal/decisions/security.md.
     /// Listen beyond loopback with no password or peer authentication.
     #[arg(long, env = "ABREAST_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
@@ -53,7 +53,7 @@ pub(crate) struct Tls {
     // Off by default, since it needs the operator's certificates. It keeps whoever is on the path
     // from reading or altering traffic, so turn it on wherever the network is not trusted. Users
     // and TLS between peers took 345,749 writes a second to 324,511, in one rough run each. TLS for
-    // clients was not measured. See journal/security.md.
+    // clients was not measured. See journal/decisions/security.md.
     /// Use TLS: on all ports, or as in --tls=peers,http on some.
     #[arg(long, value_name = "PORTS", env = "ABREAST_TLS", help_heading = "Security")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "all")]
@@ -156,7 +156,7 @@ pub(crate) struct Coordinator {
     coordinator: Url,
     // Off by default, since etcd must be set up for it. Whoever can alter the coordinator's value
     // chooses the primary, so set these three if others can reach etcd or the path to it. The cost
-    // was not measured, and no client's request waits for etcd. See journal/security.md for TLS,
+    // was not measured, and no client's request waits for etcd. See journal/decisions/security.md for TLS,
     // and docs/security.md for etcd's side.
     /// Use TLS to etcd, trusting this authority, in PEM.
     #[arg(long, value_name = "FILE", env = "ABREAST_ETCD_CA", help_heading = "Security")]

@@ -34,13 +34,13 @@ pub struct NoRoom {
 pub enum Strategy {
     // Off by default, since it cannot keep up: at 730,000 writes a second it fell 0.37 s further
     // behind each second, and `Sharded` did not (docs/replay.md). It gains only simplicity. Choose
-    // it to rule out parallel replay as the cause of a fault. journal/replay-analyser.md compares
+    // it to rule out parallel replay as the cause of a fault. journal/decisions/replay-analyser.md compares
     // the parallel ones; no entry covers this one.
     /// One thread, one write after another: the reference for every test.
     Serial,
     // Off by default, since it gains nothing: on 16 workers it replayed 0.91 million records a
     // second with a fifth of the writes on one album, where `Sharded` did 4.80. Choose it only to
-    // compare with the classic design. See journal/replay-viral.md and journal/replay-analyser.md.
+    // compare with the classic design. See journal/decisions/replay-viral.md and journal/decisions/replay-analyser.md.
     /// One analyser links each record to the last writers of its keys, and workers run whole
     /// records once those have finished. The classic design, kept for comparison.
     Graph,

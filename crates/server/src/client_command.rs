@@ -48,7 +48,7 @@ impl Client {
             }
             // Off by default, since a bulk load is always behind and retries nothing. A client that
             // retries TRYAGAIN should set it: under overload, 500 held the longest wait at 0.5 to
-            // 1.1 s, against 5 to 7 s and growing. See journal/request-path.md.
+            // 1.1 s, against 5 to 7 s and growing. See journal/decisions/request-path.md.
             ("client|max-delay", [ms]) => unsigned(ms).map(|ms| {
                 draft.to_mut().max_delay = (ms > 0).then(|| Duration::from_millis(ms));
                 reply.ok();

@@ -19,12 +19,12 @@ struct Options {
     #[arg(long)]
     threads: Option<usize>,
     // Off by default, since it prints every step of one seed. Turn it on to study a seed that has
-    // failed. It has no gain to measure. journal/simulator.md has the seeds that did.
+    // failed. It has no gain to measure. journal/measurements/simulator.md has the seeds that did.
     /// Run only this seed, and print what happens.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds", "threads"])]
     trace: Option<u64>,
     // Off by default, since it breaks the protocol. Turn it on to see that the simulator notices;
-    // it has no gain to measure. journal/simulator.md gives the first seed that catches each.
+    // it has no gain to measure. journal/measurements/simulator.md gives the first seed that catches each.
     /// Break this rule, as in `ElectLongest`. The run should then fail.
     #[arg(long, value_parser = parse_weakening)]
     weaken: Option<Weakening>,

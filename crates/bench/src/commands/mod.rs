@@ -41,7 +41,7 @@ pub struct Args {
     sign_in: SignIn,
     // The weaker waits are off by default, so that another server is timed at Abreast's durability.
     // Choose one to see what that durability costs it. The gain was not recorded.
-    // journal/load-generator.md says how the default is made fair.
+    // journal/decisions/load-generator.md says how the default is made fair.
     /// What a pipeline of writes ends with [default: none on Abreast, aof elsewhere]
     #[arg(long)]
     wait: Option<Wait>,

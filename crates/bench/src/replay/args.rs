@@ -13,7 +13,7 @@ use crate::workload::Skew;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     // `serial` and `graph` are off by default, as on a node. `Strategy` has the figures, and says
-    // when to choose them. See journal/replay-analyser.md.
+    // when to choose them. See journal/decisions/replay-analyser.md.
     /// How the work is shared out: serial, graph or sharded
     #[arg(long, default_value_t, value_name = "STRATEGY")]
     pub(super) replay: Strategy,
@@ -46,18 +46,18 @@ pub struct Args {
     pub(super) hot_share: u8,
     // Off by default, since the photo workload has none. Turn it on to see whether shared keys make
     // replay serial. It gains nothing: with four, `sharded` did 5.49 million records a second and
-    // `graph` 0.35. See journal/replay-viral.md.
+    // `graph` 0.35. See journal/decisions/replay-viral.md.
     /// Make every record also add to this many counters, the same for all records
     #[arg(long, default_value_t = 0, help_heading = "Log")]
     pub(super) hot_counters: u8,
     // Off by default, since the digest is then not checked. Turn it on to see whether a rate lasts
     // once merges begin: in 60 s, 1.34 million records a second did not. It has no gain to measure.
-    // See journal/replay-analyser.md.
+    // See journal/decisions/replay-analyser.md.
     /// Go on for this long, by repeating the log under new keys. The digest is then not checked
     #[arg(long, conflicts_with_all = ["upset", "empty"], help_heading = "Log")]
     pub(super) seconds: Option<u32>,
     // Off by default, since it is no real log. Turn it on to find the rate that no number of
-    // workers can pass. It is a probe, with no gain to measure. See journal/replay-analyser.md for
+    // workers can pass. It is a probe, with no gain to measure. See journal/decisions/replay-analyser.md for
     // those stages.
     /// Replay records with no writes, which leaves only the stages that all workers share
     #[arg(long, conflicts_with = "upset", help_heading = "Log")]
@@ -72,13 +72,13 @@ pub struct Args {
     pub(super) memory_mib: u32,
     // Off by default, since a real backup takes checkpoints. Turn it on to compare ways to replay
     // without the disk's noise, if the log fits in memory. The gain was not recorded side by side.
-    // See journal/replay-analyser.md.
+    // See journal/decisions/replay-analyser.md.
     /// Keep everything in memory while the clock runs, to show replay's own limit
     #[arg(long, conflicts_with_all = ["seconds", "memory_mib"], help_heading = "Store")]
     pub(super) no_checkpoints: bool,
     // Off by default, since a node has one store. Turn it on to tell the machine's limit from
     // replay's: sixteen stores did 8.8 million records a second, and one shared store 7.6. See
-    // journal/replay-analyser.md.
+    // journal/decisions/replay-analyser.md.
     /// A control: replay the log into this many stores at once, each with workers of its own. They
     /// share only the machine, so their total rate is what it can give to that many workers
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
@@ -86,38 +86,38 @@ pub struct Args {
     pub(super) stores: u16,
 
     // Off by default, since the usual question is the highest rate. Turn it on to learn the lag and
-    // the CPU at a primary's pace. It has no gain to measure. journal/replay-analyser.md has paced
+    // the CPU at a primary's pace. It has no gain to measure. journal/decisions/replay-analyser.md has paced
     // runs.
     /// Submit this many records a second, not as many as possible, and report the lag
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Conditions")]
     pub(super) rate: Option<u32>,
     // Off by default, since it disturbs the rate. Turn it on to time a stall: deleting ten million
-    // members gave 6 ms. It has no gain to measure. See journal/replay-viral.md.
+    // members gave 6 ms. It has no gain to measure. See journal/decisions/replay-viral.md.
     /// What happens a quarter of the way through
     #[arg(long, help_heading = "Conditions")]
     pub(super) upset: Option<Upset>,
     // Off by default, so that replay is timed alone. Turn it on to see what reads cost it. It has
-    // no gain to measure. See journal/replay-snapshots.md.
+    // no gain to measure. See journal/decisions/replay-snapshots.md.
     /// Threads that run the workload's reads flat out, each on a new snapshot
     #[arg(long, default_value_t = 0, help_heading = "Conditions")]
     pub(super) readers: u16,
     // Off by default, since the readers rest for part of the run. Turn it on to learn what readers
     // cost: separate runs differed by more than the effect, and turns gave 94 to 97% of the rate
-    // kept. See journal/replay-snapshots.md.
+    // kept. See journal/decisions/replay-snapshots.md.
     /// Have the readers rest, and read each of the stores, in turns of 10 ms. Reports how much of its
     /// rate the first store's replay keeps in each turn
     #[arg(long, requires = "readers", help_heading = "Conditions")]
     pub(super) in_turns: bool,
     // Off by default, since no node works so. It gains nothing: at 0 it replayed 0.67 million
     // records a second, against 7.3 (docs/replay.md). Turn it on only for that comparison. See
-    // journal/replay-snapshots.md.
+    // journal/decisions/replay-snapshots.md.
     /// EMULATE the classic design, which keeps one version of each object: drain replay for a
     /// snapshot this often, and pause it while a full digest is read. At 0 reads are as fresh as ours
     #[arg(long, value_name = "MS", conflicts_with = "seconds", help_heading = "Conditions")]
     pub(super) classic_snapshots: Option<u32>,
     // Off by default, since the figures are then not the real store's. Turn it on to compare the
     // strategies on a slow engine, where `graph` stays at 0.19 million records a second with any
-    // number of workers. It has no gain to measure. See journal/replay-viral.md.
+    // number of workers. It has no gain to measure. See journal/decisions/replay-viral.md.
     /// Give each write an EMULATED cost, as of a slower engine
     #[arg(long, conflicts_with = "upset", help_heading = "Conditions")]
     pub(super) emulate: Option<Cost>,

@@ -69,13 +69,13 @@ pub struct Fuzzing {
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     // Off by default, so that a run ends at its first failure. Turn it on for a long run, to
-    // collect several; that gain was not measured. See journal/fuzzer.md.
+    // collect several; that gain was not measured. See journal/decisions/fuzzer.md.
     /// Go on after a failure, with a new cluster
     #[arg(long)]
     pub keep_going: bool,
     // Off by default, since it leaves out the requests that strain memory most. It saves time,
     // which was not measured. Turn it on where a run must be short, as `make test` does. See
-    // journal/strict-tests.md.
+    // journal/decisions/strict-tests.md.
     /// Cut pipelines of large `SETRANGE`s from 4,096 writes to a few dozen, and leave out huge arguments, long waits and cold collections, for a short run
     #[arg(long)]
     pub short_pipelines: bool,

@@ -49,7 +49,7 @@ pub struct Load {
     pub ballast: f64,
     // Off by default, so that a seed keeps the workload that it was recorded with. Turn it on after
     // a change to layouts or scans, which the plain workload does not reach: one round checked
-    // 11,510 scans. Its cost was not measured. See journal/outside-check.md.
+    // 11,510 scans. Its cost was not measured. See journal/decisions/outside-check.md.
     /// Also use long strings, large sorted sets, long lists and deadlines given as times of day,
     /// and check SCAN and its kin while what they list is deleted
     #[arg(long)]

@@ -47,13 +47,13 @@ pub struct Setup {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(4..))]
     pub nodes: u8,
     // `file` is off by default, since a real cluster uses etcd. Choose it to check what `abreast
-    // up` runs on, or where there is no etcd. No gain was measured. journal/promise-checks.md has
+    // up` runs on, or where there is no etcd. No gain was measured. journal/measurements/promise-checks.md has
     // runs with both.
     /// Where the cluster keeps its one agreed value
     #[arg(long, value_enum, default_value_t = Coordinator::Etcd)]
     pub coordinator: Coordinator,
     // `serial` and `graph` are off by default, as on a node. Choose one after a change to replay,
-    // to check it too. No gain was measured. journal/promise-checks.md has runs with each.
+    // to check it too. No gain was measured. journal/measurements/promise-checks.md has runs with each.
     /// The nodes' replay strategy
     #[arg(long, default_value = "sharded")]
     pub replay: String,
@@ -67,7 +67,7 @@ pub struct Setup {
     // Off by default, since it takes many cores and its requests are not recorded. Turn it on to
     // meet the faults under heavy load: 24 runs had 91 million of its writes, beside 22 million
     // recorded operations. How many more bugs that finds was not measured. See
-    // journal/outside-check.md.
+    // journal/decisions/outside-check.md.
     /// Also run `abreast bench load` with these options, as "--rate 200000". It checks its answers
     #[arg(long, value_name = "OPTIONS", allow_hyphen_values = true)]
     pub crowd: Option<String>,

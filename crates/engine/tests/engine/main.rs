@@ -1,6 +1,6 @@
 //! Every engine against the in-memory one, on random checkpoints, compactions, lookups, scans and restarts.
 //!
-//! The other modules test the LSM tree alone, and share the helpers here. `journal/engine-tests.md` lists
+//! The other modules test the LSM tree alone, and share the helpers here. `journal/decisions/engine-tests.md` lists
 //! the planted bugs that each of them catches.
 
 mod damage;

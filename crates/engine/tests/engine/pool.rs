@@ -105,7 +105,7 @@ fn an_export_keeps_its_bytes_after_the_engine_is_closed() {
 }
 
 // Off by default, for its size. It checks offsets past 32 bits, so run it after a change to the
-// store's format. It has no gain to measure. See journal/engine-tests.md.
+// store's format. It has no gain to measure. See journal/decisions/engine-tests.md.
 /// Run it by hand, with `TMPDIR` on a disk that has 5 GiB free.
 #[test]
 #[ignore = "it writes 4.5 GiB"]

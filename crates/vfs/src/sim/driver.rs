@@ -27,7 +27,7 @@ const FINAL_POWER_LOSSES: [Restart; 3] = [
 pub fn for_each_seed(count: u64, test: impl Fn(u64) -> u64 + Sync) {
     // Off by default, to keep the tests short. Set it after a change to what is synced: 40 seeds
     // tried 13.5 million recoveries. How many more bugs that finds was not measured. See
-    // journal/crash-tests.md.
+    // journal/decisions/crash-tests.md.
     let asked = std::env::var("ABREAST_CRASH_SEEDS").map(|count| count.parse().expect("a number"));
     let (count, test) = (asked.unwrap_or(count), &test);
     let recoveries: u64 = std::thread::scope(|scope| {

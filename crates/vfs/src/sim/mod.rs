@@ -240,7 +240,7 @@ impl fmt::Debug for SimDisk {
 fn is_skipped(caller: &Location<'_>) -> bool {
     // Off by default, since it takes a sync out, and the crash tests should then fail. It saves a
     // build for each sync, which was not measured. Only scripts/mutate-syncs.sh should set it. See
-    // journal/crash-tests.md.
+    // journal/decisions/crash-tests.md.
     static SKIPPED: LazyLock<Option<String>> =
         LazyLock::new(|| std::env::var("ABREAST_SKIP_SYNC").ok());
     SKIPPED.as_ref().is_some_and(|site| *site == format!("{}:{}", caller.file(), caller.line()))

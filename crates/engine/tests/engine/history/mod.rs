@@ -381,7 +381,7 @@ fn follow_scan(engine: &dyn Engine, map: &PlainMap, mut lookup: Lookup) {
 fn the_lsm_tree_matches_a_plain_map_through_faults_and_crashes() {
     // Off by default, since 1,000 histories take ten minutes. Set it after a change to the engine,
     // for a wider search. Two, of 1,500 histories in all, found nothing more. See
-    // journal/engine-tests.md.
+    // journal/decisions/engine-tests.md.
     let seeds = std::env::var("ABREAST_HISTORIES").map_or(SEEDS, |range| {
         let (first, end) = range.split_once("..").expect("a range of seeds");
         first.parse().unwrap()..end.parse().unwrap()

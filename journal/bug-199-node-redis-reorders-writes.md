@@ -1,23 +1,0 @@
-# B199: node-redis swaps commands that were not awaited in turn (open)
-
-Found by a tester of the clients.
-
-## How it shows
-
-`Promise.all([set(k, "old"), set(k, "new")])` answers OK twice, and leaves `old`. With nine clients, eight kills of the primary left 15 to 38 such pairs. With no fault there were none in 2,462.
-
-## Cause
-
-It is in `execute`, in `sentinel/index.js` of @redis/client 6.4. The first command to find its connection closed starts a scan. Those behind it wait for that scan more directly, and so wake first.
-The node applies them in the order in which they reach it, and nothing in them shows another. By reading, the same happens with Redis.
-
-## What was tried
-
-- No setting of the library bypasses that code.
-- A handler of `client-error` can send a `PING`, so that this is the command that starts the scan (the script's `ping`). It passed three runs. But an application that retries at once can still come first, and one run of three then had a wrong pair.
-  It also scans without a pause while there is no primary, so it is not advised.
-- One `multi()` is one unit for that code. None of 1,681 such pairs was wrong (`multi`), and docs/clients.md now advises it. That avoids the bug, and does not mend it.
-
-## Test
-
-`tests/bugs/node_redis_reorders_writes.py` is expected to fail.

@@ -1,18 +1,0 @@
-# B86: two old disks go unnoticed when the value is made anew too
-
-Found in the work on B4.
-
-## How it showed
-The coordinator lost its value, two disks were put back, and the third node had stopped before they were copied. The cluster served without their later writes, and said nothing.
-
-## Cause
-The floor and the watermark went with the value. This is what remains of B4.
-
-## Fix
-None is possible. The third node now notices if it had heard of later states of those disks. If it had not, no record of those writes is left anywhere, and the state is that of a cluster that never took them.
-
-## Test
-`tests/bugs/old_disks_after_remade_value.py`, which is expected to fail.
-
-## Cost
-None, since it is open.

@@ -1,26 +1,0 @@
-# B88: `accept-loss` can go on with a fork's data
-
-Found in the work on B7.
-
-## How it showed
-The coordinator had forgotten an epoch, a fork's folder of that epoch took a member's place, and the other disk was lost. `status` said that the data could not be checked. `accept-loss` went on with it, and the fork's value was served.
-
-## Cause
-Without the epoch's id, that folder is like that of a member that was long away. This is what remains of B7.
-
-## Fix
-None is possible. Let two histories part, and call one of them the true one. Lose the coordinator's value and every folder but one, of either history, and make the value anew.
-What is left is the same, bit for bit, whichever of the two was called true. If the folder is of the true one, it has the last copy of saved writes, and the cluster must go on with it (B7).
-So it must also go on when the folder is the fork's.
-
-The window could be narrowed where the true history has run on the new value. Two ways were worked out, and neither was built:
-- Refuse a folder that lacks the id of its member's last start. A member's own folder, restored from a snapshot, lacks it too, and may be the last copy.
-- Have each folder keep the epochs' ids, for the first leader to put back into the value. That takes a new file and a new rule for calling data foreign, and a mistake in it would set sound data aside on every node after the recipe.
-
-Both put real data at risk, to guard against four mishaps together and an operator who has been told that the data cannot be checked.
-
-## Test
-`tests/bugs/accept_loss_uses_fork.py`, which is expected to fail. Its mode `unused` is the state of the argument above.
-
-## Cost
-None, since it is open.

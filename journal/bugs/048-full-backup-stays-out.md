@@ -1,0 +1,69 @@
+# B48: a backup whose disk was full stayed out, even after `FLUSHALL`
+
+Found by the testers of `a240445`.
+
+## How it showed
+
+`tests/bugs/disk_space/full_backup_never_sees_deletions.py`: the cluster was empty, and the backup still refused reads.
+
+## Cause
+
+A backup that is out of room takes no log, and so no deletions. Nothing sent it a copy, and a copy was refused on a disk that is short.
+
+## Fix
+
+Each node tells the others the size of its store. A backup that takes no log asks for a copy, [beside the log](037-trust-stops-the-cluster.md), once the primary's store
+fits in its free space and would end its shortage. A copy that replaces a sound store may use the margins, since the old one is deleted straight after.
+The old store stays until the copy has been checked and installed.
+
+## Test
+
+- `room::a_full_backup_takes_a_copy_once_the_data_has_shrunk` (cluster).
+- The simulator has the fault `OfferCopy`, in its random runs too, and the story `a_sound_backup_that_takes_no_log_is_given_a_copy_when_it_asks`.
+
+## Cost
+
+Protocol 7: `store_bytes` in each node's remarks. Speed was not measured.
+
+## What remains
+
+Such a backup has about 200 MiB free at most. If more data than that remains after the deletions, or another program has taken that room, it stays out until an operator grows its disk or empties its folder.
+A fix that deletes its store before it has a replacement was [tried, and not kept](#a-second-try).
+
+## Attack
+
+With 300 MB of 800 left, on a disk of 900 MiB, the backup stays out. That is `full_backup_never_sees_deletions.py partly`, which is expected to fail, so B48 stays open.
+The case with `FLUSHALL` passed. A sound node that takes a copy is in half of the runs of [B37's new story](037-trust-stops-the-cluster.md#attack), and lost no write.
+
+## A second try
+
+A fix for `partly` was written, and not kept. The backup left the sync set, had two other members verified, and deleted its store to make room for the copy. So it gave up committed data
+before it had a replacement, on its own judgment of other nodes' disks. Every node that is as full would do that at the same moment. The bugs that lost data (B5 to B7) were of that kind, and
+the rule since then is that only an operator accepts such a loss. A backup that is out costs no write.
+
+Within that rule, the copy has to fit beside the store. Lending it the reserve would give the script 265 MiB, where it needs 287. Taking the missed log after all would help only if that is under 200 MiB.
+Replacing the store a partition at a time would leave, after a crash, one that is the state at no position. These three were weighed, and not written.
+
+No fix within the rule covers every case. If the data that remains was written after the backup left the log, and is larger than its free room, then the disk cannot hold the old state and the new at once, however they are sent.
+Where the backup already has most of what remains, as in the script, sending only the difference could fit. Two stores share no files, so that needs a way to compare them key by key, and a new kind of transfer. It was not tried.
+[Paring](103-lost-reserve.md#a-second-fix-paring) does not help either. It frees only what the node's own checkpoints have deleted, and dropping what the primary has deleted since would give up the old state before the new one is there.
+
+So B48 stays open. What was mended:
+
+- `status` said to delete data, which does not reach such a node. It now says so, how much room or how small a store would do, and when the folder may be emptied.
+- That way out could fail: a node with no store was refused a copy that would leave it short, though the others may be short on disks of the same size. It now takes one, unless it shares its disk.
+- The size that the primary announces was of its last checkpoint, so on an idle cluster it did not fall with the merges that followed. This one has no test of its own.
+
+Test: `room::a_full_backup_keeps_its_store_and_says_what_it_waits_for_and_once_emptied_it_returns`. Protocol 8: `leaves_log` in each node's remarks.
+
+## Attack on the last mend
+
+Each of the three things that `status` advises was done in the scene of `partly`. With the disk grown by just the 103 MiB that it named, the backup served reads after 3 s. With the data deleted down to the size that it named,
+after 35 s, though it was then short again. With its folder emptied, after 9 s, on a disk that its copy left short.
+
+## A third try
+
+Taking the missed log after all was written, and not kept. The backup went back to the log once the primary's store was smaller than its own, for as long as it had room beyond its reserve. That gives up no data, and `partly` passed.
+
+But the backup cannot know how much lies between it and the deletions. With 1,100 MB written in place of 800, it took the log until 6 MiB were left, and never reached them. When the data then shrank to 100 MB, no copy fitted,
+and it stayed out. Without the change it came back from that. So the change mends the script's sizes, and spends the room that the first fix needs at others. One run was made of each.

@@ -1,0 +1,35 @@
+# B179: a large write committed on a disk that had filled since it was let in (open in part)
+
+Found by a tester of [B162](162-deletions-count-on-free-room.md)'s fix. It is older than that.
+
+## How it showed
+Three nodes shared a disk. Another program took all its room, once, while a slow block with a `SET` of 60 MiB ran. Others' writes were refused, but the block committed and used up every reserve.
+It was not answered, and nothing could be deleted until room was made from outside. A plain `SET` did the same within the 0.1 s between two measurements.
+
+## Cause
+Whether the disk was full was asked only before a request ran. A record may be 64 MiB, and the reserve for the log is 32.
+
+## Fix
+In part. It is asked again as the request commits. A write of 4 MiB or more also looks at the primary's disk afresh, and is refused unless twice its size is free.
+
+The disk can still fill after that, before every node has logged the record. Only a reserve that held all the uncommitted log would end that. That was [tried later](#a-second-try).
+Nothing is lost, and it ends once there is room.
+
+## Test
+`tests/bugs/disk_space/slow_write_commits_on_full_disk.py` and `large_write_meets_disk_just_filled.py`. With `logged`, the second is expected to fail.
+
+## Cost
+A slow write can be refused after all its work. A large one makes one more system call.
+
+## Attack
+The part that is mended held against a tester: in 22 fills of the disk, 109,000 refused writes wrote nothing.
+
+## A second try
+
+The reserve was made larger by 64 MiB, the largest record. `logged` then passed, in its one run, and so did three runs with two or three such writes at once, of which the primary logged two. It was not kept:
+
+- It ends the hang and not the harm. In two of those four runs the reserves still fell to 8 to 14 MiB on every node, since the record's checkpoint needs its size again. That is where [B103](103-lost-reserve.md#what-remains) begins, and deletions free nothing.
+- To hold two such records and their checkpoint, every node would need about 256 MiB more, which its neighbours on a disk would lack.
+- A copy is written beside the reserve. By calculation 64 MiB more takes a third of the 200 MiB with which a full backup can come back ([B48](048-full-backup-stays-out.md)), and 256 take all. That needs no other program and no bad moment.
+
+A reserve that gives the extra up as its disk slowly fills might avoid the last. It was not written.

@@ -1,0 +1,20 @@
+# B247: after the value is made anew, a removal can still leave one sound store (open)
+
+Found by the tester who attacked [B226](226-removal-leaves-one-store.md)'s fix. No write was lost.
+
+## How it shows
+
+n2 is down with a sound store, and n1's is suspect. The coordinator's value is made anew, and the loss accepted. `member remove n2` then goes through, 3 times in 3.
+Only the primary has a sound store, as before the command, but n2 can no longer bring its own back as a member. Its folder is untouched.
+
+## Cause
+
+`can_spare` always lets a member go that has never started, so that a mistaken `member add` can be undone. It goes by the member's incarnation, and a new value has none for anybody.
+
+## Why it is open
+
+**No fix was tried.** Nothing in a new value tells the two kinds of member apart. Without the exemption, a member that was added by mistake could not be removed while no backup is fit, which may be when it is most in the way.
+
+## Test
+
+`tests/bugs/data_loss/removal_after_remade_value.py` is expected to fail.

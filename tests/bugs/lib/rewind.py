@@ -1,0 +1,74 @@
+"""Puts folders and the coordinator back to earlier states, for the scripts of tests/bugs."""
+
+import traceback
+
+from cluster import *
+
+
+def freeze(cl, *nodes):
+    """A process runs on for a moment after it is sent the signal, so this waits until each has stopped."""
+    for i in nodes:
+        cl.p[i].send_signal(signal.SIGSTOP)
+    for i in nodes:
+        os.waitpid(cl.p[i].pid, os.WUNTRACED)
+
+
+def stop(cl, *nodes):
+    """As in a power cut: none of them outlives another."""
+    for i in nodes:
+        cl.p[i].send_signal(signal.SIGSTOP)
+    for i in nodes:
+        cl.kill(i)
+
+
+def start(cl, *nodes):
+    for i in nodes:
+        cl.start(i)
+
+
+def copy(cl, source, target):
+    shutil.rmtree(f"{cl.dir}/{target}", ignore_errors=True)
+    subprocess.run(["cp", "-a", f"{cl.dir}/{source}", f"{cl.dir}/{target}"], check=True)
+
+
+def save(cl, value, key="balance"):
+    end = time.time() + 30
+    while cl.conn(cl.primary())("SET", key, value) != "OK":
+        assert time.time() < end
+
+
+def served(cl, wait=15, key="balance"):
+    """What the primary shows, or None if there is no primary."""
+    primary = cl.primary(wait)
+    return None if primary is None else cl.conn(primary)("GET", key) or b"nothing"
+
+
+def wait_for_sync_set(cl, *nodes):
+    end = time.time() + 30
+    while True:
+        newest = max((name for name in os.listdir(f"{cl.dir}/coord") if name.isdigit()), key=int)
+        if json.load(open(f"{cl.dir}/coord/{newest}"))["config"]["sync_set"] == [f"n{i}" for i in nodes]:
+            return
+        assert time.time() < end
+        time.sleep(0.1)
+
+
+def remake_value(cl):
+    """The steps of docs/operations.md, on a coordinator that is a folder."""
+    shutil.rmtree(f"{cl.dir}/coord")
+    members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
+    subprocess.run([cl.bin, "init", "--coordinator", cl.url, "--members", members], check=True, capture_output=True)
+    value, node = json.load(open(f"{cl.dir}/coord/1")), json.load(open(f"{cl.dir}/n0/node.json"))
+    config = value["config"]
+    value["hash_secret"] = node["hash_secret"]
+    config.update(cluster=node["cluster"], epoch=int(time.time()), sync_set=[m["name"] for m in config["members"]])
+    json.dump(value, open(f"{cl.dir}/coord/1", "w"))
+
+
+def judge(shows):
+    try:
+        code = int(shows())
+    except Exception:
+        traceback.print_exc()
+        code = 2
+    sys.exit(code)
