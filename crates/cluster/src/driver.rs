@@ -14,18 +14,19 @@ use abreast_store::Store;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
-use crate::admission::Backup;
-use crate::coordination::Call;
-use crate::failovers::Failovers;
-use crate::leadership::Leadership;
-use crate::outflow::Outflow;
+use crate::admin::failovers::Failovers;
+use crate::admin::status::lacks_store;
+use crate::backup::relay::routes::Routes;
+use crate::coordinator::Call;
 use crate::peers::{Note, Peers};
-use crate::relay::routes::Routes;
-use crate::room::{Room, UNLIMITED};
-use crate::shared::Shared;
-use crate::status::lacks_store;
-use crate::worker::Worker;
-use crate::{Service, clock, shipping, transfer};
+use crate::primary::admission::Backup;
+use crate::primary::leadership::Leadership;
+use crate::primary::log_sender;
+use crate::primary::send_stream::Outflow;
+use crate::runtime::shared::Shared;
+use crate::runtime::worker::Worker;
+use crate::space::accounting::{Room, UNLIMITED};
+use crate::{Service, clock, transfer};
 
 /// Ticks between two looks at the whole cluster.
 const TICKS_PER_REVIEW: u64 = 5;
@@ -50,7 +51,7 @@ pub(crate) struct Driver {
     checkpointing: Option<(u64, Time)>,
     /// The same for [`Store::read_progress`].
     reading: [Option<(u64, Time)>; 2],
-    /// There may have been a pause since [`slow_disk`](crate::slow_disk) last looked.
+    /// There may have been a pause since [`slow_disk`](crate::node::handover) last looked.
     pub(crate) has_woken: bool,
     /// The one stream of the log to each peer.
     streams: HashMap<Name, Stream>,
@@ -127,7 +128,7 @@ impl Driver {
                 let (contact, outflow) = (self.peers.contact(to), Arc::<Outflow>::default());
                 let route = self.routes.add(clock::now(), to);
                 let worker =
-                    shipping::start(shared, contact, stream, after, route, outflow.clone());
+                    log_sender::start(shared, contact, stream, after, route, outflow.clone());
                 self.streams.insert(to, Stream { id: stream, worker, outflow });
             }
             Output::SendCheckpoint { to, stream } => {

@@ -11,8 +11,8 @@ use abreast_store::Store;
 use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
-use crate::reserve::Reserve;
-use crate::room::UNLIMITED;
+use crate::space::accounting::UNLIMITED;
+use crate::space::ballast::Reserve;
 use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
@@ -77,7 +77,7 @@ pub struct Service {
     read_only: AtomicBool,
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
     admit_below: AtomicU64,
-    /// What is left of the [allowance](crate::room::Room::allowance) on a nearly full disk.
+    /// What is left of the [allowance](crate::space::accounting::Room::allowance) on a nearly full disk.
     allowance: AtomicU64,
     reserve: Option<Arc<Reserve>>,
     progress: watch::Sender<Progress>,

@@ -19,7 +19,7 @@ use std::sync::OnceLock;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blocks::Arena;
+use crate::buffer_pool::Arena;
 use crate::{Blocks, MAX_RECORD_BYTES, Mark, Position, Record, Slice, packing, varint};
 
 thread_local! {

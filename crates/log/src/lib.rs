@@ -6,19 +6,19 @@
 //! serially after that (checksums, syncs, shipping, commit) costs per batch, not per record. The
 //! primary's [`Packer`] compresses a batch, and it stays so until somebody asks for its records.
 
+mod append_buffer;
 mod batch;
-mod blocks;
+mod buffer_pool;
 mod disk;
 mod packing;
 mod position;
 mod record;
 mod sequencer;
 mod slice;
-mod tray;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
-pub use blocks::Blocks;
+pub use buffer_pool::Blocks;
 pub use disk::{DiskError, Ending, Finds, History, Log, Outline, Remnant, Writer};
 pub use disk::{end_at_damage, is_log_file, save_finds};
 pub use packing::{Packer, pack, unpack};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::blocks::Arena;
+use crate::buffer_pool::Arena;
 use crate::{Batch, BatchHeader};
 
 /// On the photo workload, level 2 saves 3% over level 1 for an eighth more time. Level 3 would save

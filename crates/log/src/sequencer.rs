@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 
+use crate::append_buffer::Tray;
 use crate::batch::OpenBatch;
-use crate::tray::Tray;
 use crate::{
     Batch, BatchHeader, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
     varint,

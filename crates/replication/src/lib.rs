@@ -41,20 +41,20 @@ mod config;
 mod history;
 mod io;
 mod message;
+mod mutation;
 mod node;
 mod status;
 mod timing;
-mod weakening;
 
 pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
+#[cfg(feature = "weakenings")]
+pub use mutation::Weakening;
 pub use node::Node;
 pub use status::{
     Ailment, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth, Trouble,
 };
 pub use timing::{Time, Timing};
-#[cfg(feature = "weakenings")]
-pub use weakening::Weakening;

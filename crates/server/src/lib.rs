@@ -1,40 +1,16 @@
 //! Client connections: pipelining, transactions, positions and Sentinel's answers.
 //!
-//! A request is read by a [`connection`], given its meaning by a [`session`], run on the store by
-//! [`execute`], and answered through [`output`], which keeps back each reply until the position
-//! that it speaks of is committed. All of that happens on one [`worker`] thread, with no lock but
+//! A request is read by a [`net::connection`], given its meaning by a [`session`], run on the store by
+//! [`exec`], and answered through [`client::output`], which keeps back each reply until the position
+//! that it speaks of is committed. All of that happens on one [`net::worker`] thread, with no lock but
 //! those of the keys' shards. What the node may do at present comes from its `Service`.
 
-mod admin;
-mod auth;
-mod backoff;
 mod client;
-mod client_command;
-mod connection;
-mod copies;
+mod commands;
 mod errors;
-mod execute;
-mod gate;
-mod hangups;
-mod info;
-mod input;
-mod jobs;
-mod local;
-mod memory;
-mod misses;
-mod naps;
-mod output;
-mod registry;
-mod relay;
-mod runner;
-mod sentinel;
+mod exec;
+mod net;
 mod session;
-mod subcommands;
-mod subscriptions;
-mod sweeper;
-mod waits;
-mod warming;
-mod worker;
 
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream};
@@ -49,14 +25,14 @@ use abreast_resp::Limits;
 use abreast_security::{TlsAcceptor, Users};
 use tokio::sync::mpsc;
 
-pub use admin::Report;
-pub use waits::{Histogram, Wait};
+pub use client::latency::{Histogram, Wait};
+pub use commands::admin::Report;
 
 use crate::client::Client;
-use crate::input::Input;
-use crate::registry::{Entry, Registry};
-use crate::sentinel::{Port, PrimaryWatch};
-use crate::worker::{Arrival, Worker};
+use crate::client::input::Input;
+use crate::client::registry::{Entry, Registry};
+use crate::commands::sentinel::{Port, PrimaryWatch};
+use crate::net::worker::{Arrival, Worker};
 
 /// A request that declares more is a protocol error. There is room for well over the largest record,
 /// so that a request that is only somewhat too large gets a plain error and keeps its connection.

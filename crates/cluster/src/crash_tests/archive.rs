@@ -7,7 +7,7 @@ use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Outcome, SimDisk, crash_at_every_operation, for_each_seed};
 
 use super::{DIR, Member, checkpoint_files, mark, storage};
-use crate::backup::restore_folder;
+use crate::admin::archive::restore_folder;
 use crate::{BackupError, Manifest};
 
 const ARCHIVE: &str = "/archives/monday";

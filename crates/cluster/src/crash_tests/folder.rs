@@ -13,8 +13,8 @@ use abreast_vfs::{Open, Vfs};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
-use crate::folder::Folder;
-use crate::restoring::{WayBack, set_aside};
+use crate::data_dir::Folder;
+use crate::recovery::log_repair::{WayBack, set_aside};
 
 /// All that a start finds, and tells the state machine or an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,9 +13,10 @@ use abreast_replication::{Config, Name};
 use abreast_vfs::Vfs;
 use abreast_view::{HEADER, HashSecret};
 
-use crate::folder::Folder;
+use crate::coordinator;
+use crate::data_dir::Folder;
 use crate::recovery::{Recovered, Recovery};
-use crate::{Error, Storage, coordination};
+use crate::{Error, Storage};
 
 const DIR: &str = "/srv/abreast/data";
 const SEGMENT_BYTES: u64 = 16 << 10;
@@ -45,7 +46,7 @@ impl Member {
     /// The first member of a cluster whose history is [`mark`]'s.
     fn first() -> Self {
         let members = ["a", "b"].map(|name| (name.to_owned(), name.to_owned()));
-        let mut config = coordination::first_config(members.into()).unwrap();
+        let mut config = coordinator::first_config(members.into()).unwrap();
         config.epoch_ids.insert(mark(1).epoch, mark(1).epoch_id);
         Self { name: config.members[0].name, config, hash_secret: HashSecret::PUBLIC }
     }

@@ -18,8 +18,9 @@ use abreast_view::{HEADER, View};
 use parking_lot::Mutex;
 
 use super::{DIR, Member, SEGMENT_BYTES, eventually, storage};
-use crate::worker::block_on;
-use crate::{Node, Options, Timing, Tuning, Url, coordination};
+use crate::coordinator;
+use crate::runtime::worker::block_on;
+use crate::{Node, Options, Timing, Tuning, Url};
 
 /// The key that was written at each position.
 type Written = BTreeMap<Position, Vec<u8>>;
@@ -163,7 +164,7 @@ fn a_node_keeps_what_it_has_called_durable() {
     let last = *written.last_key_value().unwrap().0;
     eventually(|| nodes.iter().all(|node| node.durable() >= last).then_some(()));
     drop(nodes.each_ref().map(|watched| watched.node.lock().take()));
-    let stored = block_on(coordination::first_read(&url)).unwrap();
+    let stored = block_on(coordinator::first_read(&url)).unwrap();
     std::thread::scope(|scope| {
         for watched in &nodes {
             let (name, config) = (watched.name.parse().unwrap(), stored.config.clone());

@@ -5,8 +5,8 @@ use abreast_replication::LogId;
 use serde::{Deserialize, Serialize};
 
 use super::Ruling;
-use super::bulletin::Entry;
 use super::disputes::Dispute;
+use super::report::Entry;
 
 /// It is saved with the store, and so begins afresh when that is replaced. Change digests are not
 /// here, but in the checkpoints.

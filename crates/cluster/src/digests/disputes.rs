@@ -19,7 +19,7 @@ use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::bulletin::{ANNOUNCED, Entry};
+use super::report::{ANNOUNCED, Entry};
 use super::{Bulletin, Digests, Jury};
 
 /// Further ones wait until some of these are settled.

@@ -9,7 +9,7 @@
 use abreast_log::{Position, Slice};
 use abreast_replication::Name;
 
-use super::bulletin::Entry;
+use super::report::Entry;
 use super::{Bulletin, Digests};
 
 impl Digests {

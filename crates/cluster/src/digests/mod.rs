@@ -16,12 +16,12 @@
 //! State digests are of a store's files. A node whose cache differs from those is suspect until it
 //! is restarted or rebuilt.
 
-mod bulletin;
 mod case;
 mod coverage;
 mod disputes;
 mod likeness;
 mod lineage;
+mod report;
 mod ruling;
 mod verdict;
 
@@ -32,12 +32,12 @@ use abreast_replication::{LogId, Name, StoreHealth};
 use abreast_store::{Checkpoint, Digest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::bulletin::Bulletin;
-use self::bulletin::{Entry, List};
 pub(crate) use self::case::Case;
 pub(crate) use self::coverage::Coverage;
 pub use self::coverage::{Pass, ScrubProgress};
 pub(crate) use self::lineage::Lineage;
+pub(crate) use self::report::Bulletin;
+use self::report::{Entry, List};
 pub(crate) use self::ruling::Ruling;
 pub(crate) use self::verdict::Verdict;
 

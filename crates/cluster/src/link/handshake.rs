@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::transport::{Binding, PeerTls, Socket, Transport, binding};
 use super::{Link, put_frame, take_frame};
-use crate::callback::Flow;
+use crate::peers::reverse_dial::Flow;
 
 /// Rises with the layout of values too, since a backup would misread what its primary logs, and
 /// with the store's format, which a rebuild sends as it is.
@@ -331,7 +331,7 @@ mod tests {
 
     use super::VERSION;
     use crate::peers::Remarks;
-    use crate::room::Room;
+    use crate::space::accounting::Room;
 
     fn fields<T: DeserializeOwned>() -> usize {
         let error = serde_json::from_str::<T>("[]").err().unwrap().to_string();

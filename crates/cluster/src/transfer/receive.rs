@@ -15,9 +15,10 @@ use abreast_vfs::Open;
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
 use crate::digests::{Case, Lineage, Verdict};
 use crate::link::Link;
-use crate::room::Room;
-use crate::shared::Shared;
-use crate::{Error, clock, writing};
+use crate::runtime::shared::Shared;
+use crate::space::accounting::Room;
+use crate::wal::flush;
+use crate::{Error, clock};
 
 /// The receiver syncs this often, so that the log's syncs never queue behind a mountain of it.
 const SYNC_SIZE: u64 = 8 * CHUNK_SIZE;
@@ -314,7 +315,7 @@ fn install(
     shared.outlets.begin_digests(&shared.folder, shared.name, &store)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
-    writing::flush(shared, None);
+    flush::flush(shared, None);
     let mut writer = shared.disk.writer.lock();
     if plan == Install::ResetLog {
         shared.tail.cut(Position::ZERO);

@@ -10,12 +10,12 @@ use abreast_replication::{Input, StreamId};
 use abreast_store::{Backlog, Bucket, CopyGuard, Export, ExportedFile, Store};
 
 use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt};
-use crate::callback::{self, Flow};
 use crate::digests::{Case, Lineage};
 use crate::link::Link;
 use crate::peers::Contact;
-use crate::shared::Shared;
-use crate::worker::Worker;
+use crate::peers::reverse_dial::{self, Flow};
+use crate::runtime::shared::Shared;
+use crate::runtime::worker::Worker;
 
 const MENDING_PAUSE: Duration = Duration::from_millis(100);
 
@@ -80,7 +80,7 @@ async fn send(
     (lineage, case): (Lineage, Case),
 ) -> io::Result<()> {
     wait_until_mended(store).await.map_err(io::Error::other)?;
-    let (mut link, _loan) = callback::connect(shared, to, Flow::Checkpoint).await?;
+    let (mut link, _loan) = reverse_dial::connect(shared, to, Flow::Checkpoint).await?;
     link.sender.send(&(stream, lineage, case)).await?;
     link.receiver.receive::<Receipt>().await?;
     let (mut held, mut is_paced) = (BTreeMap::new(), true);

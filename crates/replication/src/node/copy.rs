@@ -10,7 +10,7 @@ use abreast_log::Epoch;
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Footing, Name, Output, StoreHealth, StreamId, Time};
 
 /// The receiving end.

@@ -17,7 +17,7 @@ use abreast_log::{Epoch, Position};
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Ailment, Footing, LogId, Name, Reach, Report, Role, StoreHealth, Time, Trouble};
 
 /// So many failed elections in a row are worth an operator's attention.

@@ -20,7 +20,7 @@ use abreast_log::Position;
 use super::elect::Voice;
 use super::{Node, State};
 use crate::message::Descent;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Config, Edition, LogId, Name, Output, Report, Seen, Time, Trouble};
 
 const REMEMBERED_STARTS: usize = 64;

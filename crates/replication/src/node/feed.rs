@@ -10,7 +10,7 @@ use super::Node;
 use super::log::Work;
 use super::peers::Peer;
 use crate::message::{Message, Plan, Pong, Request, Want};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Name, Output, StoreHealth, StreamId, Time};
 
 /// A new one starts from nothing, which voids what the follower confirmed before.

@@ -13,7 +13,7 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{
     Footing, History, Install, LogId, Name, Output, Role, Stamp, StoreHealth, StreamId, Time,
 };

@@ -12,7 +12,7 @@ use abreast_log::{EpochId, Position};
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{CommandError, Footing, LogId, Name, Output, StoreHealth, Time};
 
 #[derive(Debug)]

@@ -14,7 +14,7 @@ use super::peers::Peer;
 use super::progress::FORGIVENESS;
 use super::reception::faded;
 use crate::message::Echo;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Name, Reach, Time, Timing};
 
 #[derive(Debug, Default)]

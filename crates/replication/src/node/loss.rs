@@ -13,7 +13,7 @@ use abreast_log::Position;
 use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{CommandError, Footing, LogId, Name, Reach, Report, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.

@@ -58,7 +58,7 @@ use self::peers::Peer;
 use self::progress::Progress;
 use self::search::Searched;
 use crate::message::{Holdings, Message};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{
     Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
     StoreHealth, Time, Timing,

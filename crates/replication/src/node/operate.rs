@@ -6,7 +6,7 @@ use super::elect::is_fit;
 use super::log::Work;
 use super::peers::Peer;
 use super::{Node, Phase, State};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{
     Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Report,
     Role, Status, StoreHealth, Time, Trouble,

@@ -10,7 +10,7 @@ use super::search::Searched;
 use super::sync_set::Pace;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
 /// One process of another member. All of it is forgotten when the config names a later one.

@@ -17,7 +17,7 @@ use super::log::Work;
 use super::peers::Peer;
 use super::reception::Losses;
 use super::{Node, State};
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Ailment, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.

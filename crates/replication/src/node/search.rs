@@ -13,7 +13,7 @@
 
 use super::Node;
 use super::peers::Peer;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Footing, Incarnation, LogId, Search};
 
 /// Whether the driver has looked on a peer for what damage has cost the log. It only rises.

@@ -11,7 +11,7 @@ use abreast_log::Position;
 
 use super::Node;
 use super::peers::Peer;
-use crate::weakening::Weakening;
+use crate::mutation::Weakening;
 use crate::{Name, Report, Time};
 
 /// How a backup keeps up with those whose links are not quick.

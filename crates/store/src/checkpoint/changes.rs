@@ -6,8 +6,8 @@ use abreast_log::{Position, varint};
 use abreast_view::prefetch::prefetch;
 use abreast_view::{HEADER, HashSecret};
 
-use crate::checkpoint::digest::Digest;
 use crate::checkpoint::output::{Edit, Output};
+use crate::integrity::digest::Digest;
 use crate::key::{Key, SHARDS};
 use crate::mvcc::collection::{Collection, Collections, Generation};
 use crate::mvcc::pair;

@@ -8,10 +8,10 @@ use abreast_engine::{ALL_HASHES, Backend, Engine, ExportedFile};
 use abreast_log::Mark;
 use abreast_view::HashSecret;
 
-use super::digest::Digest;
 use super::digest_all;
 use super::metadata::Metadata;
 use crate::Error;
+use crate::integrity::digest::Digest;
 use crate::key::hasher;
 
 /// What a copy holds, if all its objects can be read.

@@ -11,7 +11,7 @@ use crate::mvcc::install::apply;
 use crate::mvcc::pages::Window;
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
-use crate::txn::scope::Locks;
+use crate::txn::lock_set::Locks;
 use crate::txn::table::{Entry, Table};
 use crate::txn::writes::Member;
 

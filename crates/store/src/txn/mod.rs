@@ -2,8 +2,8 @@
 
 mod compact;
 pub(crate) mod hot_keys;
+pub(crate) mod lock_set;
 pub(crate) mod reservations;
-pub(crate) mod scope;
 pub(crate) mod snapshot;
 mod table;
 pub(crate) mod transaction;

@@ -19,7 +19,7 @@ use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::rows::Context;
 use crate::mvcc::shard::Shard;
 use crate::txn::compact::Compact;
-use crate::txn::scope::Locks;
+use crate::txn::lock_set::Locks;
 
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,366 @@
+//! Backups: a checkpoint that leaves the cluster, and becomes the start of another.
+//!
+//! The primary marks a point in the log at which every node takes a checkpoint and digests its
+//! whole state, as for `abreast verify`. The node that was asked holds on to that checkpoint's
+//! runs, so nothing pauses and nothing is copied until the operator fetches them. The digest
+//! goes with the files. It is one that the primary also found, and it is worked out again from the
+//! files after they are fetched and after they are restored.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::{Mark, Position, Writer};
+use abreast_replication::{Config, Name};
+use abreast_store::{Digest, Export, ExportedFile};
+use abreast_vfs::{File, Open, TempDir};
+use abreast_view::HashSecret;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::requests;
+use crate::coordinator;
+use crate::data_dir::format;
+use crate::data_dir::{Folder, write_json};
+use crate::runtime::shared::Shared;
+use crate::transfer::send::wait_until_mended;
+use crate::{Error, RequestError, Storage, Tuning, Url, Verification, clock};
+
+const FORMAT: u32 = 6;
+/// Written last, so a folder that has one is whole.
+const MANIFEST: &str = "backup.json";
+const CHUNK_SIZE: u64 = 1 << 20;
+/// A busy store may have moved on to its next checkpoint before this one could be held.
+const ATTEMPTS: usize = 5;
+const CHECKPOINT_LIMIT: Duration = Duration::from_secs(120);
+
+/// Why there is no backup, or why one cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The primary did not mark a point.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// The node did not get to that point in time, or kept going past it.
+    #[error("this node could not hold a checkpoint for the backup: see the status, or try another")]
+    NoCheckpoint,
+    /// Its digest is missing or differs.
+    #[error(
+        "this node's data was not confirmed by the primary and an independent node: run `abreast verify`"
+    )]
+    Unconfirmed,
+    /// The folder has no manifest.
+    #[error("this is not a backup, or it was never finished: it has no {MANIFEST}")]
+    Unfinished,
+    /// The files do not hold what the manifest says.
+    #[error("the backup is damaged: {0}")]
+    Damaged(String),
+    /// A file has damage, but only where it held data that had been deleted or replaced.
+    #[error(
+        "the backup is damaged in {0}, though only where no data depends on it: it can still be \
+        restored, but take another"
+    )]
+    Blemished(String),
+    /// A restore never replaces anything.
+    #[error("the data folder is not empty: it has `{0}`")]
+    NotEmpty(String),
+    /// A disk or the coordinator failed.
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+impl From<io::Error> for BackupError {
+    fn from(error: io::Error) -> Self {
+        Self::Other(error.into())
+    }
+}
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    /// The end of the prefix.
+    pub mark: Mark,
+    /// Of the whole state there.
+    pub digest: Digest,
+    /// The members that found that digest.
+    pub confirmed_by: Vec<String>,
+    /// The files cannot be read without it, so a restored cluster inherits it.
+    hash_secret: HashSecret,
+    files: Vec<(String, u64)>,
+}
+
+impl Manifest {
+    pub(crate) fn new(
+        (mark, digest): (Mark, Digest),
+        confirmed_by: Vec<String>,
+        hash_secret: HashSecret,
+        files: Vec<(String, u64)>,
+    ) -> Self {
+        Self { format: FORMAT, mark, digest, confirmed_by, hash_secret, files }
+    }
+
+    /// Reads the manifest of the backup in `dir`.
+    pub fn read(storage: &Storage, dir: &Path) -> Result<Self, BackupError> {
+        let path = dir.join(MANIFEST);
+        match storage.vfs.read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(BackupError::Unfinished),
+            json => Self::decode(&json?, path.display()),
+        }
+    }
+
+    /// Parses a manifest. `origin` names it in an error.
+    pub fn decode(json: &[u8], origin: impl Display) -> Result<Self, BackupError> {
+        Ok(format::decode(json, FORMAT, origin)?)
+    }
+
+    /// Each file's name and size. No name leads out of the folder, wherever the manifest came from.
+    pub fn files(&self) -> impl Iterator<Item = (&str, u64)> {
+        let files = self.files.iter().map(|(name, size)| (name.as_str(), *size));
+        files.filter(|(name, _)| Path::new(name).file_name() == Some(name.as_ref()))
+    }
+
+    /// Reads every byte of the files in `dir`, and changes none. A restore makes the same check of
+    /// its copy, which has only the files that are listed here, so the list is checked too.
+    pub fn check(&self, storage: &Storage, dir: &Path) -> Result<(), BackupError> {
+        let found = abreast_store::inspect(&*storage.engine, dir, &self.hash_secret)
+            .map_err(|e| BackupError::Damaged(e.to_string()))?;
+        if (found.mark, found.digest) != (self.mark, self.digest) {
+            return Err(BackupError::Damaged(format!(
+                "it has the digest {} at position {}, and should have {} at {}",
+                found.digest, found.mark.position, self.digest, self.mark.position
+            )));
+        }
+        let mut unlisted: BTreeSet<_> = found.files.keys().collect();
+        for (name, size) in &self.files {
+            if !unlisted.remove(name) || storage.vfs.size(&dir.join(name))? != *size {
+                return Err(BackupError::Damaged(format!("{MANIFEST} is wrong about {name}")));
+            }
+        }
+        if let Some(name) = unlisted.first() {
+            return Err(BackupError::Damaged(format!("{MANIFEST} does not list {name}")));
+        }
+        found.damaged_file().map_or(Ok(()), |name| Err(BackupError::Blemished(name.to_owned())))
+    }
+
+    /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
+    /// of a file from an offset on, as [`Backup::read`] does.
+    pub fn save<E: From<BackupError>>(
+        &self,
+        storage: &Storage,
+        dir: &Path,
+        fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        self.copy_files(storage, dir, fetch)?;
+        self.check(storage, dir)?;
+        let vfs = &storage.vfs;
+        let finish = write_json(vfs, &dir.join(MANIFEST), self).and_then(|()| vfs.ensure_dir(dir));
+        Ok(finish.map_err(BackupError::from)?)
+    }
+
+    /// Copies the files into `dir`, durably.
+    fn copy_files<E: From<BackupError>>(
+        &self,
+        storage: &Storage,
+        dir: &Path,
+        mut fetch: impl FnMut(&str, u64) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        let vfs = &storage.vfs;
+        for (name, size) in self.files() {
+            if vfs.exists(&dir.join(name)).map_err(BackupError::from)? {
+                return Err(BackupError::Damaged(format!("{name} is listed twice")).into());
+            }
+            let file = vfs.open(&dir.join(name), Open::CreateNew).map_err(BackupError::from)?;
+            let mut offset = 0;
+            while offset < size {
+                let chunk = fetch(name, offset)?;
+                if chunk.is_empty() {
+                    return Err(BackupError::Damaged(format!("{name} ends early")).into());
+                }
+                file.write_all_at(&chunk, offset).map_err(BackupError::from)?;
+                offset += chunk.len() as u64;
+            }
+            file.sync().map_err(BackupError::from)?;
+        }
+        Ok(vfs.sync_dir(dir).map_err(BackupError::from)?)
+    }
+}
+
+/// A checkpoint that a node keeps for as long as this lives.
+#[derive(Debug)]
+pub struct Backup {
+    /// What it holds.
+    pub manifest: Manifest,
+    files: Vec<ExportedFile>,
+}
+
+impl Backup {
+    /// The next bytes of one of the manifest's files. It waits for the disk.
+    pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
+        let file = self.files.iter().find(|file| file.name == name);
+        file.ok_or(io::ErrorKind::NotFound)?.read(offset, CHUNK_SIZE).map_err(io::Error::other)
+    }
+}
+
+/// Empty at the end of the file.
+fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
+    let mut chunk = vec![0; file.size()?.saturating_sub(offset).min(CHUNK_SIZE) as usize];
+    file.read_exact_at(&mut chunk, offset).map(|()| chunk)
+}
+
+/// Holds a checkpoint that has every write acknowledged before the call.
+pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
+    for _ in 0..ATTEMPTS {
+        // A store that a rebuild brings has no digest of a point that it did not replay.
+        let first = Arc::downgrade(&shared.driver.lock().store);
+        let is_same_store = || {
+            let driver = shared.driver.lock();
+            first.as_ptr() == Arc::as_ptr(&driver.store) && !driver.machine.is_being_rebuilt()
+        };
+        let point = requests::mark_verify_point(shared).await?;
+        let exporter = Arc::clone(shared);
+        let exporting = tokio::task::spawn_blocking(move || export(&exporter, point.position));
+        // The export itself waits for a checkpoint that is being committed, and that may hang.
+        let exported = tokio::time::timeout(CHECKPOINT_LIMIT, exporting).await;
+        let exported = exported.map_err(|_| BackupError::NoCheckpoint)?;
+        let Export { mark, files } = exported.map_err(io::Error::other)??;
+        if point == mark.into() && is_same_store() {
+            let verification = requests::gather_digests(shared, point).await;
+            if !is_same_store() {
+                continue;
+            }
+            let primary = requests::primary(shared).await?;
+            let (digest, confirmed_by) = confirm(verification, shared.name, primary)
+                .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))
+                .ok_or(BackupError::Unconfirmed)?;
+            // The digest has read every byte, and so may have found a file that is to be rewritten.
+            if files.iter().any(ExportedFile::is_damaged) {
+                drop(files);
+                let store = Arc::clone(&shared.driver.lock().store);
+                wait_until_mended(&store).await.map_err(Error::from)?;
+                continue;
+            }
+            let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
+            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
+            return Ok(Backup { manifest, files });
+        }
+    }
+    Err(BackupError::NoCheckpoint)
+}
+
+/// Exports the first checkpoint that it sees at `position` or beyond.
+fn export(shared: &Shared, position: Position) -> Result<Export, BackupError> {
+    // A rebuild may put another in its place meanwhile.
+    let store = || Arc::clone(&shared.driver.lock().store);
+    let deadline = clock::now() + CHECKPOINT_LIMIT;
+    // The old one goes on replaying until then, and is not worth a backup.
+    let is_replaced = || shared.driver.lock().machine.is_being_rebuilt();
+    while is_replaced() || store().checkpointed().position < position {
+        if clock::now() > deadline || !shared.is_running() {
+            return Err(BackupError::NoCheckpoint);
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(store().export().map_err(Error::from)?)
+}
+
+/// This node's digest and who shares it: the primary and at least one backup. A member that is down
+/// or has diverged is no reason to go without a backup.
+fn confirm(found: Verification, own: Name, primary: Name) -> Option<(Digest, Vec<String>)> {
+    let own = found.members.iter().find(|member| member.name == own.to_string())?;
+    let digest = own.digest.clone().ok()?;
+    let agreeing = found.members.into_iter().filter(|member| member.digest == Ok(digest));
+    let names: Vec<_> = agreeing.map(|member| member.name).collect();
+    (names.len() >= 2 && names.contains(&primary.to_string())).then_some((digest, names))
+}
+
+/// Creates a cluster, as [`init`](crate::init) does, that goes on from `backup`. `dir` becomes the
+/// first member's data folder, and the others copy from that member when they start.
+/// Blocks, and must not be called from a runtime's thread.
+pub fn restore(
+    storage: &Storage,
+    backup: &Path,
+    dir: &Path,
+    url: Url,
+    members: Vec<(String, String)>,
+) -> Result<Manifest, BackupError> {
+    let manifest = Manifest::read(storage, backup)?;
+    let mut config = coordinator::first_config(members)?;
+    // Epochs must go on rising. And with this floor, no member that lacks the data can be elected.
+    (config.epoch, config.floor) = (manifest.mark.epoch, manifest.mark.into());
+    config.epoch_ids.insert(manifest.mark.epoch, manifest.mark.epoch_id);
+    coordinator::ensure_vacant(&url)?;
+    let _folder = restore_folder(storage, (backup, &manifest), dir, &config)?;
+    // The cluster comes last, so that it never exists without its data.
+    coordinator::create(url, config, manifest.hash_secret)?;
+    Ok(manifest)
+}
+
+/// Makes the empty `dir` the data folder of the first member, durably, and returns it locked.
+pub(crate) fn restore_folder(
+    storage: &Storage,
+    (backup, manifest): (&Path, &Manifest),
+    dir: &Path,
+    config: &Config,
+) -> Result<Folder, BackupError> {
+    let vfs = &storage.vfs;
+    let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
+    if let Some(name) = names.iter().find(|name| !is_debris(name)) {
+        return Err(BackupError::NotEmpty(name.clone()));
+    }
+    let folder = Folder::lock(vfs, dir)?;
+    for name in names.iter().filter(|name| TempDir::is_name(name)) {
+        vfs.remove_dir_all(&dir.join(name))?;
+    }
+    let copy = TempDir::new_in(vfs, dir)?;
+    manifest.copy_files(storage, copy.path(), |name, offset| {
+        let file = vfs.open(&backup.join(name), Open::Read);
+        let chunk = file.and_then(|file| read_chunk(&*file, offset));
+        chunk.map_err(|error| BackupError::Damaged(format!("{name}: {error}")))
+    })?;
+    match manifest.check(storage, copy.path()) {
+        // It may be the only backup, and has lost nothing.
+        Err(BackupError::Blemished(_)) => {
+            let (engine, secret) = (&*storage.engine, &manifest.hash_secret);
+            abreast_store::mend(engine, copy.path(), secret).map_err(Error::from)?;
+        }
+        outcome => outcome?,
+    }
+
+    folder.claim(config.cluster, config.members[0].name, manifest.hash_secret)?;
+    folder.swap_store(copy.path())?;
+    let log =
+        Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);
+    log.and_then(|mut log| log.reset(manifest.mark)).map_err(Error::from)?;
+    Ok(folder)
+}
+
+/// What a new filesystem has in it, or a restore that was refused or interrupted has left.
+fn is_debris(name: &str) -> bool {
+    name == "lost+found" || name == "lock" || TempDir::is_name(name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemberDigest;
+
+    /// Whether `own` may be backed up, when `a` is the primary. A digest of 0 stands for none.
+    fn is_confirmed(own: &str, digests: [u128; 3]) -> bool {
+        let members = ["a", "b", "c"].into_iter().zip(digests).map(|(name, digest)| MemberDigest {
+            name: name.to_owned(),
+            digest: if digest == 0 { Err("away".to_owned()) } else { Ok(Digest(digest)) },
+        });
+        let found = Verification { position: Position(1), members: members.collect() };
+        confirm(found, own.parse().unwrap(), "a".parse().unwrap()).is_some()
+    }
+
+    #[test]
+    fn a_backup_needs_the_digest_of_the_primary_and_of_a_backup() {
+        assert!(is_confirmed("b", [1, 1, 0]) && is_confirmed("b", [1, 1, 2]));
+        assert!(!is_confirmed("b", [1, 2, 2]) && !is_confirmed("b", [0, 1, 1]));
+        assert!(!is_confirmed("b", [1, 0, 1]));
+        assert!(is_confirmed("a", [1, 0, 1]) && !is_confirmed("a", [1, 0, 2]));
+    }
+}

@@ -1,0 +1,6 @@
+//! What operators ask of a node: requests, status and archives.
+
+pub(crate) mod archive;
+pub(crate) mod failovers;
+pub(crate) mod requests;
+pub(crate) mod status;

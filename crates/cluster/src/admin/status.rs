@@ -1,0 +1,262 @@
+//! The cluster as one node sees it, for people and for Sentinel's clients.
+
+use std::sync::Arc;
+
+use abreast_log::{Epoch, Position};
+use abreast_replay::Holdup;
+use abreast_replication::{Footing, Member, Report, Role, StoreHealth, Trouble};
+use serde::{Deserialize, Serialize};
+
+use crate::backup::log_receiver;
+use crate::driver::Driver;
+use crate::peers::Remarks;
+use crate::runtime::shared::Shared;
+use crate::{DigestCheck, Failover, ScrubProgress, clock};
+
+/// What one node knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that was asked.
+    pub name: String,
+    /// The newest epoch that it has heard of.
+    pub epoch: Epoch,
+    /// The primary, if one is known to be working.
+    pub primary: Option<String>,
+    /// The last node that the coordinator is known to have let lead, working or not.
+    pub leader: Option<String>,
+    /// It cannot reach the coordinator, so that may be out of date. Others learn this from the troubles.
+    #[serde(skip)]
+    pub lacks_coordinator: bool,
+    /// Every member, this one too. Empty until the node has reached the coordinator.
+    pub members: Vec<MemberStatus>,
+    /// The last few changes of primary that this process has seen, oldest first.
+    pub failovers: Vec<Failover>,
+    /// What is wrong and what to do about it, the gravest first.
+    pub troubles: Vec<String>,
+    /// If the troubles offer to accept a loss: the position after which writes may be lost.
+    pub loss_after: Option<Position>,
+    /// Why this node, as primary, is holding writes back or refusing them.
+    pub throttled: Option<String>,
+    /// The size of this node's log on disk.
+    pub log_bytes: u64,
+}
+
+/// What one node last heard of a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its name.
+    pub name: String,
+    /// `HOST:PORT` for its peers.
+    pub peer_address: String,
+    /// `HOST:PORT` for clients, once it has started.
+    pub client_address: Option<String>,
+    /// `HOST:PORT` at which it answers as a Sentinel.
+    pub sentinel_address: Option<String>,
+    /// Whether it has been heard from lately.
+    pub reachable: bool,
+    /// Whether it may confirm writes.
+    pub in_sync_set: bool,
+    /// None if its present process has not been heard from. The positions are then 0.
+    pub role: Option<Role>,
+    /// The epoch that it is in.
+    pub epoch: Epoch,
+    /// The end of the log on its disk.
+    pub durable: Position,
+    /// What it holds and knows to be committed.
+    pub committed: Position,
+    /// What its reads see.
+    pub readable: Position,
+    /// How long ago it was last known to be up to date. None if it is loading or unreachable.
+    pub lag_ms: Option<u64>,
+    /// How far its wall clock is ahead of the cluster clock. None unless it is in touch with others.
+    pub clock_skew_ms: Option<i64>,
+    /// The batch that its readable position is waiting for.
+    pub holdup: Option<Holdup>,
+    /// Whether its checkpoints are so far behind that replay, or writing, waits for them.
+    pub congested: bool,
+    /// Whether it is taking a checkpoint from another node.
+    pub rebuilding: bool,
+    /// Whether its store can be believed.
+    pub store: StoreHealth,
+    /// It has only a log, which no store of its own reaches. `store` then calls it wrong.
+    #[serde(default)]
+    pub lacks_store: bool,
+    /// How its last digests compare with the primary's.
+    pub digests: DigestCheck,
+    /// How much of its store has been compared with another node's.
+    pub scrub: ScrubProgress,
+    /// The member whose store its own is a copy of, and the position of that copy.
+    pub copied_from: Option<(String, Position)>,
+}
+
+/// How much of the cluster's history a backup is known to have.
+#[derive(Clone, Copy, Debug)]
+pub struct Holding {
+    /// On its disk.
+    pub durable: Position,
+    /// In what its reads see.
+    pub readable: Position,
+}
+
+impl Holding {
+    /// One for each backup that has been heard from lately.
+    pub(crate) fn gather(shared: &Shared) -> Vec<Self> {
+        let driver = shared.driver.lock();
+        let seen = driver.machine.status();
+        // While the role changes hands, every member may have last said that it is a backup.
+        let leader = seen.config.as_ref().and_then(|config| config.leader).unwrap_or(seen.name);
+        let members = seen.members.iter().filter(|it| it.reachable && it.name != leader);
+        let holdings = members.filter_map(|member| {
+            let report = member.report.filter(|it| it.role == Role::Backup && !it.rebuilding)?;
+            // The end of the log that it reports may be a tail that is yet to be cut.
+            let durable = driver.machine.confirmed(member.name).max(report.committed);
+            Some(Self { durable, readable: report.readable })
+        });
+        holdings.collect()
+    }
+}
+
+impl Remarks {
+    /// It may wait for replay, so the caller must not hold the driver's lock.
+    pub(crate) fn own(shared: &Shared) -> Self {
+        let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
+        let store = Arc::clone(&shared.driver.lock().store);
+        Self {
+            room,
+            leaves_log: log_receiver::should_leave_log_to_others(shared),
+            snag,
+            store_bytes: Some(store.disk_bytes()),
+            sentinel_address: shared.options.sentinel_address.clone(),
+            holdup: shared.replayer.holdup(),
+            sync_latency: shared.disk.syncs.lock().latency(clock::now()),
+            store_times: store.write_times().map(|times| Some(times?.mean)),
+            congested: store.is_congested(),
+            memory: Some(shared.options.memory),
+            store_pressure: store.pressure(),
+            digests_underway: store.digests_underway(),
+        }
+    }
+}
+
+impl Status {
+    /// The member called `name`.
+    pub fn member(&self, name: &str) -> Option<&MemberStatus> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    /// Puts in newer reports of the members, and keeps what is said of their clocks in step.
+    pub fn replace_members(&mut self, members: Vec<MemberStatus>) {
+        let outdated = clock_troubles(&self.members);
+        self.troubles.retain(|trouble| !outdated.contains(trouble));
+        self.troubles.extend(clock_troubles(&members));
+        self.members = members;
+    }
+
+    pub(crate) fn gather(shared: &Shared) -> Self {
+        let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
+        let own = Remarks::own(shared);
+        let driver = shared.driver.lock();
+        let mut seen = driver.machine.status();
+        // Those members may be serving, and no loss is accepted while they run.
+        if !driver.peers.incompatible().is_empty() {
+            seen.troubles.retain(|trouble| !matches!(trouble, Trouble::Waiting { .. }));
+        }
+        let members = seen.config.iter().flat_map(|config| &config.members);
+        let members: Vec<_> =
+            members.map(|member| describe(shared, &driver, &seen, member, &own)).collect();
+        let troubles = [troubles(&driver, &seen, &own), clock_troubles(&members)].concat();
+        Self {
+            name: shared.name.to_string(),
+            epoch: seen.config.as_ref().map(|config| config.epoch).unwrap_or_default(),
+            primary: seen.primary.map(|name| name.to_string()),
+            leader: seen.config.as_ref().and_then(|c| c.leader).map(|name| name.to_string()),
+            lacks_coordinator: seen.troubles.contains(&Trouble::NoCoordinator),
+            members,
+            failovers: driver.failovers.recent.iter().cloned().collect(),
+            troubles,
+            loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
+            throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
+            log_bytes,
+        }
+    }
+}
+
+fn clock_troubles(members: &[MemberStatus]) -> Vec<String> {
+    let skews = members.iter().filter_map(|member| Some((&*member.name, member.clock_skew_ms?)));
+    clock::troubles(&skews.collect::<Vec<_>>())
+}
+
+fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {
+    let mut troubles: Vec<_> = seen.troubles.iter().map(ToString::to_string).collect();
+    let incompatible = driver.peers.incompatible();
+    if !incompatible.is_empty() {
+        troubles.push(format!(
+            "{incompatible:?} run with another peer protocol, peer secret or TLS setup than this node, and \
+             may be serving: restart them, so that all members have the same"
+        ));
+    }
+    let remarks_of =
+        |name| if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
+    for member in seen.members.iter().filter(|member| member.reachable) {
+        let (name, remarks) = (member.name, remarks_of(member.name));
+        troubles.extend(remarks.room.trouble(name));
+        if let Some(primary) = seen.primary.filter(|primary| *primary != name)
+            && remarks.leaves_log
+            && member.report.is_some_and(|it| !it.copying && !it.rebuilding)
+            && let (Some(old), Some(new)) = (remarks.store_bytes, remarks_of(primary).store_bytes)
+        {
+            troubles.push(remarks.room.wait(name, old, new));
+        }
+        troubles.extend(remarks.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
+    }
+    troubles
+}
+
+pub(crate) fn lacks_store(report: Option<Report>) -> bool {
+    report.is_some_and(|it| matches!(it.footing, Footing::LogOnly(_)))
+}
+
+fn describe(
+    shared: &Shared,
+    driver: &Driver,
+    seen: &abreast_replication::Status,
+    member: &Member,
+    own: &Remarks,
+) -> MemberStatus {
+    let name = member.name;
+    let heard = seen.members.iter().find(|heard| heard.name == name);
+    let report = heard.and_then(|heard| heard.report);
+    let reachable = heard.is_some_and(|heard| heard.reachable);
+    let (remarks, readable) = match name == shared.name {
+        // The state machine hears of this only once a tick.
+        true => (own.clone(), Some(driver.store.readable().position)),
+        false => (driver.peers.remarks(name), report.map(|r| r.readable)),
+    };
+    let digests = shared.outlets.digests.lock();
+    let bulletin = digests.of(name, shared.name);
+    let source = bulletin.and_then(|bulletin| bulletin.lineage.source());
+    let check = |primary| digests.check(name, primary, shared.name);
+    MemberStatus {
+        name: name.to_string(),
+        peer_address: member.peer_address.clone(),
+        client_address: member.client_address.clone(),
+        sentinel_address: remarks.sentinel_address,
+        reachable,
+        in_sync_set: heard.is_some_and(|heard| heard.in_sync_set),
+        role: report.map(|r| r.role),
+        epoch: report.map(|r| r.epoch).unwrap_or_default(),
+        durable: report.map(|r| r.durable.position).unwrap_or_default(),
+        committed: report.map(|r| r.committed).unwrap_or_default(),
+        readable: readable.unwrap_or_default(),
+        lag_ms: report.and_then(|r| r.lag).filter(|_| reachable).map(|lag| lag.as_millis() as u64),
+        clock_skew_ms: shared.clock.skew_ms(Some(name).filter(|name| *name != shared.name)),
+        holdup: remarks.holdup.filter(|_| reachable),
+        congested: remarks.congested && reachable,
+        rebuilding: report.is_some_and(|r| r.rebuilding || r.copying),
+        store: report.map(|r| r.store).unwrap_or_default(),
+        lacks_store: lacks_store(report),
+        digests: seen.primary.map_or(DigestCheck::Unknown, check),
+        scrub: bulletin.map(|bulletin| bulletin.scrub).unwrap_or_default(),
+        copied_from: source.map(|(member, position)| (member.to_string(), position)),
+    }
+}

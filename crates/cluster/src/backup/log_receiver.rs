@@ -1,0 +1,114 @@
+//! The receiving end of a stream of the log: a backup saves batches, and confirms them.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::Batch;
+use abreast_replication::{
+    Footing, Input, MemberStatus, Name, Report, Role, StoreHealth, StreamId,
+};
+
+use crate::backup::relay::inlet::Inlet;
+use crate::clock;
+use crate::link::{Link, Sender};
+use crate::runtime::shared::Shared;
+use crate::transfer::Snag;
+use crate::wal::flush;
+
+/// Takes a stream of batches for as long as the state machine wants it.
+pub(crate) async fn receive(shared: &Arc<Shared>, from: Name, mut link: Link) -> io::Result<()> {
+    let (stream, after) = link.receiver.receive().await?;
+    let inlet = Inlet::new(shared, stream, after, link.receiver);
+    let Err(error) = save_batches(shared, from, stream, inlet, link.sender).await;
+    shared.handle(Input::StreamFailed(stream));
+    Err(error)
+}
+
+/// What arrives during one sync waits in the socket, and shares the next.
+async fn save_batches(
+    shared: &Arc<Shared>,
+    from: Name,
+    stream: StreamId,
+    mut inlet: Inlet<'_>,
+    mut sender: Sender,
+) -> io::Result<Infallible> {
+    loop {
+        while should_leave_log_to_others(shared) || should_let_copy_catch_up(shared) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let batches = next_group(&mut inlet).await?;
+        let wanted = batches.into_iter().all(|batch| accept(shared, stream, batch));
+        let confirmations = flush::flush(shared, Some(from));
+        for confirmation in confirmations {
+            sender.send(&confirmation).await?;
+        }
+        if !wanted {
+            return Err(io::Error::other("the stream is no longer wanted"));
+        }
+    }
+}
+
+/// A backup that is out of room keeps its reserve while two others can go on taking writes. If they
+/// cannot, only deletions come, and it needs those.
+pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
+    let is_out = shared.room.lock().is_out();
+    is_out && shared.driver.lock().others_rooms().filter(|room| !room.is_short()).count() >= 2
+}
+
+/// A copy is in vain if the log that follows it has been trimmed here. If that keeps happening, the
+/// log waits for the copy, while two others that need no copy can go on taking writes. So does a log
+/// that has no store, since it cannot be trimmed, unless there is room for the copy twice over.
+fn should_let_copy_catch_up(shared: &Shared) -> bool {
+    let is_outrun = matches!(*shared.snag.lock(), Some(Snag::Outrun(_)));
+    let room = *shared.room.lock();
+    let driver = shared.driver.lock();
+    let is_outrun = is_outrun && driver.machine.is_being_rebuilt();
+    if !is_outrun && !matches!(driver.machine.footing(), Footing::LogOnly(_)) {
+        return false;
+    }
+    let members = driver.machine.status().members;
+    let has_too_much = |member: &MemberStatus| {
+        let copy_bytes = driver.peers.remarks(member.name).store_bytes;
+        member.report.is_some_and(|it| it.role == Role::Primary)
+            && copy_bytes.is_some_and(|bytes| room.lacks_for_copy(2 * bytes) > 0)
+    };
+    let is_well =
+        |it: Report| it.store != StoreHealth::Wrong && !(it.copying || it.rebuilding || it.stalled);
+    let stands_in = |member: &&MemberStatus| {
+        (member.name != shared.name && member.in_sync_set && member.reachable)
+            && member.report.is_some_and(is_well)
+            && !driver.peers.remarks(member.name).room.is_short()
+    };
+    (is_outrun || members.iter().any(has_too_much)) && members.iter().filter(stands_in).count() >= 2
+}
+
+/// Waits for one batch, and takes all others that have arrived. What one read returns
+/// is not enough: a backup that synced so little at a time could fall behind for good.
+async fn next_group(inlet: &mut Inlet<'_>) -> io::Result<Vec<Batch>> {
+    let (mut batches, mut size) = (Vec::new(), 0);
+    while size < flush::GROUP_BYTES {
+        let batch = tokio::select! {
+            biased;
+            batch = inlet.next() => batch?,
+            // Yielding lets the runtime look at the socket once more.
+            () = tokio::task::yield_now(), if !batches.is_empty() => break,
+        };
+        size += batch.bytes().len();
+        batches.push(batch);
+    }
+    Ok(batches)
+}
+
+fn accept(shared: &Arc<Shared>, stream: StreamId, batch: Batch) -> bool {
+    shared.drive(|driver| {
+        let (first, end) = (batch.header().first(), batch.end().into());
+        let wanted =
+            shared.is_running() && driver.machine.accept_batch(clock::now(), stream, first, end);
+        if wanted {
+            driver.append(shared, batch);
+        }
+        wanted
+    })
+}

@@ -1,0 +1,87 @@
+//! Writes what shows that disks or the coordinator have gone back: the coordinator's watermark, and
+//! what this node has seen. Each has a task of its own, so that no write or election waits for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_coordinator::{Coordinator, Unreachable, Watermark};
+use abreast_replication::{Input, LogId, Seen};
+use tokio::sync::watch;
+
+use crate::runtime::shared::Shared;
+use crate::runtime::worker::block_on;
+
+/// How long a node that stops waits for the coordinator.
+const LAST_WATERMARK_LIMIT: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the state machine has last asked to have written. The next makes it needless.
+#[derive(Debug, Default)]
+pub(crate) struct Evidence {
+    pub(crate) watermark: watch::Sender<LogId>,
+    pub(crate) seen: watch::Sender<Option<Seen>>,
+}
+
+pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
+    let coordinator = Coordinator::new(shared.options.coordinator.clone());
+    let (mut wanted, mut failing) = (shared.evidence.watermark.subscribe(), false);
+    while wanted.changed().await.is_ok() {
+        let watermark = *wanted.borrow_and_update();
+        let raised = raise_watermark(shared, &coordinator, watermark).await;
+        match &raised {
+            Ok(()) => shared.handle(Input::Watermark(watermark)),
+            Err(error) if !failing => tracing::warn!("the watermark was not raised: {error}"),
+            Err(_) => {}
+        }
+        failing = raised.is_err();
+    }
+}
+
+/// It waits for the disk, and so needs a thread.
+pub(crate) async fn keep_remembering(shared: &Arc<Shared>) {
+    let (mut wanted, mut failing) = (shared.evidence.seen.subscribe(), false);
+    wanted.mark_changed();
+    while wanted.changed().await.is_ok() {
+        let Some(seen) = wanted.borrow_and_update().clone() else { continue };
+        let saved = remember(shared, seen);
+        if let Err(error) = &saved {
+            if !failing {
+                tracing::warn!("what this node has seen could not be saved: {error}");
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            wanted.mark_changed();
+        }
+        failing = saved.is_err();
+    }
+}
+
+/// Brings both up to date, once the node has stopped serving and those two tasks have ended.
+pub(crate) fn leave(shared: &Shared) {
+    let (watermark, seen) = {
+        let machine = &shared.driver.lock().machine;
+        (machine.watermark_due(), machine.seen())
+    };
+    if let Some(watermark) = watermark {
+        let coordinator = Coordinator::new(shared.options.coordinator.clone());
+        let raise = raise_watermark(shared, &coordinator, watermark);
+        let raised = block_on(async { tokio::time::timeout(LAST_WATERMARK_LIMIT, raise).await });
+        if !matches!(raised, Ok(Ok(()))) {
+            tracing::warn!("the watermark was not raised");
+        }
+    }
+    if let Some(Err(error)) = seen.map(|seen| remember(shared, seen)) {
+        tracing::warn!("what this node has seen could not be saved: {error}");
+    }
+}
+
+async fn raise_watermark(
+    shared: &Shared,
+    coordinator: &Coordinator,
+    to: LogId,
+) -> Result<(), Unreachable> {
+    coordinator.raise_watermark(shared.identity.cluster, Watermark(to.epoch.0, to.position.0)).await
+}
+
+fn remember(shared: &Shared, seen: Seen) -> std::io::Result<()> {
+    shared.folder.set_seen(&shared.options.storage.vfs, shared.identity.cluster, seen)
+}

@@ -1,0 +1,133 @@
+//! The slow work of settling whose store is right.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_replication::{Command, LogId, Name, Status, StoreHealth};
+
+use crate::admin::requests;
+use crate::digests::Ruling;
+use crate::node::maintenance;
+use crate::runtime::shared::Shared;
+use crate::{Verification, clock};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// An audit may use this part of the node's memory.
+const MEMORY_SHARE: u64 = 32;
+/// A comparison has every node read all its data, so the pause after a vain one doubles, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// Audits the checkpoints whose digests are disputed. It reads the log from the disk, whose
+/// checksums are checked, and not the batches that are still in memory.
+pub(crate) async fn keep_auditing(shared: &Arc<Shared>) {
+    while shared.is_running() {
+        let Some(audit) = shared.outlets.digests.lock().next_audit() else {
+            tokio::time::sleep(INTERVAL).await;
+            continue;
+        };
+        let span = audit.span();
+        tracing::warn!(?span, "the nodes' digests differ: working out the right one from the log");
+        let read = |after| shared.tail.log.read(after).ok().filter(|_| shared.is_running());
+        let memory = shared.options.memory / MEMORY_SHARE;
+        let digest = abreast_store::audit(&shared.hash_secret, span, memory, read);
+        if shared.is_running() {
+            shared.outlets.digests.lock().audited(audit, digest);
+        }
+    }
+}
+
+/// If `abreast trust` has passed this node over, has its whole state compared with that of the
+/// nodes that serve, and then has it go on or be rebuilt.
+pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
+    // A doubt that the last comparison left open, when that was, and how long to leave it.
+    let (mut open, mut tried, mut pause) = (None, clock::now(), Duration::ZERO);
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        let doubt = shared.driver.lock().machine.doubt();
+        let Some(doubt) = doubt else {
+            if shared.outlets.digests.lock().is_passed_over(shared.name) {
+                _ = requests::command(shared, Command::Doubt { names: vec![shared.name] }).await;
+            }
+            continue;
+        };
+        if open.replace(doubt) != Some(doubt) {
+            pause = Duration::ZERO;
+        }
+        if clock::now() < tried + pause || !is_following(shared) {
+            continue;
+        }
+        let ruling = shared.outlets.digests.lock().last_ruling().clone();
+        if let Ok(point) = requests::mark_verify_point(shared).await {
+            clear_doubt(shared, doubt, ruling, point).await;
+            (tried, pause) = (clock::now(), LONGEST_PAUSE.min(2 * pause + Duration::from_secs(1)));
+        }
+    }
+}
+
+/// Whether it will replay a point that is marked now, and not be given a copy from beyond it.
+fn is_following(shared: &Shared) -> bool {
+    let status = shared.driver.lock().machine.status();
+    let own = status.members.iter().find(|it| it.name == shared.name).and_then(|it| it.report);
+    status.primary.is_some()
+        && own.is_some_and(|own| own.trusted && !own.rebuilding && own.store != StoreHealth::Wrong)
+}
+
+async fn clear_doubt(shared: &Arc<Shared>, doubt: u64, ruling: Ruling, point: LogId) {
+    tracing::warn!("`abreast trust` passed this node over: comparing its data with the others'");
+    let verification = requests::gather_digests(shared, point).await;
+    let (status, doubt_now) = {
+        let driver = shared.driver.lock();
+        (driver.machine.status(), driver.machine.doubt())
+    };
+    let health = judge(&verification, &status, shared.name);
+    if let Some(health) = health.filter(|_| doubt_now == Some(doubt)) {
+        let record = move |shared: &Arc<Shared>| record(shared, health, ruling, point);
+        let outcome = requests::judge(shared, Some(doubt), record).await;
+        tracing::warn!(?health, ?outcome, "this node's data has been compared with the others'");
+    }
+}
+
+/// Records what the comparison at `point` has found, unless it is out of date. It may have taken
+/// hours, in which the store may have been replaced, or have gone wrong.
+fn record(
+    shared: &Arc<Shared>,
+    health: StoreHealth,
+    ruling: Ruling,
+    point: LogId,
+) -> io::Result<bool> {
+    if shared.outlets.digests.lock().own.whole_at(point).is_none() {
+        return Ok(false);
+    }
+    shared.outlets.digests.lock().abide_by(ruling);
+    let own = requests::healths(&shared.driver.lock().machine.status().members)
+        .find(|it| it.0 == shared.name);
+    if health == StoreHealth::Wrong {
+        requests::overrule(shared, health, None)?;
+    } else if own.is_some_and(|(_, health)| health != StoreHealth::Wrong) {
+        shared.outlets.digests.lock().vindicate(point.position);
+        maintenance::set_health(shared, StoreHealth::Suspect)?;
+    }
+    Ok(true)
+}
+
+/// None unless the sound members that gave a digest are all with `me`, or all against. Nor is it
+/// condemned while a member that a comparison has stopped is with it, or one that is down may be:
+/// `trust` may have named that one, and failed before it told the others.
+fn judge(verification: &Verification, status: &Status, me: Name) -> Option<StoreHealth> {
+    let digest_of = |name: Name| {
+        let member = verification.members.iter().find(|it| it.name == name.as_str())?;
+        member.digest.clone().ok()
+    };
+    let own = digest_of(me)?;
+    let sound = requests::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Sound);
+    let mut agreements = sound.filter_map(|(name, _)| Some(digest_of(name)? == own));
+    let first = agreements.next()?;
+    let is_doubted = |name| status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some();
+    let stopped = requests::healths(&status.members).filter(|(_, it)| *it == StoreHealth::Suspect);
+    let down = status.members.iter().filter(|it| !it.reachable).map(|it| it.name);
+    let has_ally = (stopped.map(|(name, _)| name).chain(down))
+        .any(|name| !is_doubted(name) && digest_of(name).is_none_or(|it| it == own));
+    let health = if first { StoreHealth::Sound } else { StoreHealth::Wrong };
+    (agreements.all(|it| it == first) && (first || !has_ally)).then_some(health)
+}

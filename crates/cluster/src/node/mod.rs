@@ -1,0 +1,380 @@
+//! A node's life, from its start to its stop, and what the server can ask of it.
+
+pub(crate) mod audit;
+pub(crate) mod handover;
+pub(crate) mod listener;
+pub(crate) mod maintenance;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use abreast_log::{EpochId, Position};
+use abreast_replication::{Command, Halt, History, Input, LogId, Name, Stamp, Start};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::admin::archive::{self, Backup, BackupError};
+use crate::admin::requests::{self, Request};
+use crate::backup::replayer::Replayer;
+use crate::balancer::Balancers;
+use crate::clock;
+use crate::coordinator;
+use crate::coordinator::watermark;
+use crate::data_dir::Folder;
+use crate::driver::{self, Driver};
+use crate::link::Identity;
+use crate::node::audit;
+use crate::node::handover;
+use crate::node::listener;
+use crate::node::maintenance;
+use crate::primary::group_commit;
+use crate::recovery::log_repair;
+use crate::recovery::log_repair::Loss;
+use crate::recovery::store_retry;
+use crate::recovery::{Recovered, Recovery, judge_of};
+use crate::runtime::events::Outlets;
+use crate::runtime::shared::Shared;
+use crate::runtime::worker::{Launcher, Worker, block_on};
+use crate::space::accounting::Room;
+use crate::space::ballast::Reserve;
+use crate::wal::flush;
+use crate::wal::queue::Disk;
+use crate::wal::tail::Tail;
+use crate::{
+    ClusterClock, CommandError, Error, Holding, Options, RequestError, Secret, Service, Status,
+    Verification,
+};
+
+/// How long a stopping primary tries to hand over.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
+/// How long a stop waits for threads, which a hung disk may hold for ever.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
+/// Lets a failed node's last messages out, which make the failover quicker.
+const LAST_WORDS: Duration = Duration::from_millis(50);
+
+/// One running member of a cluster. Dropping it stops it without handing over.
+pub struct Node {
+    shared: Arc<Shared>,
+    /// None once stopped.
+    workers: Mutex<Option<Vec<Worker>>>,
+    balancers: Balancers,
+}
+
+impl Node {
+    /// Opens the data folder and joins the cluster; [`Self::service`] says when it can serve.
+    /// Blocks, for as long as the coordinator is down or the disk is full, and must
+    /// not be called from a runtime's thread.
+    pub fn start(options: Options) -> Result<Arc<Self>, Error> {
+        let name: Name = options.name.parse()?;
+        let reserve = Reserve::new(&options.storage.vfs, &options.dir);
+        let folder = Folder::lock(&reserve.retrying_vfs(), &options.dir)?;
+        reserve.discard_if_hollow();
+        let listener = listener::bind(&options.peer_listen)
+            .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
+        let doorman = listener::Doorman::post(&listener, options.peer_tls.clone())?;
+        let coordinator::Stored { config, hash_secret, .. } =
+            block_on(coordinator::first_read(&options.coordinator))?;
+        config.member(name).ok_or(Halt::NotMember)?;
+        folder.claim(config.cluster, name, hash_secret)?;
+        let balancers = Balancers::new(&options.dir);
+
+        let outlets = Arc::<Outlets>::default();
+        let seen = folder.seen(config.cluster);
+        let (judge, is_judged) = judge_of(&config, &seen, name);
+        let segment_bytes = options.tuning.segment_bytes;
+        let recovery = Recovery { folder: &folder, config: &judge, segment_bytes };
+        let Recovered { store, writer, proven } = recovery.run(|dir| {
+            let store = outlets.open_store(dir, &options, &reserve, hash_secret)?;
+            let checkpoint = store.checkpointed();
+            Ok((store, checkpoint))
+        })?;
+        outlets.begin_digests(&folder, name, &store)?;
+        let loss = folder.loss()?;
+        let start = Start {
+            name,
+            client_address: options.client_address.clone(),
+            history: outline(writer.log()),
+            proven: proven && is_judged,
+            checkpoint: store.checkpointed().position,
+            damaged: folder.has_loss()?,
+            had: loss.as_ref().map(Loss::had).unwrap_or_default(),
+            torn: loss.as_ref().is_some_and(Loss::is_open_ended),
+            way_back: folder.way_back()?.is_some(),
+            store: folder.health()?,
+            seen,
+            epoch_id: EpochId(rand::random()),
+            timing: options.tuning.timing,
+        };
+        tracing::info!(checkpoint = %start.checkpoint, log_end = %writer.end().position, "starting");
+        let machine = abreast_replication::Node::new(clock::now(), start);
+        let (coordinator, calls) = mpsc::unbounded_channel();
+        let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
+        let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
+        outlets.services.reserve.get_or_init(|| Arc::clone(&reserve));
+        let shared = Arc::new(Shared {
+            name,
+            identity: Identity {
+                cluster: config.cluster,
+                hash_fingerprint: hash_secret.fingerprint(),
+                name,
+                secret,
+                tls: options.peer_tls.clone(),
+            },
+            hash_secret,
+            folder,
+            clock: Arc::new(ClusterClock::new(writer.end())),
+            launcher: Launcher::start(Arc::clone(&outlets)),
+            replayer: Replayer::new(
+                Arc::clone(&tail),
+                Arc::clone(&outlets),
+                options.replay.clone(),
+            ),
+            outlets,
+            tail,
+            driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
+            sealing: Default::default(),
+            disk: Disk::new(writer),
+            swapping: Mutex::new(()),
+            reserve,
+            room: Mutex::default(),
+            claimed_bytes: 0.into(),
+            copy_bytes: 0.into(),
+            snag: Mutex::default(),
+            evidence: Default::default(),
+            stopping: false.into(),
+            options,
+        });
+        Room::measure(&shared)?;
+        shared.replayer.start(&shared.launcher, &store);
+        drop(doorman);
+        let workers = vec![
+            shared.spawn("peer-port", async |shared| listener::listen(shared, listener).await),
+            shared.spawn("ticker", async |shared| tick_and_coordinate(shared, calls).await),
+            shared.spawn("sealer", async |shared| flush::run_sealer(shared)),
+            shared.spawn("deputy-sealer", group_commit::run_deputy),
+            shared.spawn("scribe", watermark::keep_remembering),
+            shared.spawn("chores", maintenance::run),
+            shared.spawn("restorer", log_repair::keep_searching),
+            shared.spawn("auditor", audit::keep_auditing),
+            shared.spawn("herald", async |shared| {
+                tokio::join!(
+                    maintenance::keep_announcing(shared),
+                    handover::keep_watch(shared),
+                    store_retry::keep_looking(shared),
+                    audit::keep_clearing_doubts(shared),
+                );
+            }),
+        ];
+        Ok(Arc::new(Self { shared, workers: Some(workers).into(), balancers }))
+    }
+
+    /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
+    pub fn service(&self) -> Option<Arc<Service>> {
+        self.shared.outlets.services.current.load_full()
+    }
+
+    /// As [`Store::note_memory_pressure`](abreast_store::Store::note_memory_pressure), for the
+    /// store that the node has at present. While memory `is_full`, writes and replay wait.
+    pub fn note_memory_pressure(&self, pressure: f64, is_full: bool) {
+        let driver = self.shared.driver.lock();
+        driver.store.note_memory_pressure(pressure);
+        driver.store.note_full_memory(is_full);
+    }
+
+    /// The size of the largest batch that this process has handled, or of the largest block in its store.
+    pub fn largest_piece_bytes(&self) -> u64 {
+        let block_bytes = self.service().map_or(0, |service| service.store.largest_block_bytes());
+        block_bytes.max(self.shared.tail.largest_bytes() as u64)
+    }
+
+    /// Fires when [`Self::service`] changes.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.shared.outlets.services.changes.subscribe()
+    }
+
+    /// The time that keys expire by.
+    pub fn clock(&self) -> &ClusterClock {
+        &self.shared.clock
+    }
+
+    /// The cluster as this node sees it. It does no I/O.
+    pub fn status(&self) -> Status {
+        Status::gather(&self.shared)
+    }
+
+    /// Notes that a load balancer is being told that this node is the primary.
+    pub fn tell_balancer(&self) {
+        self.balancers.tell();
+    }
+
+    /// Whether a load balancer may still send it the primary's clients.
+    pub fn is_balancers_primary(&self) -> bool {
+        self.balancers.remember()
+    }
+
+    /// Waits until none may, so that the next process need not. Call it after [`Self::stop`].
+    pub fn outlast_balancers(&self) {
+        self.balancers.outlast();
+    }
+
+    /// What each backup that is in touch is known to have. It does no I/O.
+    pub fn holdings(&self) -> Vec<Holding> {
+        Holding::gather(&self.shared)
+    }
+
+    /// Has every member digest its whole state at one position.
+    pub async fn verify(&self) -> Result<Verification, RequestError> {
+        let point = requests::mark_verify_point(&self.shared).await?;
+        Ok(requests::gather_digests(&self.shared, point).await)
+    }
+
+    /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.
+    pub async fn backup(&self) -> Result<Backup, BackupError> {
+        archive::take(&self.shared).await
+    }
+
+    /// Has the primary hand over, losing nothing: by default to the backup that has replayed most.
+    pub async fn switchover(&self, to: Option<String>) -> Result<(), RequestError> {
+        let command = Command::Switchover { to: to.map(parse).transpose()? };
+        requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+    }
+
+    /// Lets a new node join. Start it afterwards.
+    pub async fn add_member(&self, name: String, peer_address: String) -> Result<(), RequestError> {
+        let command = Command::AddMember { name: parse(name)?, peer_address };
+        requests::ask(&self.shared, self.shared.name, Request::Command(command)).await.map(drop)
+    }
+
+    /// Takes a backup out of the cluster. It stops when it learns of that.
+    pub async fn remove_member(&self, name: String) -> Result<(), RequestError> {
+        let command = Command::RemoveMember { name: parse(name)? };
+        requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+    }
+
+    /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.
+    /// Acknowledged writes may be lost, and the nodes that are away must really be stopped.
+    /// It is refused if a write through `after` may be: see [`Status::loss_after`].
+    pub async fn accept_loss(&self, after: Position) -> Result<(), RequestError> {
+        let request = Request::Command(Command::AcceptLoss { after });
+        requests::ask(&self.shared, self.shared.name, request).await.map(drop)
+    }
+
+    /// Takes the cluster's time of day back to that of most nodes' clocks, if it is ahead of them,
+    /// and says whether it was. Every key keeps the time that it has left to live.
+    pub async fn reset_clock(&self) -> Result<bool, RequestError> {
+        Ok(requests::ask_primary(&self.shared, Request::ResetClock).await?.is_some())
+    }
+
+    /// Declares a member's data wrong, so that it is replaced by a copy of the primary's. Its old
+    /// data is kept. Returns when the rebuild has been ordered.
+    pub async fn rebuild(&self, name: String) -> Result<(), RequestError> {
+        requests::rebuild(&self.shared, parse(name)?).await
+    }
+
+    /// Declares a member's data right, where the nodes disagree. Those on other sides are rebuilt
+    /// and keep their old data. Returns their names, when that has been ordered.
+    pub async fn trust(&self, name: String) -> Result<Vec<String>, RequestError> {
+        let rebuilt = requests::trust(&self.shared, parse(name)?).await?;
+        Ok(rebuilt.iter().map(Name::to_string).collect())
+    }
+
+    /// Resolves on a fatal error. The node no longer serves, and the process should exit.
+    pub async fn failed(&self) -> Error {
+        let mut failure = self.shared.outlets.failure.subscribe();
+        let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        let error = error.expect("the node outlives this call");
+        self.shared.reserve.stop_waiting();
+        if matches!(&error, Error::Store(error) if error.is_damage())
+            && let Err(error) = self.shared.folder.condemn_store()
+        {
+            tracing::warn!("the damage could not be noted for the next start: {error}");
+        }
+        tokio::time::sleep(LAST_WORDS).await;
+        error
+    }
+
+    /// Hands over if this node is primary, and stops. Blocks for a bounded time.
+    pub fn stop(&self) {
+        self.shut_down(true);
+    }
+
+    fn shut_down(&self, hand_over: bool) {
+        let Some(workers) = self.workers.lock().take() else { return };
+        let shared = Arc::clone(&self.shared);
+        let (done, finished) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            if hand_over {
+                block_on(hand_over_to_any(&shared));
+            }
+            shared.stopping.store(true, Ordering::SeqCst);
+            shared.reserve.stop_waiting();
+            let senders = shared.driver.lock().stop(&shared);
+            workers.into_iter().chain(senders).for_each(Worker::join);
+            if hand_over {
+                watermark::leave(&shared);
+            }
+            let store = Arc::clone(&shared.driver.lock().store);
+            shared.replayer.stop(&store);
+            done.send(shared.folder.unlock())
+        });
+        if !matches!(finished.recv_timeout(SHUTDOWN_LIMIT), Ok(Ok(()))) {
+            tracing::warn!("the node did not stop cleanly");
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.shut_down(false);
+    }
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Node").field("name", &self.shared.name).finish_non_exhaustive()
+    }
+}
+
+async fn tick_and_coordinate(
+    shared: &Arc<Shared>,
+    calls: mpsc::UnboundedReceiver<coordinator::Call>,
+) {
+    let url = shared.options.coordinator.clone();
+    let coordinate = coordinator::serve(url, calls, |answer| {
+        if matches!(answer, Input::CoordinatorFailed) {
+            // It may be a folder on this disk.
+            shared.reserve.ask_for_slice();
+        }
+        shared.handle(answer);
+    });
+    let raise_watermark = watermark::keep_raising_watermark(shared);
+    tokio::join!(raise_watermark, driver::run_ticker(shared), coordinate);
+}
+
+/// Does nothing on a backup.
+async fn hand_over_to_any(shared: &Arc<Shared>) {
+    let request = Request::Command(Command::Switchover { to: None });
+    match tokio::time::timeout(HANDOVER_LIMIT, requests::ask(shared, shared.name, request)).await {
+        Ok(Ok(_)) => tracing::info!("handed over"),
+        Ok(Err(RequestError::Refused(CommandError::NotPrimary))) => {}
+        Ok(Err(error)) => tracing::warn!("could not hand over: {error}"),
+        Err(_) => tracing::warn!("no backup took over in time"),
+    }
+}
+
+fn parse(name: String) -> Result<Name, RequestError> {
+    name.parse().map_err(|_| RequestError::Name(name))
+}
+
+/// The state machine knows epochs by their last records, and the log by their first.
+fn outline(log: &abreast_log::Log) -> History {
+    let abreast_log::History { start, end, epochs } = log.history();
+    let lasts = epochs.iter().skip(1).map(|(_, first)| Position(first.0 - 1));
+    let mut history = History::new(start.into());
+    for (&(epoch, _), position) in epochs.iter().zip(lasts.chain([end.position])) {
+        let epoch_id = log.id_of(epoch).expect("the log has just named that epoch");
+        history.push(Stamp { id: LogId { epoch, position }, epoch_id });
+    }
+    history
+}

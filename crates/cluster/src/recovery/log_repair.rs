@@ -1,0 +1,671 @@
+//! Puts a damaged log together again, when no primary can be elected without it.
+//!
+//! A log has no holes, so a start ends it at the damage and sets the rest aside. If another node has
+//! all the writes, that is the end of it. If the cluster stops, the node looks for the records that it
+//! had, in what it has set aside and on every other node, and starts again to append them.
+//!
+//! So replication has no part in this, and sees only a disk that comes back with more of the log that
+//! it once had. If that is all of it, the disk has lost nothing, and counts as after any restart.
+//!
+//! A bad last group is usually a torn write, which nobody was told of. But it may have been confirmed,
+//! and damaged in both logs since. So it is looked for too, though the disk does not count as damaged.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_log::{
+    Batch, DiskError, Ending, Epoch, Finds, Mark, Outline, Position, Remnant, Writer,
+};
+use abreast_replication::{Config, Footing, Incarnation, Input, Name, Stamp, StoreHealth};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::data_dir::Folder;
+use crate::link::Link;
+use crate::peers::reverse_dial::{self, Flow};
+use crate::runtime::shared::Shared;
+use crate::wal::flush::GROUP_BYTES;
+use crate::{Error, clock};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The least pause before the same nodes are asked again, in case a sector can be read by then.
+const PAUSE: Duration = Duration::from_secs(3);
+/// How often a search that is awaited may fail before an operator may go on without it.
+const TRIES: u32 = 5;
+/// For a node's offer, which takes few reads.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Before it sends a batch it reads all of its log, and each MiB of bad sectors there takes two
+/// minutes. To give up may cost writes, and the link breaks anyway if the node is gone.
+const READING_PATIENCE: Duration = Duration::from_secs(3600);
+/// After so long without a word from any node, a search may go on with what it has, or says whom it waits for.
+const SILENCE: Duration = Duration::from_secs(3);
+/// So many fit into a message. With more, the last takes in the rest.
+const MAX_GAPS: usize = 4096;
+
+/// What the log had before damage ended it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    outline: Outline,
+    extent: Extent,
+    /// What the next start is to do.
+    due: Option<Restoration>,
+}
+
+/// Whether the outline has all that the disk has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Extent {
+    All,
+    /// All but a last group that passes for torn.
+    AllButTorn,
+    /// The end of the log could not be read. It is among the files that were set aside.
+    Unread,
+    Unknown,
+    /// Nothing is known to be lost. The outline ends before a last group that passes for torn.
+    Torn,
+}
+
+impl From<Ending> for Extent {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Clean => Self::All,
+            Ending::Stray => Self::AllButTorn,
+            Ending::Unread => Self::Unread,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Restoration {
+    /// Append what follows the log.
+    Extend,
+    /// Begin the log anew here. A record before that is in no log any more, but another node's store
+    /// and log reach this one, and can go on with the rest.
+    From(Mark),
+}
+
+/// How to undo [`Restoration::From`], if the other node is lost before it has sent a copy of its store.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WayBack {
+    /// Of the log before it was begun anew.
+    outline: Outline,
+    is_due: bool,
+}
+
+impl WayBack {
+    /// Has the next start go back, and says whether there is a way.
+    pub(crate) fn choose(folder: &Folder) -> Result<bool, Error> {
+        let Some(way) = folder.way_back()? else { return Ok(false) };
+        folder.set_way_back(Some(&Self { is_due: true, ..way }))?;
+        Ok(true)
+    }
+
+    /// Goes back if that is due. The log is set aside as if damage had struck it at the `checkpoint`, so
+    /// a restoration brings back what follows that, and a later search can find the rest again.
+    pub(crate) fn take(folder: &Folder, config: &Config, checkpoint: Mark) -> Result<(), Error> {
+        let Some(way) = folder.way_back()?.filter(|way| way.is_due) else { return Ok(()) };
+        let mut loss = Loss::survey(folder, config, checkpoint.position, None)?;
+        loss.outline.learn(&way.outline);
+        loss.due = Some(Restoration::Extend);
+        folder.note_loss(&loss)?;
+        folder.keep_log()?;
+        Ok(folder.set_way_back(None)?)
+    }
+}
+
+impl Loss {
+    /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
+    pub(crate) fn survey(
+        folder: &Folder,
+        config: &Config,
+        checkpoint: Position,
+        synced: Option<Mark>,
+    ) -> io::Result<Self> {
+        let floor = open_epoch(config).and_then(|epoch| {
+            let (position, epoch_id) = (config.floor.position, *config.epoch_ids.get(&epoch)?);
+            Some(Mark { position, epoch, epoch_id, ..Mark::default() })
+        });
+        let (mut outline, ending) =
+            Outline::read_knowing(&**folder.vfs(), &folder.log(), checkpoint, floor)?;
+        let is_short = synced.is_some_and(|synced| outline.extend_to(synced));
+        let extent = if is_short { Extent::Unread } else { ending.into() };
+        let mut loss = Self { outline, extent, due: None };
+        if folder.has_loss()? {
+            // As in an election, the log with the higher end has all that was committed in the other.
+            let earlier = folder.loss()?;
+            if loss.is_open_ended() || earlier.as_ref().is_none_or(Self::is_open_ended) {
+                loss.extent = Extent::Unknown;
+            }
+            if let Some(earlier) = earlier.filter(|it| it.outline.end() >= loss.outline.end()) {
+                loss.outline = earlier.outline;
+            }
+        } else if folder.has_torn_write()? {
+            // An earlier start has left that group behind, so the log's end no longer shows it.
+            loss.extent = Extent::Unknown;
+        }
+        Ok(loss)
+    }
+
+    /// Puts on record that `segment` has a bad last group after `end`, if that may have been confirmed.
+    pub(crate) fn note_torn(
+        folder: &Folder,
+        config: &Config,
+        segment: &Path,
+        end: Mark,
+    ) -> io::Result<()> {
+        if open_epoch(config) != Some(end.epoch) || folder.has_loss()? {
+            return Ok(());
+        }
+        folder.forget_loss()?;
+        let aside = folder.note_loss(&Self::torn_after(end))?;
+        folder.vfs().hard_link(segment, &aside.join(segment.file_name().expect("it is a file")))?;
+        folder.vfs().sync_dir(&aside)
+    }
+
+    fn torn_after(end: Mark) -> Self {
+        Self { outline: Outline::of([end]), extent: Extent::Torn, due: None }
+    }
+
+    pub(crate) fn is_torn(&self) -> bool {
+        self.extent == Extent::Torn
+    }
+
+    /// See [`Start::torn`](abreast_replication::Start::torn).
+    pub(crate) fn is_open_ended(&self) -> bool {
+        self.extent != Extent::All
+    }
+
+    /// Adds what the files that were set aside show now.
+    fn look_again(&mut self, folder: &Folder, after: Position) -> io::Result<()> {
+        if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
+            let (mut outline, ending) =
+                Outline::read(&**folder.vfs(), &folder.damaged_log(), after)?;
+            if outline.end() >= self.outline.end() {
+                outline.learn(&self.outline);
+                self.outline = outline;
+                self.extent = ending.into();
+            }
+        }
+        Ok(())
+    }
+
+    /// The records to bring back: none of a fork, or in whose place a later primary has written.
+    fn wanted(&self, config: &Config) -> Outline {
+        let mut outline = self.outline.clone();
+        if let Some(epoch) = open_epoch(config).filter(|_| self.is_open_ended()) {
+            outline.leave_open(epoch);
+        }
+        outline.end_before(|epoch, id| config.epoch_ids.get(&epoch).is_some_and(|own| *own != id));
+        outline.limit(|epoch| config.limit_of(epoch));
+        outline
+    }
+
+    /// See [`Start::had`](abreast_replication::Start::had).
+    pub(crate) fn had(&self) -> Vec<Stamp> {
+        self.outline.ends().filter(|_| !self.is_torn()).map(Stamp::from).collect()
+    }
+
+    fn is_undone_by(&self, end: Mark) -> bool {
+        let is_there = self.outline.holds(end) && self.outline.end() == (end.epoch, end.position);
+        match self.extent {
+            Extent::All => is_there,
+            Extent::AllButTorn => is_there || self.outline.clone().extend_to(end),
+            Extent::Unread | Extent::Unknown | Extent::Torn => false,
+        }
+    }
+
+    /// Has the next start append what it can, as a search does once it has found something.
+    #[cfg(test)]
+    pub(crate) fn due_from(self, start: Option<Mark>) -> Self {
+        Self { due: Some(start.map_or(Restoration::Extend, Restoration::From)), ..self }
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        self.due.is_some()
+    }
+
+    /// Does what is due at a start. A crash leaves some of the records appended, and the rest due.
+    pub(crate) fn restore(
+        mut self,
+        folder: &Folder,
+        config: &Config,
+        mut writer: Writer,
+        open: impl Fn() -> Result<Writer, DiskError>,
+    ) -> Result<(), Error> {
+        let wanted = self.wanted(config);
+        let start = match self.due.take() {
+            Some(Restoration::From(start)) if start.position > writer.end().position => start,
+            _ => writer.end(),
+        };
+        // A log that has gone another way since may have records that were confirmed.
+        if wanted.holds(start) && wanted.holds(writer.end()) {
+            let dirs = set_aside(folder, self.is_torn())?;
+            let finds = Finds::search(&**folder.vfs(), &dirs, &wanted, start.position)?;
+            let reach = finds.reach(start.position);
+            if start != writer.end() && reach > start.position {
+                let mut outline = self.outline.clone();
+                folder.way_back()?.iter().for_each(|earlier| outline.learn(&earlier.outline));
+                folder.set_way_back(Some(&WayBack { outline, is_due: false }))?;
+                drop(writer);
+                folder.keep_log()?;
+                writer = open()?;
+                writer.reset(start)?;
+            }
+            let (mut group, mut size, mut end) = (Vec::new(), 0, writer.end());
+            for batch in finds.read(&wanted, (start.position, reach)) {
+                let Some(batch) = Some(batch?).filter(|batch| batch.follows(end)) else { break };
+                (size, end) = (size + batch.bytes().len(), batch.end());
+                group.push(batch);
+                if size >= GROUP_BYTES {
+                    writer.append(&std::mem::take(&mut group))?;
+                    size = 0;
+                }
+            }
+            writer.append(&group)?;
+        }
+        let is_undone = self.is_undone_by(writer.end());
+        tracing::warn!(end = %writer.end().position, is_whole = is_undone, "the log is restored");
+        let rest = self.is_open_ended().then(|| Self::torn_after(writer.end()));
+        Ok(if is_undone { folder.undo_loss(rest) } else { folder.set_loss(&self) }?)
+    }
+}
+
+/// The epoch of the last primary, unless a loss has been accepted since. None of its records has been
+/// given up, so a log that ends in it may go on with any that follow.
+fn open_epoch(config: &Config) -> Option<Epoch> {
+    let epoch = config.floor.epoch;
+    (epoch > Epoch(0) && config.loss_since(epoch).is_none()).then_some(epoch)
+}
+
+/// What was set aside of the log, and may have the records that a search wants. A node that has
+/// caught up since its last damage has what it confirmed in its log, or in that log's torn end. So a
+/// search for a torn write leaves its older files alone, which may have bad sectors.
+pub(crate) fn set_aside(folder: &Folder, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
+    if is_for_torn && !folder.has_loss()? && !folder.is_restored()? {
+        Ok(vec![folder.damaged_log()])
+    } else {
+        folder.old_logs()
+    }
+}
+
+/// A node's first answer to a search.
+#[derive(Debug, Serialize, Deserialize)]
+struct Offer {
+    /// Of its log, and of what that was before any damage.
+    outlines: Vec<Outline>,
+    /// The end of its log, if it has a sound store to go with that.
+    end: Option<Mark>,
+}
+
+/// What a node sends besides sound batches, once it has been told the gaps.
+#[derive(Debug, Serialize, Deserialize)]
+enum Note {
+    /// The next frame has the bytes of a [`Remnant`].
+    Damaged {
+        span: (Position, Position),
+        offset: usize,
+    },
+    End,
+}
+
+/// How a search has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    /// A start would now have more of the log.
+    Found,
+    Nothing,
+    /// Nothing was found, but not everything could be looked at.
+    Failed,
+}
+
+/// Ends the node, which then starts again, once it has found more of its log.
+pub(crate) async fn keep_searching(shared: &Arc<Shared>) {
+    let (mut rest_until, mut failures, mut is_settled) = (None, 0, true);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if let Err(error) = consider_going_back(shared) {
+            return shared.fail(error);
+        }
+        let Some(due) = shared.driver.lock().machine.search() else { continue };
+        let began = clock::now();
+        if !due.is_awaited && rest_until.is_some_and(|until| began < until) {
+            continue;
+        }
+        // A torn write has no sector that may yet be read.
+        if !due.is_awaited && is_settled && shared.folder.has_torn_write().unwrap_or(false) {
+            rest_until = Some(began + PAUSE);
+            continue;
+        }
+        let peers: Vec<Name> = due.peers.iter().map(|(name, _)| *name).collect();
+        let outcome = search(shared, &peers).await.unwrap_or_else(|error| {
+            tracing::warn!("the search for the rest of the log has failed: {error}");
+            Outcome::Failed
+        });
+        is_settled = outcome == Outcome::Nothing;
+        match outcome {
+            Outcome::Found => return shared.fail(Error::LogIsBack),
+            Outcome::Failed if due.is_awaited && failures + 1 < TRIES => {
+                failures += u32::from(pause_unless_restarted(shared, &due.peers).await);
+                continue;
+            }
+            Outcome::Failed | Outcome::Nothing => failures = 0,
+        }
+        let input = if outcome == Outcome::Failed { Input::SearchFailed } else { Input::Searched };
+        due.peers.into_iter().for_each(|(_, process)| shared.handle(input(process)));
+        rest_until = Some(clock::now() + PAUSE.max(clock::now() - began));
+    }
+}
+
+/// The error ends the node, which then starts again from its store.
+fn consider_going_back(shared: &Shared) -> Result<(), Error> {
+    let is_due = || shared.is_running() && shared.driver.lock().machine.should_go_back();
+    if !is_due() {
+        return Ok(());
+    }
+    // No copy is installed meanwhile.
+    let _swapping = shared.swapping.lock();
+    if is_due() && WayBack::choose(&shared.folder)? { Err(Error::LogIsStranded) } else { Ok(()) }
+}
+
+/// A node that has found its own log starts again, and so ends the others' searches. That is no failure of theirs.
+/// Says whether it paused in full.
+async fn pause_unless_restarted(shared: &Shared, processes: &[(Name, Incarnation)]) -> bool {
+    let until = clock::now() + PAUSE;
+    let is_same =
+        |&(name, process): &(Name, Incarnation)| process_of(shared, name) == Some(process);
+    while clock::now() < until && processes.iter().all(is_same) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    processes.iter().all(is_same)
+}
+
+fn process_of(shared: &Shared, name: Name) -> Option<Incarnation> {
+    shared.driver.lock().machine.config().member(name)?.incarnation
+}
+
+async fn search(shared: &Arc<Shared>, peers: &[Name]) -> io::Result<Outcome> {
+    let (folder, end) = (&shared.folder, shared.tail.log.history().end);
+    let Some(mut loss) = folder.loss()? else { return Ok(Outcome::Nothing) };
+    loss.look_again(folder, end.position)?;
+
+    let mut peers = peers.to_vec();
+    if loss.is_torn() {
+        // What was confirmed is in the sync set, and needs no search as far as a log there reaches.
+        let mut members = shared.driver.lock().machine.status().members;
+        members.retain(|member| member.in_sync_set && member.reachable);
+        peers.retain(|name| members.iter().any(|member| member.name == *name));
+        let ends = members.iter().filter_map(|member| member.report).map(|report| report.durable);
+        let best = ends.max().unwrap_or_default();
+        if best.epoch > end.epoch {
+            return Ok(Outcome::Nothing);
+        }
+        if best > end.into() {
+            let beyond = Round::run(shared, &peers, &mut loss, best.position).await?;
+            if !beyond.has_found_more() {
+                return Ok(beyond.in_vain());
+            }
+        }
+    }
+    let round = Round::run(shared, &peers, &mut loss, end.position).await?;
+    let Round { wanted, finds, .. } = &round;
+    if !wanted.holds(end) {
+        return Ok(round.in_vain());
+    }
+    let reach = finds.reach(end.position);
+    let ends = round.offers.iter().filter_map(|offer| offer.end);
+    let ends = ends.filter(|it| wanted.holds(*it) && it.position > reach);
+    let start =
+        ends.filter(|it| finds.reach(it.position) > it.position).max_by_key(|it| it.position);
+    loss.due = match start {
+        _ if reach > end.position || loss.is_undone_by(end) => Some(Restoration::Extend),
+        Some(start) => Some(Restoration::From(start)),
+        None => return Ok(round.in_vain()),
+    };
+    // A node that has caught up forgets its loss under this lock.
+    let _swapping = shared.swapping.lock();
+    let is_needed = shared.is_running() && shared.driver.lock().machine.search().is_some();
+    if is_needed {
+        folder.set_loss(&loss)?;
+    }
+    Ok(if is_needed { Outcome::Found } else { Outcome::Nothing })
+}
+
+/// The records that are wanted, and the gaps among those that have been found.
+type Order = (Outline, Vec<(Position, Position)>);
+
+/// What comes from a node that is asked.
+enum Answer {
+    /// It then waits to be told what to send.
+    Offer(Offer, oneshot::Sender<Order>),
+    Batch(Batch),
+    Remnant(Remnant),
+    End(io::Result<()>),
+}
+
+/// One look for the records `after` a position. All nodes are asked at once, so none holds up another.
+struct Round<'a> {
+    shared: &'a Arc<Shared>,
+    after: Position,
+    wanted: Outline,
+    finds: Finds,
+    offers: Vec<Offer>,
+    /// The nodes that have more to send.
+    pending: Vec<Name>,
+    /// One that could not be searched.
+    failed: Option<Name>,
+    /// What has been found and is yet to be set aside, and its size.
+    unsaved: (Vec<Batch>, usize),
+}
+
+impl<'a> Round<'a> {
+    /// Sets aside what the `peers` have of the `loss`, or can mend of it.
+    async fn run(
+        shared: &'a Arc<Shared>,
+        peers: &[Name],
+        loss: &mut Loss,
+        after: Position,
+    ) -> io::Result<Self> {
+        let folder = &shared.folder;
+        let dirs = set_aside(folder, loss.is_torn())?;
+        loop {
+            let wanted = loss.wanted(shared.driver.lock().machine.config());
+            let finds = match after < wanted.end().1 {
+                true => Finds::search(&**folder.vfs(), &dirs, &wanted, after)?,
+                false => Finds::default(),
+            };
+            let (pending, (offers, failed, unsaved)) = (peers.to_vec(), Default::default());
+            let mut round = Self { shared, after, wanted, finds, offers, pending, failed, unsaved };
+            let is_final = round.gather(loss).await?;
+            round.save()?;
+            if is_final {
+                shared.handle(Input::SearchHeldUp(round.failed));
+                return Ok(round);
+            }
+        }
+    }
+
+    /// False if an offer has shown that more is wanted. Then all must be asked again.
+    async fn gather(&mut self, loss: &mut Loss) -> io::Result<bool> {
+        let (mut askers, (sender, mut answers)) = (JoinSet::new(), mpsc::channel(1));
+        let is_torn = loss.is_torn();
+        for &peer in &self.pending {
+            let (shared, sender, after) = (Arc::clone(self.shared), sender.clone(), self.after);
+            askers.spawn(async move {
+                let outcome = tokio::select! {
+                    outcome = ask(&shared, peer, after, is_torn, &sender) => outcome,
+                    () = restart_of(&shared, peer) => Err(io::Error::other("it has started again")),
+                };
+                _ = sender.send((peer, Answer::End(outcome))).await;
+            });
+        }
+        let began = clock::now();
+        let (mut reach, mut heard) = (self.after, began);
+        while !self.pending.is_empty() {
+            reach = self.finds.reach(reach);
+            if reach >= self.wanted.end().1 {
+                break;
+            }
+            let Ok(Some((peer, answer))) = timeout(SILENCE, answers.recv()).await else {
+                // The next start searches for the rest, if that is still needed. But answers that
+                // have been slow to come may go on so, and each would cost a start.
+                if self.has_found_more() && clock::now() - heard >= 2 * (heard - began) {
+                    break;
+                }
+                self.note_silence();
+                continue;
+            };
+            heard = clock::now();
+            match answer {
+                Answer::Offer(offer, order) => {
+                    self.offers.push(offer);
+                    if self.learn(loss) {
+                        return Ok(false);
+                    }
+                    _ = order.send((self.wanted.clone(), self.gaps()));
+                }
+                Answer::Batch(batch) => {
+                    if self.wanted.holds(batch.end()) && self.finds.note(&batch) {
+                        self.keep(batch)?;
+                    }
+                }
+                Answer::Remnant(remnant) => {
+                    let joined = self.finds.join(&self.wanted, remnant)?;
+                    joined.into_iter().try_for_each(|batch| self.keep(batch))?;
+                }
+                Answer::End(outcome) => {
+                    self.pending.retain(|name| *name != peer);
+                    if let Err(error) = outcome {
+                        tracing::warn!(%peer, "it could not be searched for log: {error}");
+                        self.failed = Some(peer);
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Adds what the offers show of the log, and says whether more is wanted now.
+    fn learn(&mut self, loss: &mut Loss) -> bool {
+        // What one shows may be what links this log to another's.
+        let outlines: Vec<_> = self.offers.iter().flat_map(|offer| &offer.outlines).collect();
+        for _ in &outlines {
+            outlines.iter().for_each(|outline| loss.outline.learn(outline));
+        }
+        let wanted = loss.wanted(self.shared.driver.lock().machine.config());
+        let is_more = wanted.ends().any(|end| end.position > self.after && !self.wanted.holds(end));
+        self.wanted = wanted;
+        is_more
+    }
+
+    /// Waits no longer for nodes that are gone, or for any once the search is needless.
+    fn note_silence(&mut self) {
+        let due = self.shared.driver.lock().machine.search();
+        let is_due =
+            |peer: &Name| due.iter().flat_map(|it| &it.peers).any(|(name, _)| name == peer);
+        self.failed = self.pending.extract_if(.., |peer| !is_due(peer)).last().or(self.failed);
+        self.shared.handle(Input::SearchHeldUp(self.pending.first().copied()));
+    }
+
+    fn gaps(&self) -> Vec<(Position, Position)> {
+        let mut gaps = self.finds.gaps(self.after, self.wanted.end().1);
+        if let Some(&(_, end)) = gaps.last() {
+            gaps.truncate(MAX_GAPS);
+            gaps.last_mut().expect("there is a gap").1 = end;
+        }
+        gaps
+    }
+
+    fn has_found_more(&self) -> bool {
+        self.finds.reach(self.after) > self.after
+    }
+
+    fn in_vain(&self) -> Outcome {
+        if self.failed.is_some() { Outcome::Failed } else { Outcome::Nothing }
+    }
+
+    fn keep(&mut self, batch: Batch) -> io::Result<()> {
+        self.unsaved.1 += batch.bytes().len();
+        self.unsaved.0.push(batch);
+        if self.unsaved.1 >= 8 * GROUP_BYTES { self.save() } else { Ok(()) }
+    }
+
+    fn save(&mut self) -> io::Result<()> {
+        let (Shared { folder, options, reserve, swapping, .. }, (batches, size)) =
+            (&**self.shared, std::mem::take(&mut self.unsaved));
+        if batches.is_empty() {
+            return Ok(());
+        }
+        // The next start needs as much again, to append them.
+        let may_draw = 2 * size as u64 <= reserve.held();
+        let vfs = if may_draw { &reserve.drawing_vfs() } else { &options.storage.vfs };
+        let _swapping = swapping.lock();
+        folder.add_to_damaged_log(vfs, &batches)
+    }
+}
+
+async fn restart_of(shared: &Shared, peer: Name) {
+    let process = process_of(shared, peer);
+    while process_of(shared, peer) == process {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Passes on what `peer` has of the records `after` a position.
+async fn ask(
+    shared: &Shared,
+    peer: Name,
+    after: Position,
+    is_torn: bool,
+    answers: &mpsc::Sender<(Name, Answer)>,
+) -> io::Result<()> {
+    let contact = shared.driver.lock().peers.contact(peer);
+    let (mut link, _loan) = reverse_dial::connect(shared, &contact, Flow::Search).await?;
+    link.sender.send(&(after, is_torn)).await?;
+    let offer = timeout(PATIENCE, link.receiver.receive_note()).await??;
+    let (reply, order) = oneshot::channel();
+    _ = answers.send((peer, Answer::Offer(offer, reply))).await;
+    link.sender.send(&order.await.map_err(io::Error::other)?).await?;
+    loop {
+        let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
+        let answer = match frame.message()? {
+            None => Answer::Batch(Batch::decode(frame.data()?).map_err(io::Error::other)?),
+            Some(Note::Damaged { span, offset }) => {
+                let frame = timeout(READING_PATIENCE, link.receiver.receive_frame()).await??;
+                Answer::Remnant(Remnant { span, offset, bytes: frame.data()? })
+            }
+            Some(Note::End) => return Ok(()),
+        };
+        _ = answers.send((peer, answer)).await;
+    }
+}
+
+/// Answers another node's search, from the log and from what was set aside of it.
+pub(crate) async fn answer(shared: &Arc<Shared>, mut link: Link) -> io::Result<()> {
+    let (folder, log) = (&shared.folder, &shared.tail.log);
+    let (after, is_torn) = link.receiver.receive().await?;
+    let outlines = [Some(log.outline(after)), folder.loss()?.map(|loss| loss.outline)];
+    let is_whole = shared.driver.lock().machine.footing() == Footing::Whole;
+    let is_sound = is_whole && folder.health().is_ok_and(|it| it == StoreHealth::Sound);
+    let end = is_sound.then(|| log.history().end);
+    link.sender.send(&Offer { outlines: outlines.into_iter().flatten().collect(), end }).await?;
+
+    let (wanted, gaps): Order = link.receiver.receive_note().await?;
+    let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
+    let mut within = wanted.clone();
+    within.limit(|_| last.1);
+    let dirs = [vec![folder.log()], set_aside(folder, is_torn)?].concat();
+    let finds = Finds::search(&**folder.vfs(), &dirs, &within, first.0)?;
+    for batch in gaps.iter().flat_map(|gap| finds.read(&wanted, *gap)) {
+        link.sender.put_batches(&[batch?]);
+        link.sender.flush().await?;
+    }
+    for remnant in finds.read_damaged(&gaps) {
+        let Remnant { span, offset, bytes } = remnant?;
+        link.sender.send(&Note::Damaged { span, offset }).await?;
+        link.sender.send_data(&bytes).await?;
+    }
+    link.sender.send(&Note::End).await
+}

@@ -1,0 +1,103 @@
+//! A thread that runs one future until it ends or is no longer wanted.
+//!
+//! Each connection has a thread of its own, so it may block on a disk, a lock or a compressor
+//! without a hand-off, and without delaying any other. Being a future, it can still be timed out
+//! and cancelled wherever it waits for the network.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use tokio::sync::oneshot;
+
+use crate::Error;
+use crate::runtime::events::Outlets;
+
+type Launch = (thread::Builder, Box<dyn FnOnce() + Send>);
+
+/// Starts threads for callers that hold a lock: on a busy machine that can take a good part of a
+/// lease. Its queue is bounded by the connections that a node may have.
+#[derive(Clone, Debug)]
+pub(crate) struct Launcher {
+    queue: mpsc::Sender<Launch>,
+    outlets: Arc<Outlets>,
+}
+
+/// Makes its thread's panic fatal: a node with a thread missing would look alive.
+struct PanicGuard(Arc<Outlets>, &'static str);
+
+impl Drop for PanicGuard {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.fail(Error::Panicked(self.1.to_owned()));
+        }
+    }
+}
+
+impl Launcher {
+    pub(crate) fn start(outlets: Arc<Outlets>) -> Self {
+        let (queue, launches) = mpsc::channel::<Launch>();
+        let guard = PanicGuard(Arc::clone(&outlets), "launcher");
+        thread::spawn(move || {
+            let _guard = guard;
+            for (builder, run) in launches {
+                builder.spawn(run).expect("the system has room for a thread");
+            }
+        });
+        Self { queue, outlets }
+    }
+
+    /// Returns at once.
+    pub(crate) fn spawn(
+        &self,
+        name: &'static str,
+        work: impl AsyncFnOnce() + Send + 'static,
+    ) -> Worker {
+        let (cancel, cancelled) = oneshot::channel();
+        let (alive, running) = mpsc::channel();
+        let guard = PanicGuard(Arc::clone(&self.outlets), name);
+        let run = move || {
+            let _alive = alive;
+            let _guard = guard;
+            block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = cancelled => {}
+                    () = work() => {}
+                }
+            });
+        };
+        let builder = thread::Builder::new().name(name.to_owned());
+        self.queue.send((builder, Box::new(run))).expect("its thread outlives the launcher");
+        Worker { cancel, running }
+    }
+}
+
+/// Dropping it cancels the future at its next `await`, and does not wait for that.
+#[derive(Debug)]
+pub(crate) struct Worker {
+    cancel: oneshot::Sender<()>,
+    /// Closes when the thread ends, in whatever way.
+    running: mpsc::Receiver<()>,
+}
+
+impl Worker {
+    pub(crate) fn is_finished(&self) -> bool {
+        self.running.try_recv() == Err(mpsc::TryRecvError::Disconnected)
+    }
+
+    /// Cancels the future, and waits until the thread has ended.
+    pub(crate) fn join(self) {
+        drop(self.cancel);
+        self.running.iter().for_each(drop);
+    }
+}
+
+/// Runs `work` on this thread, which must not belong to a runtime.
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("the system has room for a runtime");
+    let outcome = runtime.block_on(work);
+    // A name lookup or a file coordinator may be stuck, and must not hold this thread.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,464 @@
+//! Admission control by disk space, which keeps enough of it to give space back.
+//!
+//! A primary that is *short* of room hands over, or else takes only deletions, whose room its store
+//! then frees. What that needs is held in the [reserve](crate::space::ballast), so none of this has to be
+//! exact: a write that finds the disk full all the same draws on that, and is tried again. All of it
+//! ends by itself once there is room.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use abreast_log::Position;
+use abreast_replication::{Footing, Name};
+use abreast_store::Store;
+use serde::{Deserialize, Serialize};
+
+use crate::runtime::shared::Shared;
+use crate::space::ballast::{Plan, SLICE};
+use crate::transfer::{Snag, receive};
+
+/// The most log that is kept for a member that is following, or is being rebuilt.
+const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
+/// The [allowance](Room::allowance) of a disk that has room for every write.
+pub(crate) const UNLIMITED: u64 = u64::MAX;
+
+/// How a node's disk stands, in bytes. One that has not been measured is not short.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Room {
+    /// What is free and not [claimed](Shared::claimed_bytes), or in this node's own reserve.
+    available: u64,
+    /// The part of that which is in the reserve, where nothing else can take it.
+    held: u64,
+    /// What the node may write with no more log coming: its next checkpoints, and a compaction.
+    owed: u64,
+    /// What a node with no store [keeps free](keep_for_copy). It stops writes, but not deletions.
+    /// None on any other node, and until it has heard how large the primary's store is.
+    for_copy: Option<u64>,
+    /// The log that is kept only for other members, or to be written over. It is given up as the disk
+    /// fills, so it is no reason to refuse writes.
+    kept: u64,
+    /// The part of that which is to be written over.
+    spare_files: u64,
+    /// The size of the log's segments, by which the margins are scaled.
+    segment: u64,
+    /// See [`Vfs::disk_id`](abreast_vfs::Vfs::disk_id).
+    disk: Option<u64>,
+    /// A quota keeps some of the disk from this node, which its neighbours may be able to use.
+    has_quota: bool,
+    /// How many other members are running on this disk, and the log that they have `kept`. They give
+    /// that up as it fills, too.
+    neighbours: u64,
+    kept_by_neighbours: u64,
+    least_held_by_neighbours: Option<u64>,
+    /// Deletions have [outrun the merges](Self::outrun) that give their room back.
+    awaits_merges: bool,
+}
+
+impl Room {
+    /// Also has the reserve, the log and the store act on what it finds.
+    pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
+        let (options, log) = (&shared.options, &shared.tail.log);
+        let store = Arc::clone(&shared.driver.lock().store);
+        let pretended = options.free_bytes.as_ref().map(|free| free.load(Ordering::Relaxed));
+        if pretended.is_none() {
+            look_for_quota(shared, &store)?;
+        }
+        let unsaved = log.bytes_after(store.checkpointed().position);
+        let (compaction, segment) = (store.largest_merge_bytes(), options.tuning.segment_bytes);
+        let spare_files = log.spare_files() * segment;
+        let available = pretended.map_or_else(|| shared.reserve.available(), Ok)?;
+        let room = Self {
+            available: available.saturating_sub(shared.claimed_bytes.load(Ordering::Relaxed)),
+            owed: unsaved.max(store.unsaved_bytes()).min(options.memory) + compaction,
+            // The last segment is never trimmed.
+            kept: log.bytes_after(Position::ZERO).saturating_sub(unsaved + segment) + spare_files,
+            spare_files,
+            segment,
+            disk: options.storage.vfs.disk_id(&options.dir).filter(|_| pretended.is_none()),
+            has_quota: shared.reserve.has_quota(),
+            ..Self::default()
+        };
+        let mut room = room.among(shared.driver.lock().reachable_rooms());
+        let mut is_at_work = store.is_out_of_space();
+        if room.is_short() {
+            let written = store.passing_bytes();
+            (room, is_at_work) =
+                (room.compacting(written.min(compaction)), is_at_work || written > 0);
+        }
+        if pretended.is_none() {
+            if room.is_short() && !store.is_out_of_space() {
+                room = room.outrun(store.merges_due());
+            }
+            let plan = room.plan(is_at_work, store.is_wipe_held_up());
+            shared.reserve.follow(room.lend(plan, store.is_checkpoint_held_up()))?;
+        }
+        room.held = pretended.unwrap_or_else(|| shared.reserve.held());
+        room.for_copy = keep_for_copy(shared, room);
+        // Nothing else has the log give up its spare files.
+        log.set_short_of_space(room.is_short() || room.available < room.owed + 2 * room.margin())?;
+        store.note_shortage(room.is_short());
+        *shared.room.lock() = room;
+        Ok(room)
+    }
+
+    /// Takes account of those `others` that are on the same disk.
+    fn among(mut self, others: impl Iterator<Item = Self>) -> Self {
+        for other in others {
+            if self.is_beside(other) {
+                self.neighbours += 1;
+                self.kept_by_neighbours += other.kept;
+                let least = self.least_held_by_neighbours.get_or_insert(other.held);
+                *least = other.held.min(*least);
+            }
+        }
+        self
+    }
+
+    fn is_beside(self, other: Self) -> bool {
+        other.disk.is_some() && other.disk == self.disk
+    }
+
+    /// Whether `other` has room that this node lacks. On the same disk it can only seem to, until it
+    /// measures again.
+    pub(crate) fn is_tighter_than(self, other: Self) -> bool {
+        self.is_short() && other.is_ample() && (self.has_quota || !self.is_beside(other))
+    }
+
+    /// What is available, or would be given up.
+    fn usable(self) -> u64 {
+        self.available + self.kept + self.kept_by_neighbours
+    }
+
+    /// What the log may grow by before a refusal takes effect, and then some.
+    fn margin(self) -> u64 {
+        4 * self.segment
+    }
+
+    /// The part of the reserve that is for the log of deletions.
+    fn for_deletions(self) -> u64 {
+        self.segment / 2
+    }
+
+    /// The reserve pays out to a store that `is_at_work` a margin at a time. More would look to the
+    /// other nodes on this disk like room for writes. One that `is_wiping` may have the log's
+    /// share too, but for what elections need, since it is about to free everything.
+    fn plan(self, is_at_work: bool, is_wiping: bool) -> Plan {
+        Plan {
+            target: self.owed + self.for_deletions(),
+            step: self.for_deletions() / 4,
+            margin: self.margin(),
+            wanted_free: if is_at_work { self.margin().min(self.owed + SLICE) } else { 0 },
+            floor: self.for_deletions() / if is_wiping { 32 } else { 2 },
+        }
+    }
+
+    /// While a checkpoint `is_held_up` for room, further deletions can free nothing. So it may have
+    /// their share, down to where the [allowance](Self::allowance) stops them anyway.
+    fn lend(self, plan: Plan, is_held_up: bool) -> Plan {
+        let floor = if is_held_up { self.for_deletions() / 4 } else { u64::MAX };
+        Plan { floor: plan.floor.min(floor), ..plan }
+    }
+
+    /// For a disk that is short, where `bytes` of the compaction that is owed have been written. If
+    /// they counted twice, making room would stop deletions. It stays short meanwhile.
+    fn compacting(self, bytes: u64) -> Self {
+        let still_short = (self.usable() + 1).saturating_sub(2 * self.margin());
+        Self { owed: self.owed.saturating_sub(bytes).max(still_short), ..self }
+    }
+
+    /// For a disk that is short, whose merges fit so far and have `due_bytes` to read. Once deletions
+    /// have taken the `deletion_bytes` that are owed to them, more would take the room of those merges,
+    /// and then none would ever come back. A few merges end before that matters.
+    ///
+    /// Where even the `merge_bytes` of the largest are gone, there is nothing to keep for it, and a
+    /// deletion may be what makes it fit.
+    fn outrun(self, (due_bytes, deletion_bytes, merge_bytes): (u64, u64, u64)) -> Self {
+        let is_used_up = self.usable() + deletion_bytes < self.owed + self.for_deletions() / 2;
+        let fits = merge_bytes <= self.usable();
+        Self { awaits_merges: is_used_up && fits && due_bytes > self.margin(), ..self }
+    }
+
+    /// What must be freed before `bytes` more could be written without making the node short.
+    pub(crate) fn lacks(self, bytes: u64) -> u64 {
+        (self.owed + 2 * self.margin() + bytes).saturating_sub(self.usable())
+    }
+
+    /// The same for a copy. The log grows while that travels, and takes its spare files back.
+    pub(crate) fn lacks_for_copy(self, bytes: u64) -> u64 {
+        self.lacks(bytes + self.spare_files)
+    }
+
+    /// Whether a store of `new` bytes fits beside the reserve, and the node would not be short once
+    /// one of `old` bytes was gone.
+    pub(crate) fn could_swap(self, old: u64, new: u64) -> bool {
+        self.owed + self.for_deletions() + new <= self.available && self.lacks(new) <= old
+    }
+
+    /// Whether a node that has no store could take one of `new` bytes, and then the log. It may be short
+    /// afterwards, as the others may be on disks like its own, unless that would stop their writes.
+    pub(crate) fn could_fill(self, new: u64) -> bool {
+        self.neighbours == 0 && self.lacks(new) <= self.margin()
+    }
+
+    /// What a copy of this node's store of `store_bytes` may come to, once all that is owed is written.
+    pub(crate) fn copy_bytes(self, store_bytes: u64) -> u64 {
+        store_bytes + self.owed
+    }
+
+    /// For a node with no store. Until it has said what it keeps for its copy, that is `bytes`.
+    pub(crate) fn awaiting_copy(self, bytes: u64) -> Self {
+        Self { for_copy: self.for_copy.or(Some(bytes)), ..self }
+    }
+
+    /// What must be freed before `bytes` more could be written, beside what is kept for a copy.
+    fn lacks_in_all(self, bytes: u64) -> u64 {
+        self.lacks(self.for_copy.unwrap_or(0) + bytes)
+    }
+
+    pub(crate) fn is_short(self) -> bool {
+        self.lacks_in_all(0) > 0
+    }
+
+    /// Disks that are alike become short together, and nothing is gained by moving between them.
+    pub(crate) fn is_ample(self) -> bool {
+        self.lacks_in_all(self.margin()) == 0
+    }
+
+    /// Whether more log would soon come out of the reserve.
+    pub(crate) fn is_out(self) -> bool {
+        self.lacks(0) > self.margin()
+    }
+
+    /// How many bytes of deletions may be logged until the next measurement, unless it is [`UNLIMITED`].
+    ///
+    /// A deletion takes room before it gives any, and one that trims a long list takes much. So
+    /// they get a share of what is spare, which they cannot use up. Where nothing is, small ones
+    /// still go on, down to that of the longest key with a deadline. Then only `FLUSHALL` does, which counts
+    /// as no bytes, and so it is while they wait for merges. The very last is for elections.
+    ///
+    /// Whatever filled the disk may have taken its free bytes by the time that a deletion is logged.
+    /// So the share is no larger than that of the smallest reserve there.
+    pub(crate) fn allowance(self) -> u64 {
+        let reserved = self.for_deletions();
+        let held = self.least_held_by_neighbours.map_or(self.held, |least| least.min(self.held));
+        match self.available {
+            _ if !self.is_short() => UNLIMITED,
+            left if left < reserved / 16 => 0,
+            left if left < reserved / 4 || self.awaits_merges => 1,
+            left => {
+                (left.saturating_sub(self.owed + reserved / 2).min(held) / 4).max(reserved / 240)
+            }
+        }
+    }
+
+    pub(crate) fn trouble(self, name: Name) -> Option<String> {
+        let remedy = "delete data, make room on it, or move the node to a larger one";
+        let (free, lacks) = (self.available >> 20, self.lacks_in_all(0).div_ceil(1 << 20));
+        self.is_short().then(|| {
+            format!("the disk of {name} has {free} MiB left, which is {lacks} too few: {remedy}")
+        })
+    }
+
+    /// What a backup waits for that has left the log to others. Its store takes `old` bytes, and the
+    /// primary's `new`.
+    pub(crate) fn wait(self, name: Name, old: u64, new: u64) -> String {
+        let more = self.lacks(0).saturating_sub(self.margin()).div_ceil(1 << 20);
+        let beside = self.available.saturating_sub(self.owed + self.for_deletions());
+        let (most, new) = (beside.min(old.saturating_sub(self.lacks(0))) >> 20, new >> 20);
+        format!(
+            "{name} takes no log, so deletions do not reach it. It waits for {more} MiB more on its \
+             disk, or for the primary's store to shrink from {new} MiB to {most}, when a copy fits \
+             beside its own. Or else, if two other members agree in `abreast verify`, stop it and \
+             empty its data folder"
+        )
+    }
+
+    /// The most log to keep, of `log_bytes` so far: half of the room that is not owed, which the nodes
+    /// on one disk share. A little is always kept, or a backup that paused for a moment would need a
+    /// copy that has no room.
+    pub(crate) fn for_log(self, log_bytes: u64) -> u64 {
+        let spare =
+            (log_bytes + self.kept_by_neighbours + self.available).saturating_sub(self.owed);
+        MAX_FOLLOWED_BYTES.min(spare / 2 / (self.neighbours + 1)).max(self.for_deletions() / 4)
+    }
+}
+
+/// A log with no store cannot be trimmed, and the primary's store grows with it. The copy on its way
+/// may be interrupted at any time, so room is kept for one that starts afresh: for all that the
+/// primary's store has or is owed. None is kept for one that has been turned down, and does not fit
+/// anyway. A measurement alone does not show that, since half of the last copy may still be there.
+fn keep_for_copy(shared: &Shared, room: Room) -> Option<u64> {
+    let primary = {
+        let driver = shared.driver.lock();
+        let Footing::LogOnly(_) = driver.machine.footing() else { return None };
+        // It may have no lease until this node follows it, and takes writes at once then.
+        driver.peers.remarks(driver.machine.status().config?.leader?)
+    };
+    let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
+    let was_turned_down = matches!(*shared.snag.lock(), Some(Snag::NoRoom(_)));
+    let is_in_vain = was_turned_down && !receive::fits_in(shared, room, store.saturating_sub(has));
+    Some(if is_in_vain { 0 } else { primary.room.copy_bytes(store).saturating_sub(has) })
+}
+
+/// It goes by the last measurement.
+fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
+    if store.take_refusal() {
+        shared.reserve.note_refusal();
+    }
+    let room = Room { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
+    let copy = if let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
+    let is_waiting = room.lacks_for_copy(copy) > 0 && store.passing_bytes() == 0;
+    shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
+}
+
+#[cfg(test)]
+mod endless_deletions;
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use abreast_vfs::sim::SimDisk;
+
+    use super::*;
+    use crate::space::ballast::Reserve;
+
+    /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
+    /// reserved for deletions. Its reserve holds what it should, if there is so much.
+    fn room(available: u64) -> Room {
+        let held = available.min(60_512);
+        Room { available, held, owed: 60_000, segment: 1024, ..Room::default() }
+    }
+
+    #[test]
+    fn writes_stop_first_then_large_deletions_then_small_ones_and_then_flushing() {
+        let allowances = [68_192, 68_191, 60_512, 1000, 100, 31].map(|left| room(left).allowance());
+        assert_eq!(allowances, [UNLIMITED, 1983, 64, 2, 1, 0]);
+        assert!(!room(64_096).is_out() && room(64_095).is_out());
+    }
+
+    #[test]
+    fn deletions_wait_only_for_many_merges_whose_room_they_are_about_to_take() {
+        let cases = [(50_256, 4097), (50_255, 4096), (50_255, 4097), (31, 4097)];
+        let allowances = cases.map(|(left, due)| room(left).outrun((due, 10_000, 0)).allowance());
+        assert_eq!(allowances, [2, 2, 1, 0]);
+    }
+
+    #[test]
+    fn deletions_wait_only_for_a_merge_that_fits() {
+        let allowance = |left| room(left).outrun((50_000, 10_000, 40_000)).allowance();
+        assert_eq!([40_000, 39_999, 1000].map(allowance), [1, 2, 2]);
+    }
+
+    #[test]
+    fn the_longest_key_can_expire_while_small_deletions_go_on() {
+        let room = Room { available: 8 << 20, segment: 64 << 20, ..Room::default() };
+        assert_eq!(room.allowance() >> 10, 136);
+    }
+
+    #[test]
+    fn deletions_that_are_let_in_fit_every_reserve_if_the_free_bytes_are_taken() {
+        for (held, owed) in [(128, 0), (256, 0), (512, 0), (256, 1000), (1512, 1000)] {
+            for free in 0..=4096 {
+                let room = Room { held, owed, ..room(held + free) };
+                assert!((2..=held / 4).contains(&room.allowance()), "{room:?}");
+            }
+        }
+        let with = |held| Room { held, disk: Some(1), ..room(68_000) };
+        assert_eq!(with(60_512).among([with(256), with(1000)].into_iter()).allowance(), 64);
+    }
+
+    #[test]
+    fn room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy() {
+        let room = |available| Room { for_copy: Some(30_000), ..room(available) };
+        assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [UNLIMITED, 9483]);
+        assert!(room(98_191).lacks_for_copy(29_999) == 0 && !room(70_000).is_out());
+    }
+
+    #[test]
+    fn a_node_with_no_store_keeps_room_for_its_copy_before_it_has_said_so() {
+        let is_short = |room: Room| room.awaiting_copy(30_000).allowance() != UNLIMITED;
+        assert!(is_short(Room::default()) && is_short(room(98_191)) && !is_short(room(98_192)));
+        assert!(!is_short(Room { for_copy: Some(0), ..room(98_191) }));
+    }
+
+    #[test]
+    fn log_kept_for_others_never_leaves_a_node_out_of_room() {
+        for free_without_log in 64_096..80_000 {
+            let kept = room(free_without_log).for_log(0);
+            let room = Room { kept, ..room(free_without_log - kept) };
+            let context = format!("{kept} of {free_without_log}");
+            assert!(room.available >= room.owed + room.margin() / 2, "{context}");
+            assert!(room.allowance() > 1, "{context}");
+        }
+    }
+
+    #[test]
+    fn log_kept_by_several_nodes_on_one_disk_refuses_no_write_and_leaves_half_of_the_room() {
+        for (nodes, free_without_log) in [(2, 68_192), (3, 68_192), (3, 80_000), (7, 70_000)] {
+            let mut kept = vec![0; nodes];
+            for turn in (0..nodes).cycle().take(1000) {
+                let available = free_without_log - kept.iter().sum::<u64>();
+                let of = |node: usize| Room { kept: kept[node], disk: Some(1), ..room(available) };
+                let room = of(turn).among((0..nodes).filter(|node| *node != turn).map(of));
+                assert!(!room.is_short() && available >= 60_000 + room.margin(), "{kept:?}");
+                kept[turn] = room.for_log(kept[turn]).min(kept[turn] + 100);
+            }
+            assert!(kept.iter().all(|bytes| *bytes > 500), "{kept:?}");
+        }
+    }
+
+    #[test]
+    fn a_member_on_the_same_disk_is_no_way_out_of_a_shortage_but_for_a_quota() {
+        let on = |disk, available| Room { disk: Some(disk), ..room(available) };
+        assert!(on(1, 1000).is_tighter_than(on(2, 100_000)));
+        assert!(!on(1, 1000).is_tighter_than(on(1, 100_000)));
+        assert!(Room { has_quota: true, ..on(1, 1000) }.is_tighter_than(on(1, 100_000)));
+    }
+
+    #[test]
+    fn log_kept_on_another_disk_makes_no_room() {
+        for (own, other) in [(None, None), (Some(1), None), (Some(1), Some(2))] {
+            let other = Room { kept: 5000, disk: other, ..room(0) };
+            assert!(Room { disk: own, ..room(68_191) }.among([other].into_iter()).is_short());
+        }
+    }
+
+    #[test]
+    fn a_smaller_store_must_fit_beside_the_old_one_and_end_the_shortage() {
+        assert!(room(64_000).could_swap(100_000, 3488) && !room(64_000).could_swap(100_000, 3489));
+        assert!(room(64_000).could_swap(5192, 1000) && !room(64_000).could_swap(5191, 1000));
+    }
+
+    #[test]
+    fn only_a_wipe_gets_the_logs_share_of_the_reserve_and_it_leaves_some() {
+        let disk = SimDisk::new(1);
+        let (vfs, dir) = (disk.vfs(), Path::new("/node"));
+        vfs.ensure_dir(dir).unwrap();
+        let (reserve, room) = (Reserve::new(&vfs, dir), Room { segment: 8 << 20, ..room(0) });
+        reserve.follow(room.plan(false, false)).unwrap();
+        // Another program takes whatever is released.
+        disk.set_capacity(0);
+        let held = [false, true].map(|is_wiping| {
+            (0..10).for_each(|_| reserve.follow(room.plan(true, is_wiping)).unwrap());
+            reserve.available().unwrap()
+        });
+        assert_eq!(held, [2 << 20, 128 << 10]);
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_held_up_gets_only_the_room_that_deletions_could_have_used_up() {
+        let floor =
+            |is_wiping, is_held_up| room(0).lend(room(0).plan(true, is_wiping), is_held_up).floor;
+        assert_eq!([floor(false, false), floor(false, true), floor(true, true)], [256, 128, 16]);
+        assert_eq!([128, 127].map(|left| room(left).allowance()), [2, 1]);
+    }
+
+    #[test]
+    fn a_compaction_is_not_counted_twice_and_lets_no_writes_in() {
+        assert_eq!(room(18_191).compacting(50_000).allowance(), 1983);
+        assert!(room(67_000).compacting(40_000).is_short());
+        assert!(room(14_000).compacting(50_000).is_out());
+    }
+}

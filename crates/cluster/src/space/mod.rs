@@ -1,0 +1,4 @@
+//! Disk space: what is left, and the ballast that lets a full disk recover.
+
+pub(crate) mod accounting;
+pub(crate) mod ballast;

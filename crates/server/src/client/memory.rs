@@ -1,0 +1,73 @@
+//! How connections use the node's memory [`Budget`]: its size, and the size of their buffers.
+//! [`abreast_budget`] has the rule by which they share it.
+
+use abreast_budget::{Account, Budget, FREE_BYTES};
+use abreast_log::MAX_RECORD_BYTES;
+
+use crate::client::output::Output;
+
+/// However small the node, one request must be able to swap the largest value for another. It
+/// then has four copies: its input, the value in hand, its write set and its reply.
+const MIN_BUDGET: usize = 6 * MAX_RECORD_BYTES;
+/// A block of very many small commands takes several times its record's size while it runs, with
+/// its commands and replies. A node whose `--memory` is at least this allows for that.
+const FULL_BUDGET: usize = 16 * MAX_RECORD_BYTES;
+/// Requests keep 32-bit offsets into what they load.
+const MAX_BUDGET: usize = 4 << 30;
+
+/// What a request may use on a thread that has other clients. Filling more would hold them up.
+pub(crate) const QUICK_LIMIT: usize = 4 << 20;
+
+/// The replies that may pile up for a connection whose turn it is at the reserve, whatever its share.
+const TURN_BACKLOG: usize = 4 << 20;
+
+/// A connection keeps a buffer of this size for its next requests. Its unused part is not counted.
+pub(crate) const KEEP_BYTES: usize = 64 << 10;
+
+/// With more connections than this on a thread, their unused buffers would add up to too much.
+pub(crate) const MANY_CONNECTIONS: usize = 128;
+/// What each of those keeps instead, while it waits for its client.
+pub(crate) const CROWDED_KEEP_BYTES: usize = 8 << 10;
+
+/// The budget of a node with this much `--memory`. It lasts as long as the process.
+pub(crate) fn budget_for(memory: u64) -> &'static Budget {
+    let least = (memory as usize).clamp(MIN_BUDGET, FULL_BUDGET);
+    Box::leak(Box::new(Budget::new((memory as usize / 8).clamp(least, MAX_BUDGET))))
+}
+
+/// What a connection's buffer counts as.
+#[inline]
+pub(crate) fn footprint(buffer: &Vec<u8>) -> usize {
+    if buffer.capacity() > KEEP_BYTES { buffer.capacity() } else { buffer.len() }
+}
+
+/// Shrinks a buffer that is mostly unused, to no less than `keep_bytes`.
+#[inline]
+pub(crate) fn trim<T>(buffer: &mut Vec<T>, keep_bytes: usize) {
+    if buffer.len() < buffer.capacity() / 4 {
+        buffer.shrink_to(keep_bytes / size_of::<T>());
+    }
+}
+
+/// Whether a connection with `backlog` bytes of unsent replies and uncommitted writes may take
+/// another request. Beyond its fair share, it waits for those to drain. But a pipeline in the reserve
+/// holds up others, and must not crawl from commit to commit because they have left it no share.
+#[inline]
+pub(crate) fn may_queue_replies(account: &Account, backlog: usize) -> bool {
+    backlog <= FREE_BYTES
+        || backlog <= account.budget().fair_share()
+        || backlog <= TURN_BACKLOG && account.holds_reserve()
+}
+
+/// Whether a large request has to wait until earlier replies have been sent. It may need all of the
+/// reserve, and must not be refused because they are in it.
+#[inline]
+pub(crate) fn must_drain_first(account: &Account, output: &Output) -> bool {
+    account.holds_reserve() && output.footprint() > KEEP_BYTES && output.backlog() > 0
+}
+
+/// What a parked request may draw for the answers that it waits for. Reading ahead is optional, so
+/// it keeps within a fair share, and a small lookup always fits.
+pub(crate) fn allowance_for_misses(budget: &'static Budget) -> (Account, usize) {
+    (Account::new(budget), (budget.fair_share() / 2).clamp(FREE_BYTES, QUICK_LIMIT))
+}

@@ -1,0 +1,125 @@
+//! What the node remembers of a connection's client.
+
+pub(crate) mod hangups;
+pub(crate) mod input;
+pub(crate) mod latency;
+pub(crate) mod memory;
+pub(crate) mod output;
+pub(crate) mod registry;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use abreast_lobby::Pass;
+use abreast_log::Position;
+use abreast_resp::Protocol;
+use abreast_security::{DEFAULT_USER, Role};
+
+use crate::Server;
+use crate::client::registry::Entry;
+use crate::commands::pubsub::Subscriptions;
+use crate::commands::sentinel::Port;
+
+/// The longest name that a connection can make the node remember.
+pub(crate) const MAX_NAME_BYTES: usize = 1024;
+
+/// The part of a connection's state that commands in a block can change. An attempt at the block
+/// changes a copy, which the client [adopts](Client::adopt) only if that attempt is the one that counts.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Settings {
+    /// These three hold no spaces or control characters.
+    pub(crate) name: String,
+    pub(crate) library: String,
+    pub(crate) library_version: String,
+    /// How long the node may be behind with its requests before it refuses them. None is for ever.
+    pub(crate) max_delay: Option<Duration>,
+}
+
+/// A client's settings as the commands so far have left them. They are copied on the first change.
+pub(crate) type Draft<'a> = Cow<'a, Settings>;
+
+/// The new settings, unless none has been set.
+pub(crate) fn changed(draft: Draft<'_>) -> Option<Settings> {
+    if let Cow::Owned(settings) = draft { Some(settings) } else { None }
+}
+
+/// Who is on a connection, and what they have chosen.
+pub(crate) struct Client {
+    pub(crate) server: Arc<Server>,
+    pub(crate) port: Port,
+    /// The node was named as the master when it accepted the call, which may be long before the
+    /// client has signed in.
+    pub(crate) may_seek_primary: bool,
+    pub(crate) protocol: Protocol,
+    /// Where the last data command ran. None if that is a position that may never commit.
+    pub(crate) position: Option<Position>,
+    /// Where the last write ran.
+    pub(crate) written: Position,
+    /// None until the client has signed in.
+    pub(crate) role: Option<Role>,
+    /// How many wrong passwords it has given.
+    pub(crate) failures: u8,
+    /// `entry` has a copy, for other connections to list.
+    settings: Settings,
+    /// Its id, address and names, as `CLIENT LIST` shows them.
+    pub(crate) entry: Arc<Entry>,
+    pub(crate) subscriptions: Subscriptions,
+    /// It has matched its own `CLIENT KILL`, whose reply is its last.
+    pub(crate) killed_itself: bool,
+    /// Its place, if it came in by the lobby.
+    pub(crate) pass: Option<Pass>,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.server.clients.remove(self.entry.id);
+    }
+}
+
+impl Client {
+    pub(crate) fn new(server: Arc<Server>, entry: Arc<Entry>, port: Port) -> Self {
+        let (protocol, failures, subscriptions, killed_itself) = Default::default();
+        let (position, role) = (Some(Position::ZERO), server.users.anonymous());
+        Self {
+            settings: Settings { max_delay: server.max_delay, ..Settings::default() },
+            may_seek_primary: server.primary_watch.may_be_sought(&server.node),
+            server,
+            port,
+            protocol,
+            position,
+            written: Position::ZERO,
+            role,
+            failures,
+            entry,
+            subscriptions,
+            killed_itself,
+            pass: None,
+        }
+    }
+
+    pub(crate) fn reset(&mut self) {
+        (self.protocol, self.subscriptions) = Default::default();
+        self.role = self.server.users.anonymous();
+        self.entry.details.lock().user = DEFAULT_USER.to_owned();
+        let (name, max_delay) = (String::new(), self.server.max_delay);
+        self.adopt(Settings { name, max_delay, ..self.settings.clone() });
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub(crate) fn draft(&self) -> Draft<'_> {
+        Cow::Borrowed(&self.settings)
+    }
+
+    pub(crate) fn adopt(&mut self, settings: Settings) {
+        self.entry.details.lock().settings = settings.clone();
+        self.settings = settings;
+    }
+
+    pub(crate) fn is_subscribed(&self) -> bool {
+        self.subscriptions.count() > 0
+    }
+}

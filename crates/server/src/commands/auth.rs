@@ -1,0 +1,124 @@
+//! Signing in, and what each role may then do.
+
+use abreast_commands::{Access, Command};
+use abreast_resp::Reply;
+use abreast_security::{DEFAULT_USER, Role};
+
+use crate::client::Client;
+use crate::client::input::Request;
+use crate::commands::client;
+use crate::commands::sentinel::Port;
+use crate::errors;
+
+/// After this many wrong passwords a connection can no longer sign in.
+const MAX_FAILURES: u8 = 10;
+
+pub(crate) const NO_AUTH: &str = "NOAUTH Authentication required.";
+pub(crate) const NO_AUTH_FOR_HELLO: &str = "NOAUTH HELLO must be called with the client already \
+    authenticated, otherwise the HELLO AUTH <user> <pass> option can be used to authenticate the \
+    client and select the RESP protocol version at the same time";
+const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
+const NO_PASSWORDS: &str = "ERR AUTH <password> called without any password configured for the \
+    default user. Are you sure your configuration is correct?";
+
+impl Client {
+    /// Whether this client may make this request. Every command passes here, also inside `AT`, and
+    /// when it is queued. Nothing that changes the role can be queued, so the answer holds at `EXEC`.
+    #[inline]
+    pub(crate) fn permit(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
+        if self.may(command, args) { Ok(()) } else { Err(self.refusal(command, args)) }
+    }
+
+    /// Whether `request` is a data command that this client may make. Only such a request may
+    /// cause any work ahead of its turn.
+    #[inline]
+    pub(crate) fn may_touch_data(&self, request: &Request<'_>) -> bool {
+        // No data command's role depends on its arguments.
+        request.command.is_some_and(|command| {
+            command.access != Access::Server
+                && command.accepts(request.count())
+                && self.may(command, &[])
+        })
+    }
+
+    #[inline]
+    pub(crate) fn may(&self, command: &Command, args: &[&[u8]]) -> bool {
+        !self.is_on_wrong_port(command) && self.role >= role_for(command, args)
+    }
+
+    fn is_on_wrong_port(&self, command: &Command) -> bool {
+        self.port == Port::Sentinel && command.access != Access::Server
+    }
+
+    #[cold]
+    fn refusal(&self, command: &Command, args: &[&[u8]]) -> String {
+        match (self.role, client::name_of(command, args)) {
+            (None, _) => NO_AUTH.to_owned(),
+            _ if self.is_on_wrong_port(command) => {
+                "ERR this port is for Sentinel's commands only".to_owned()
+            }
+            (_, name) => format!("NOPERM this user has no permissions to run the '{name}' command"),
+        }
+    }
+
+    /// `AUTH [name] password`.
+    pub(crate) fn auth(&mut self, args: &[&[u8]], reply: &mut Reply<'_>) {
+        let outcome = match args {
+            [_] if self.server.users.anonymous().is_some() => Err(NO_PASSWORDS),
+            [password] => self.sign_in(DEFAULT_USER.as_bytes(), password),
+            [name, password] => self.sign_in(name, password),
+            _ => Err(errors::SYNTAX),
+        };
+        match outcome {
+            Ok(()) => reply.ok(),
+            Err(error) => reply.error(error),
+        }
+    }
+
+    /// A failure leaves the client as it was. With no users, as in Redis, `default` takes anything.
+    pub(crate) fn sign_in(&mut self, name: &[u8], password: &[u8]) -> Result<(), &'static str> {
+        let users = &self.server.users;
+        let open = users.anonymous().filter(|_| name == DEFAULT_USER.as_bytes());
+        let earned = open.or_else(|| users.check(name, password));
+        if earned.is_some() && !self.is_locked_out() {
+            self.role = earned;
+            self.entry.details.lock().user = String::from_utf8_lossy(name).into_owned();
+            return Ok(());
+        }
+        // Not even the name is logged: it may be a password in the wrong place.
+        tracing::debug!(client = %self.entry.address, "a wrong password");
+        self.failures = self.failures.saturating_add(1);
+        Err(WRONG_PASSWORD)
+    }
+
+    pub(crate) fn is_locked_out(&self) -> bool {
+        self.failures >= MAX_FAILURES
+    }
+}
+
+/// The least role that may make this request. None if anyone may.
+#[inline]
+fn role_for(command: &Command, args: &[&[u8]]) -> Option<Role> {
+    match (command.access, command.name) {
+        (Access::Write, "flushall" | "flushdb") => Some(Role::Admin),
+        (Access::Write, _) => Some(Role::ReadWrite),
+        (Access::Server, "auth" | "hello" | "quit" | "reset") => None,
+        (Access::Server, "abreast") if !args[1].eq_ignore_ascii_case(b"status") => {
+            Some(Role::Admin)
+        }
+        // These reach other users' connections.
+        (Access::Server, "client")
+            if matches!(client::name_of(command, args), "client|list" | "client|kill") =>
+        {
+            Some(Role::Admin)
+        }
+        (Access::Read | Access::Server, _) => Some(Role::ReadOnly),
+    }
+}
+
+/// Whether this is a line of HTTP. Any web page can have a browser post to loopback, and the lines
+/// of the body would then be run as commands.
+pub(crate) fn is_http(args: &[&[u8]]) -> bool {
+    let is = |word: &[u8]| args.first().is_some_and(|first| first.eq_ignore_ascii_case(word));
+    is(b"post") || is(b"host:")
+}

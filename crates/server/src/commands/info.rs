@@ -1,0 +1,139 @@
+//! `INFO` and `CONFIG GET`: the fields that Redis's clients and tools look for, and our own.
+
+use abreast_cluster::Status;
+use abreast_commands::Glob;
+use abreast_resp::Reply;
+
+use crate::Server;
+use crate::commands::sentinel;
+use crate::commands::subcommands;
+
+/// The version of Redis whose commands we follow. Clients choose features by it.
+pub(crate) const REDIS_VERSION: &str = "7.0.15";
+
+/// Makes one line of a section for each `name = value`.
+macro_rules! lines {
+    ($($name:ident = $value:expr),* $(,)?) => {
+        [$(format!("{}:{}\r\n", stringify!($name), $value)),*].concat()
+    };
+}
+
+/// The sections that are `wanted`, or all.
+pub(crate) fn text(server: &Server, wanted: &[&[u8]]) -> String {
+    let (status, service) = (server.node.status(), server.node.service());
+    let stats = service.as_ref().map(|service| service.store.stats()).unwrap_or_default();
+    let totals = service.as_ref().map(|service| service.store.readable().totals);
+    let about = lines!(
+        redis_version = REDIS_VERSION,
+        abreast_version = env!("CARGO_PKG_VERSION"),
+        redis_mode = "standalone",
+        name = status.name,
+        process_id = std::process::id(),
+        tcp_port = server.port,
+        uptime_in_seconds = server.started.elapsed().as_secs(),
+    );
+    let clients =
+        lines!(connected_clients = server.clients.count(), maxclients = server.max_clients,);
+    let memory = lines!(
+        used_memory = stats.memory_bytes,
+        index_bytes = stats.index_bytes,
+        maxmemory = server.memory,
+        mem_clients_normal = server.budget.used(),
+        maxmemory_clients = server.budget.limit(),
+        client_memory_shortages = server.budget.shortages(),
+    );
+    let persistence = lines!(
+        loading = u8::from(service.is_none()),
+        aof_enabled = 1,
+        log_bytes = status.log_bytes,
+        disk_bytes = stats.disk_bytes,
+        live_bytes = stats.live_bytes,
+        compaction_debt_bytes = stats.compaction_debt_bytes,
+        checkpoints_due = stats.checkpoints_due,
+    );
+    let counts = lines!(
+        total_connections_received = server.clients.total(),
+        cache_fills = stats.fills,
+        cache_evictions = stats.evictions,
+    );
+    let keyspace = totals.filter(|totals| totals.keys > 0).map_or_else(String::new, |totals| {
+        format!("db0:keys={},expires={},avg_ttl=0\r\n", totals.keys, totals.expiring)
+    });
+    let sections = [
+        ("Server", about),
+        ("Clients", clients),
+        ("Memory", memory),
+        ("Persistence", persistence),
+        ("Stats", counts),
+        ("Replication", replication(&status)),
+        ("Cluster", lines!(cluster_enabled = 0)),
+        ("Keyspace", keyspace),
+    ];
+    let asked = |name: &str| wanted.iter().any(|want| want.eq_ignore_ascii_case(name.as_bytes()));
+    let all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
+    let sections = sections.iter().filter(|(name, _)| all || asked(name));
+    sections.map(|(name, lines)| format!("# {name}\r\n{lines}")).collect::<Vec<_>>().join("\r\n")
+}
+
+fn replication(status: &Status) -> String {
+    let own = status.member(&status.name);
+    let role = if sentinel::is_primary(status) {
+        let connected = sentinel::backups(status).filter(|(member, _)| member.reachable);
+        let backups = connected.enumerate().map(|(index, (member, address))| {
+            let ((host, port), offset) = (sentinel::split(address), member.durable);
+            let (state, lag) = member.lag_ms.map_or(("sync", 0), |lag| ("online", lag / 1000));
+            format!(
+                "slave{index}:ip={host},port={port},state={state},offset={offset},lag={lag}\r\n"
+            )
+        });
+        let backups: Vec<_> = backups.collect();
+        lines!(role = "master", connected_slaves = backups.len()) + &backups.concat()
+    } else {
+        let primary = sentinel::primary(status).map(|(_, address)| sentinel::split(address));
+        let (host, port) = primary.unwrap_or(("?", "0"));
+        let up = primary.is_some() && own.is_some_and(|own| own.lag_ms.is_some());
+        let link = if up { "up" } else { "down" };
+        lines!(role = "slave", master_host = host, master_port = port, master_link_status = link)
+    };
+    role + &lines!(
+        epoch = status.epoch,
+        durable_position = own.map_or(0, |own| own.durable.0),
+        committed_position = own.map_or(0, |own| own.committed.0),
+        readable_position = own.map_or(0, |own| own.readable.0),
+        lag_ms = own.and_then(|own| own.lag_ms).map_or(-1, |lag| lag as i64),
+    )
+}
+
+/// `CONFIG GET pattern…`. Settings come from the command line, so none can be set.
+pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
+    if !subcommands::admit("config", args, reply) {
+        return;
+    }
+    let settings = [
+        ("appendfsync", "always".to_owned()),
+        ("appendonly", "yes".to_owned()),
+        ("databases", "1".to_owned()),
+        ("maxclients", server.max_clients.to_string()),
+        ("maxmemory", server.memory.to_string()),
+        ("maxmemory-policy", "noeviction".to_owned()),
+        ("port", server.port.to_string()),
+        ("save", String::new()),
+        ("timeout", "0".to_owned()),
+    ];
+    let mut is_wanted = settings.each_ref().map(|_| false);
+    for pattern in &args[2..] {
+        if abreast_budget::admit(pattern.len()).and(abreast_budget::check()).is_err() {
+            return;
+        }
+        let Ok(glob) = Glob::new(&pattern.to_ascii_lowercase()) else { return };
+        for ((name, _), is_wanted) in settings.iter().zip(&mut is_wanted) {
+            *is_wanted |= glob.matches(name.as_bytes()) == Ok(true);
+        }
+    }
+    let found = || settings.iter().zip(is_wanted).filter(|(_, is_wanted)| *is_wanted);
+    reply.map(found().count());
+    for ((name, value), _) in found() {
+        reply.bulk(name);
+        reply.bulk(value);
+    }
+}

@@ -1,0 +1,397 @@
+//! Answers as Redis Sentinel does, so that Redis's clients find the primary and follow a failover.
+//!
+//! Between two primaries the last one is still the master, and is flagged `s_down`. Some clients
+//! sleep for a second on hearing that, which is longer than a failover takes. So a question about
+//! the master that comes just after its loss waits for the election.
+//!
+//! Some clients ask only when they connect, and never check what they find. So no connection that
+//! may have been made to the master is served as a backup's: it is closed, once the other nodes
+//! no longer name this one.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use abreast_cluster::{MemberStatus, Node, Status};
+use abreast_commands::unknown_subcommand;
+use abreast_resp::Reply;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, broadcast};
+
+use crate::Server;
+use crate::commands::pubsub::Message;
+use crate::commands::subcommands::keyword;
+
+/// The one service that every cluster monitors.
+const SERVICE: &str = "abreast";
+/// Stands for the primary's address until a node has heard of one.
+const NOWHERE: &str = "?:0";
+/// For how long after a primary's loss questions wait. Clients often give a Sentinel one second.
+const ELECTION_WAIT: Duration = Duration::from_millis(900);
+/// A member that lags less than this has a primary, or has only just lost it.
+const CURRENT_LAG_MS: u64 = 400;
+const POLL: Duration = Duration::from_millis(50);
+const ELECTION_POLL: Duration = Duration::from_millis(10);
+/// A look that is this late shows a stall. The connections that were made during it are accepted
+/// within as long again.
+const STALL: Duration = Duration::from_millis(300);
+
+/// Which listener a client came in by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Port {
+    Data,
+    Sentinel,
+}
+
+/// The host and the port of `HOST:PORT`.
+pub(crate) fn split(address: &str) -> (&str, &str) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, "0"));
+    (host.trim_matches(['[', ']']), port)
+}
+
+/// The working primary, and its address.
+pub(crate) fn primary(status: &Status) -> Option<(&MemberStatus, &str)> {
+    let member = status.member(status.primary.as_ref()?)?;
+    Some((member, member.client_address.as_ref()?))
+}
+
+fn leader_address(status: &Status) -> Option<String> {
+    status.member(status.leader.as_ref()?)?.client_address.clone()
+}
+
+/// Every other member that has ever started, and its address.
+pub(crate) fn backups(status: &Status) -> impl Iterator<Item = (&MemberStatus, &str)> {
+    let others = status.members.iter().filter(|m| Some(&m.name) != status.primary.as_ref());
+    others.filter_map(|member| Some((member, member.client_address.as_deref()?)))
+}
+
+pub(crate) fn is_primary(status: &Status) -> bool {
+    status.primary.as_ref() == Some(&status.name)
+}
+
+/// Whether this node gives its own address as the master's, working or not.
+pub(crate) fn names_itself(status: &Status) -> bool {
+    status.primary.as_ref().or(status.leader.as_ref()) == Some(&status.name)
+}
+
+/// Whether another node is the primary, and all that are in touch have got as far as its epoch.
+fn is_superseded(status: &Status) -> bool {
+    let has_heard = |member: &MemberStatus| !member.reachable || member.epoch >= status.epoch;
+    primary(status).is_some() && !is_primary(status) && status.members.iter().all(has_heard)
+}
+
+/// Whether this node hears too few members to take part in an election, which needs all but one.
+fn is_cut_off(status: &Status) -> bool {
+    let others = || status.members.iter().filter(|member| member.name != status.name);
+    let heard = others().filter(|member| member.reachable).count();
+    heard == 0 || heard + 1 < others().count()
+}
+
+/// Whether it knows of no primary, and enough members are out of its reach to have one of their own.
+fn may_be_left_out(status: &Status) -> bool {
+    let unheard = status.members.iter().filter(|it| it.name != status.name && !it.reachable);
+    status.primary.is_none() && unheard.count() >= 2
+}
+
+/// Whether it knows of no primary, though a member that it hears has just been in touch with one.
+fn lacks_primary_alone(status: &Status) -> bool {
+    let is_current = |it: &MemberStatus| it.lag_ms.is_some_and(|lag| lag < CURRENT_LAG_MS);
+    status.primary.is_none()
+        && status.members.iter().any(|it| it.name != status.name && is_current(it))
+}
+
+/// Whether this `SENTINEL` request asks about the master while an election is likely to end soon.
+pub(crate) fn should_wait(server: &Server, args: &[&[u8]]) -> bool {
+    let subcommand = keyword(args[1]);
+    matches!(&subcommand[..], b"get-master-addr-by-name" | b"master" | b"masters")
+        && server.primary_watch.saw_primary_lately()
+        && primary(&server.node.status()).is_none()
+}
+
+/// `SENTINEL subcommand [arg…]`.
+pub(crate) fn answer(server: &Server, port: Port, args: &[&[u8]], reply: &mut Reply<'_>) {
+    let (status, subcommand) = (&server.node.status(), keyword(args[1]));
+    let is_ours = |name: &[u8]| name == SERVICE.as_bytes();
+    let working = primary(status).map(|(_, address)| address.to_owned());
+    let leader = || leader_address(status);
+    let known = working.clone().or_else(leader).or_else(|| server.primary_watch.last_address());
+    let master = known.as_deref().unwrap_or(NOWHERE);
+    // A bare address has no flags, and clients believe the first one that they get. So a node that
+    // is cut off, and would give the old one for ever, sends them to the next Sentinel.
+    let gives_address = working.is_some() || known.is_some() && !is_cut_off(status);
+    // Some clients try the next Sentinel only after an error.
+    let sends_on = may_be_left_out(status) || server.primary_watch.is_left_out();
+    let mut send_on = |code| {
+        reply.error(format!("{code} this node is cut off from the others: ask another Sentinel"));
+    };
+    match (&subcommand[..], &args[2..]) {
+        (b"get-master-addr-by-name", [name]) if is_ours(name) && gives_address => {
+            let (host, port) = split(master);
+            reply.array(2);
+            reply.bulk(host);
+            reply.bulk(port);
+        }
+        (b"get-master-addr-by-name", [_]) => reply.null_array(),
+        // These two are redis-rs's questions, and it uses only this port. Older redis-py asks the
+        // first as well, and gives up after any error that it does not count as a connection's.
+        (b"masters", []) if sends_on && port == Port::Sentinel => send_on("LOADING"),
+        (b"slaves", [name]) if is_ours(name) && sends_on && port == Port::Sentinel => {
+            send_on("TRYAGAIN");
+        }
+        (b"masters", []) => {
+            reply.array(1);
+            describe_primary(status, master, reply);
+        }
+        (b"master", [name]) if is_ours(name) && sends_on => send_on("TRYAGAIN"),
+        (b"master", [name]) if is_ours(name) => describe_primary(status, master, reply),
+        (b"replicas" | b"slaves", [name]) if is_ours(name) => {
+            let replicas = || backups(status).filter(|(_, address)| *address != master);
+            reply.array(replicas().count());
+            replicas().for_each(|(member, at)| describe_backup(master, member, at, reply));
+        }
+        (b"sentinels", [name]) if is_ours(name) => describe_sentinels(status, port, reply),
+        (b"master" | b"replicas" | b"slaves" | b"sentinels", [_]) => {
+            reply.error("ERR No such master with that name");
+        }
+        (b"myid", []) => reply.bulk(&status.name),
+        _ => unknown_subcommand(args, reply),
+    }
+}
+
+fn describe(name: &str, address: &str, flags: &str, more: &[(&str, &str)], reply: &mut Reply<'_>) {
+    let (host, port) = split(address);
+    let common = [("name", name), ("ip", host), ("port", port), ("runid", name), ("flags", flags)];
+    reply.map(common.len() + more.len());
+    for (field, value) in common.iter().chain(more) {
+        reply.bulk(field);
+        reply.bulk(value);
+    }
+}
+
+fn describe_primary(status: &Status, address: &str, reply: &mut Reply<'_>) {
+    let others = status.members.len().saturating_sub(1).to_string();
+    let more = [
+        ("role-reported", "master"),
+        ("config-epoch", &status.epoch.to_string()),
+        ("num-slaves", &others),
+        ("num-other-sentinels", &others),
+        ("quorum", &others),
+    ];
+    let flags = if primary(status).is_some() { "master" } else { "s_down,master,disconnected" };
+    describe(SERVICE, address, flags, &more, reply);
+}
+
+fn describe_backup(master: &str, member: &MemberStatus, address: &str, reply: &mut Reply<'_>) {
+    let serves = member.reachable && member.lag_ms.is_some_and(|lag| lag < 2000);
+    let (host, port) = split(master);
+    let more = [
+        ("role-reported", "slave"),
+        ("master-link-status", if serves { "ok" } else { "err" }),
+        ("master-host", host),
+        ("master-port", port),
+        ("slave-priority", "100"),
+        ("slave-repl-offset", &member.readable.to_string()),
+    ];
+    describe(address, address, if serves { "slave" } else { "s_down,slave" }, &more, reply);
+}
+
+/// The other nodes, each on the kind of port that the client is using here.
+fn describe_sentinels(status: &Status, port: Port, reply: &mut Reply<'_>) {
+    let others = status.members.iter().filter(|member| member.name != status.name);
+    let others: Vec<_> = others
+        .filter_map(|member| match port {
+            Port::Data => Some((member, member.client_address.as_ref()?)),
+            Port::Sentinel => Some((member, member.sentinel_address.as_ref()?)),
+        })
+        .collect();
+    reply.array(others.len());
+    for (member, address) in others {
+        let flags = if member.reachable { "sentinel" } else { "s_down,sentinel" };
+        describe(&member.name, address, flags, &[], reply);
+    }
+}
+
+/// `ROLE`. In a block that reads as a backup does, it says so even if the node has been promoted since.
+pub(crate) fn role(status: &Status, port: Port, reads_as_backup: bool, reply: &mut Reply<'_>) {
+    let own = status.member(&status.name);
+    let position = own.map_or(0, |own| own.readable.0 as i64);
+    if port == Port::Sentinel {
+        reply.array(2);
+        reply.bulk("sentinel");
+        reply.array(1);
+        reply.bulk(SERVICE);
+    } else if is_primary(status) && !reads_as_backup {
+        let connected = || backups(status).filter(|(member, _)| member.reachable);
+        reply.array(3);
+        reply.bulk("master");
+        reply.integer(position);
+        reply.array(connected().count());
+        for (member, address) in connected() {
+            let (host, port) = split(address);
+            reply.array(3);
+            [host, port, &member.durable.to_string()].iter().for_each(|text| reply.bulk(text));
+        }
+    } else {
+        let (host, port) = primary(status).map_or(("?", "0"), |(_, address)| split(address));
+        let connected = status.primary.is_some() && own.is_some_and(|own| own.lag_ms.is_some());
+        reply.array(5);
+        reply.bulk("slave");
+        reply.bulk(host);
+        reply.integer(port.parse().unwrap_or(0));
+        reply.bulk(if connected { "connected" } else { "connect" });
+        reply.integer(position);
+    }
+}
+
+/// Follows who is primary, to remember the last one and to publish changes.
+pub(crate) struct PrimaryWatch {
+    /// The last primary's address, and when it was last seen working.
+    last_seen: Mutex<Option<(String, Instant)>>,
+    /// It has named itself, and has not been superseded since.
+    is_named: AtomicBool,
+    /// And it is not the primary.
+    is_outgoing: AtomicBool,
+    /// There may be another primary, and nothing would tell this node so.
+    is_stranded: AtomicBool,
+    /// Since when others have had a primary that this node knows nothing of.
+    left_out_since: Mutex<Option<Instant>>,
+    /// When the last look was taken, and the last one that found a stall while it was named.
+    looks: Mutex<(Instant, Option<Instant>)>,
+    /// Fires at each look, unless questions should go on waiting.
+    settled: Notify,
+    events: broadcast::Sender<Message>,
+    published: AtomicU64,
+}
+
+impl PrimaryWatch {
+    pub(crate) fn new() -> Self {
+        let (last_seen, is_named, is_outgoing, is_stranded, left_out_since, settled, published) =
+            Default::default();
+        let (looks, events) = (Mutex::new((Instant::now(), None)), broadcast::Sender::new(64));
+        Self {
+            last_seen,
+            is_named,
+            is_outgoing,
+            is_stranded,
+            left_out_since,
+            looks,
+            settled,
+            events,
+            published,
+        }
+    }
+
+    /// How many messages there have been.
+    pub(crate) fn published(&self) -> u64 {
+        self.published.load(SeqCst)
+    }
+
+    pub(crate) fn subscribe(&self) -> broadcast::Receiver<Message> {
+        self.events.subscribe()
+    }
+
+    /// Waits until there is a primary, or it is no use waiting for one.
+    pub(crate) async fn settled(&self) {
+        self.settled.notified().await;
+    }
+
+    /// Whether a connection that is accepted now may have been sent here to find the master.
+    pub(crate) fn may_be_sought(&self, node: &Node) -> bool {
+        let is_primary = || node.service().is_some_and(|service| service.sequencer.is_some());
+        if node.is_balancers_primary() || is_primary() {
+            return true;
+        }
+        if !self.is_named.load(SeqCst) {
+            // Once questions no longer wait, another node may name it before the next look.
+            return !self.saw_primary_lately() && names_itself(&node.status());
+        }
+        let (last, stall) = *self.looks.lock();
+        last.elapsed() > STALL
+            || stall.is_some_and(|at| at.elapsed() < STALL)
+            || node.status().primary.is_none()
+    }
+
+    /// Whether this node's clients had better look for the primary again, even if it is in office.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.is_stranded.load(SeqCst)
+    }
+
+    /// Whether the others have had a primary for longer than the news should take to come.
+    fn is_left_out(&self) -> bool {
+        self.left_out_since.lock().is_some_and(|since| since.elapsed() > ELECTION_WAIT)
+    }
+
+    /// Waits until no node would send a client back to this one, or it is no use waiting for that.
+    pub(crate) async fn superseded(&self) {
+        let wait = async {
+            while self.is_named.load(SeqCst) && !self.is_stranded() {
+                self.settled().await;
+                if !self.is_outgoing.load(SeqCst) {
+                    break;
+                }
+            }
+        };
+        _ = tokio::time::timeout(ELECTION_WAIT, wait).await;
+    }
+
+    fn note_naming(&self, status: &Status) {
+        let (was_named, now) = (self.is_named.load(SeqCst), Instant::now());
+        let (last, stall) = &mut *self.looks.lock();
+        if was_named && now - *last > STALL {
+            *stall = Some(now);
+        }
+        *last = now;
+        let has_backlog = stall.is_some_and(|at| now - at < STALL);
+        let is_named = names_itself(status) || was_named && (has_backlog || !is_superseded(status));
+        self.is_named.store(is_named, SeqCst);
+        let is_stranded = status.lacks_coordinator && may_be_left_out(status);
+        self.is_stranded.store(is_stranded && !self.saw_primary_lately(), SeqCst);
+        self.is_outgoing.store(is_named && !is_primary(status), SeqCst);
+        let mut since = self.left_out_since.lock();
+        *since = lacks_primary_alone(status).then(|| since.unwrap_or(now));
+    }
+
+    fn last_address(&self) -> Option<String> {
+        self.last_seen.lock().as_ref().map(|(address, _)| address.clone())
+    }
+
+    fn saw_primary_lately(&self) -> bool {
+        self.last_seen.lock().as_ref().is_some_and(|(_, when)| when.elapsed() < ELECTION_WAIT)
+    }
+
+    pub(crate) fn run(&self, node: &Node) {
+        // The first master may be lost before any look has seen it working.
+        let mut first_named = None;
+        loop {
+            let status = node.status();
+            self.note_naming(&status);
+            first_named = first_named.or_else(|| leader_address(&status));
+            if let Some((_, address)) = primary(&status) {
+                let before = self.last_seen.lock().replace((address.to_owned(), Instant::now()));
+                let old = before.map(|(old, _)| old).or_else(|| first_named.clone());
+                if let Some(old) = old.filter(|old| old != address) {
+                    self.publish_switch(&status, &old, address);
+                }
+            } else if self.saw_primary_lately() {
+                std::thread::sleep(ELECTION_POLL);
+                continue;
+            }
+            self.settled.notify_waiters();
+            std::thread::sleep(if self.is_outgoing.load(SeqCst) { ELECTION_POLL } else { POLL });
+        }
+    }
+
+    /// The events with which Sentinel ends a failover. Some clients listen only for `+slave`.
+    fn publish_switch(&self, status: &Status, old: &str, new: &str) {
+        let publish = |channel, text| {
+            let number = self.published.fetch_add(1, SeqCst);
+            // It is no error if nobody is listening.
+            _ = self.events.send(Message { number, channel, text });
+        };
+        let words = |address| <[&str; 2]>::from(split(address)).join(" ");
+        publish("+switch-master", format!("{SERVICE} {} {}", words(old), words(new)));
+        for (_, at) in backups(status) {
+            publish("+slave", format!("slave {at} {} @ {SERVICE} {}", words(at), words(new)));
+        }
+    }
+}

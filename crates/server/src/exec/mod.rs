@@ -1,0 +1,455 @@
+//! Runs one command, or one block, on the store.
+//!
+//! Nearly everything runs at once on the connection's own thread, at [`Pace::Quick`]. What would
+//! have to wait for the disk is interrupted instead, and [parked](crate::exec::misses). What would work
+//! for long is run again at [`Pace::Patient`] on a thread of its own, where it holds up no other
+//! client. What meets the locks of such a request [backs off](crate::exec::backoff).
+
+pub(crate) mod backoff;
+pub(crate) mod expiry;
+pub(crate) mod jobs;
+pub(crate) mod misses;
+mod optimistic;
+pub(crate) mod prefetch;
+pub(crate) mod runner;
+
+use std::time::{Duration, Instant};
+
+use abreast_budget::OverBudget;
+use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
+use abreast_log::{Draft, Position, Refusal, Sequencer};
+use abreast_resp::Reply;
+use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
+use abreast_view::Interrupted;
+
+use crate::errors;
+use crate::exec::backoff::poll_interval;
+
+/// A patient job is interrupted only by a checkpoint that it outlasts. If that happens this often,
+/// it will go on happening.
+const PATIENT_ATTEMPTS: usize = 4;
+
+/// How often a quick transaction tries to lock its hot keys last, before it locks all in order.
+const STAGED_ATTEMPTS: usize = 2;
+
+/// A read is refused rather than show a key that expired longer ago than this, by the cluster clock.
+const MAX_OVERDUE_MS: u64 = 2000;
+
+/// How long a patient job waits for a record to commit, before it does without.
+const COMMIT_WAIT: Duration = Duration::from_secs(2);
+
+/// Something atomic to do with the data.
+///
+/// It may take several attempts, and those that fail must leave no trace. So an attempt cannot change
+/// the job, or anything that the job refers to. It has three results, which are dropped together if
+/// it fails: its writes, which the view gathers; its reply; and its [`Effect`](Self::Effect).
+pub(crate) trait Job {
+    /// What the caller is to change outside the store, once an attempt has succeeded.
+    type Effect;
+
+    /// Whether it has a command that may write.
+    fn writes(&self) -> bool;
+    /// Whether all of those only delete.
+    fn only_deletes(&self) -> bool {
+        false
+    }
+    /// It has been found too large. If it can write less, it does from now on, and says so.
+    fn economize(&self) -> bool {
+        false
+    }
+    /// Whether it writes nothing but the deletion of all keys.
+    fn only_wipes(&self) -> bool {
+        false
+    }
+    /// The keys that it may touch.
+    fn scope(&self, store: &Store) -> Scope;
+    /// Shows `visit` each key of its scope. A slow write is validated by these alone.
+    fn keys(&self, visit: &mut dyn FnMut(&[u8]));
+    /// Does the work and writes one reply.
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted>;
+    /// The same, in a transaction that may have yet to lock its hot keys.
+    fn run_in_stages(
+        &self,
+        transaction: &mut Transaction<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        while !transaction.has_locked_all() {
+            transaction.lock_more()?;
+        }
+        self.run(transaction, reply)
+    }
+}
+
+/// How an attempt at a job ended. Only the first two leave a reply, and have an effect.
+pub(crate) enum Outcome<E> {
+    /// It read a committed prefix.
+    Read(Position, E),
+    /// It read or wrote at a position that may not be committed yet.
+    Tentative(Position, E),
+    /// It was refused with this error, and wrote nothing.
+    Refused(&'static str),
+    /// It has to wait until the primary takes writes again.
+    Overloaded,
+    /// It has to wait until the node knows whether it was paused, which is soon.
+    Waking,
+    /// It depends on the time, and has to wait until a peer has borne the primary's clock out.
+    ClockHeld,
+    /// It sets a deadline, and has to wait until a peer has checked the clock since it came.
+    ClockUnchecked,
+    /// It was refused memory, and wrote nothing.
+    OverBudget(OverBudget),
+    /// It needs these from the disk. It wrote nothing, and holds no lock.
+    WouldBlock(Misses),
+    /// A slow request has locked one of its keys. It wrote nothing, and holds no lock.
+    Locked,
+    /// It needs a thread of its own.
+    TooSlow,
+}
+
+impl<E> Outcome<E> {
+    /// Whether it gives the request its reply, and so ends its waits.
+    pub(crate) fn is_answer(&self) -> bool {
+        matches!(self, Self::Read(..) | Self::Tentative(..) | Self::Refused(_))
+    }
+
+    /// Whether it might have gone through if it had written less.
+    pub(crate) fn is_too_large(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(errors::TOO_LARGE | errors::NO_ROOM_TO_DELETE)
+                | Self::OverBudget(OverBudget::Request)
+        )
+    }
+}
+
+/// What a transaction is checked against, once it has run and before it commits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Limits<'a> {
+    /// The service whose disks must have room for the record. They may fill while the job runs.
+    disks: Option<&'a Service>,
+    /// Which deadlines it may set, and which it may rely on.
+    clock: ClockTrust,
+}
+
+/// `after_own_writes` says that the connection has writes that are not yet committed. A read has to
+/// see them, and rather than wait for them it reads the newest versions, as a write would.
+pub(crate) fn execute<J: Job>(
+    job: &J,
+    service: &Service,
+    arrival: Moment,
+    after_own_writes: bool,
+    pace: Pace,
+    reply: &mut Reply<'_>,
+) -> Outcome<J::Effect> {
+    let (start, now_ms) = (reply.mark(), || service.now_ms());
+    for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
+        // This is after the request arrived and before its snapshot, as freshness needs.
+        match admit(job, service) {
+            Ok(()) => {}
+            Err(Unavailable::Overloaded) => return Outcome::Overloaded,
+            Err(Unavailable::Waking) => return Outcome::Waking,
+            Err(why) => return Outcome::Refused(errors::unavailable(why, job.writes())),
+        }
+        let (store, clock) = (&*service.store, service.clock_trust(arrival));
+        let attempt = match &service.sequencer {
+            Some(sequencer) if job.writes() || after_own_writes => {
+                let limits = Limits { disks: job.writes().then_some(service), clock };
+                transact(job, store, sequencer, now_ms, pace, limits, reply)
+            }
+            sequencer => read(job, store, sequencer.as_deref(), now_ms, pace, clock, reply),
+        };
+        let attempt = match (attempt, abreast_budget::check()) {
+            // A transaction checks the budget before it commits, and asks for nothing afterwards.
+            (Ok(Outcome::Tentative(..)), Err(_)) => unreachable!("it committed over its budget"),
+            (_, Err(why)) => Ok(Outcome::OverBudget(why)),
+            (attempt, Ok(())) => attempt,
+        };
+        if !matches!(attempt, Ok(Outcome::Read(..) | Outcome::Tentative(..))) {
+            reply.rewind(start);
+        }
+        match attempt {
+            Ok(outcome) => return outcome,
+            Err(Interrupted::Locked) => {
+                // Otherwise each of its attempts would get only one shard further.
+                store.ask_for(&job.scope(store));
+                return Outcome::Locked;
+            }
+            Err(_) => {}
+        }
+    }
+    if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
+}
+
+fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
+    match if job.writes() { service.may_write() } else { service.may_read() } {
+        Err(Unavailable::Full) if job.only_wipes() => service.may_wipe(),
+        Err(Unavailable::Full) if job.only_deletes() => service.may_delete(),
+        verdict => verdict,
+    }
+}
+
+/// A snapshot judges deadlines by the log's time, which is a commit or more behind the clock. If that
+/// made a difference on the primary, the job runs again as a transaction, which logs the expiry.
+/// One that walks all the keys is not worth stopping every writer for. Nor is a slow one worth any
+/// locks: it has the log's time moved on to when it began, and reads a new snapshot.
+pub(crate) fn read<J: Job>(
+    job: &J,
+    store: &Store,
+    sequencer: Option<&Sequencer>,
+    now_ms: impl Fn() -> u64 + Copy,
+    pace: Pace,
+    clock: ClockTrust,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    let count_from_ms = || now_ms().max(clock.count_from_ms());
+    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&count_from_ms));
+    // A slow read is judged by when it began.
+    let began_ms = (pace == Pace::Patient).then(now_ms);
+    let mut effect = match job.run(&mut snapshot, reply) {
+        Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
+        ran => ran?,
+    };
+    if let Some(sequencer) = sequencer
+        && snapshot.valid_before_ms().is_some_and(|ms| ms <= began_ms.unwrap_or_else(now_ms))
+        && !job.scope(store).is_everything()
+    {
+        drop((snapshot, effect));
+        reply.rewind(start);
+        if !began_ms.is_some_and(|began_ms| move_time_on(store, sequencer, began_ms)) {
+            let limits = Limits { disks: None, clock };
+            return transact(job, store, sequencer, now_ms, pace, limits, reply);
+        }
+        snapshot = store.snapshot(pace).with_clock(&count_from_ms);
+        effect = job.run(&mut snapshot, reply)?;
+    }
+    if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
+        return Ok(distrusted(clock));
+    }
+    // The log's time stands still while nothing commits, and a backup may be fresh all the same.
+    let latest_ms = || began_ms.unwrap_or_else(now_ms) + clock.delay_ms();
+    let overdue_ms = |deadline| latest_ms().saturating_sub(deadline);
+    if snapshot.valid_before_ms().is_some_and(|deadline| overdue_ms(deadline) > MAX_OVERDUE_MS) {
+        return Ok(Outcome::Refused(errors::unavailable(Unavailable::Stale, false)));
+    }
+    Ok(Outcome::Read(snapshot.end().position, effect))
+}
+
+fn distrusted<E>(clock: ClockTrust) -> Outcome<E> {
+    if clock.is_held() { Outcome::ClockHeld } else { Outcome::Refused(errors::CLOCKS_DISAGREE) }
+}
+
+/// Says whether a snapshot now judges deadlines by `time_ms` at least.
+fn move_time_on(store: &Store, sequencer: &Sequencer, time_ms: u64) -> bool {
+    let tick = || sequencer.append(Draft::tick(time_ms));
+    store.readable().time_ms >= time_ms
+        || tick().is_ok_and(|slot| wait_until_readable(store, sequencer, slot.position))
+}
+
+/// Says whether `position` became readable in time, and while this node was still the primary.
+fn wait_until_readable(store: &Store, sequencer: &Sequencer, position: Position) -> bool {
+    let began = Instant::now();
+    while store.readable().position < position {
+        if sequencer.is_closed() || began.elapsed() > COMMIT_WAIT {
+            return false;
+        }
+        std::thread::sleep(poll_interval(began.elapsed()));
+    }
+    !sequencer.is_closed()
+}
+
+fn closed<J: Job>(job: &J) -> Outcome<J::Effect> {
+    Outcome::Refused(if job.writes() { errors::READ_ONLY } else { errors::ROLE_CHANGED })
+}
+
+/// Commits a transaction that has run and has its locks, if `is_due` agrees at the last moment.
+#[inline]
+fn commit<J: Job>(
+    job: &J,
+    transaction: Transaction<'_>,
+    effect: J::Effect,
+    Limits { disks, clock }: Limits<'_>,
+    is_due: impl FnOnce() -> bool,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    if !clock.permits(transaction.required_clock(), transaction.valid_before_ms()) {
+        return Ok(distrusted(clock));
+    }
+    if clock.needs_check(transaction.required_clock()) {
+        return Ok(Outcome::ClockUnchecked);
+    }
+    let full = disks.filter(|service| service.is_full());
+    if disks.is_some_and(|it| full.is_some() || it.has_just_filled(transaction.memory_bytes())) {
+        if !job.only_deletes() && !job.only_wipes() {
+            return Ok(Outcome::Refused(errors::unavailable(Unavailable::Full, true)));
+        }
+        if full.is_none() {
+            return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+        }
+    }
+    let bytes = full.map_or(0, |_| transaction.record_bytes());
+    if full.is_some_and(|service| !service.take_room(bytes)) {
+        return Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE));
+    }
+    let committed = transaction.commit_when(is_due);
+    match committed.inspect_err(|_| full.iter().for_each(|service| service.return_room(bytes))) {
+        Ok(position) => Ok(Outcome::Tentative(position, effect)),
+        Err(Refusal::Closed) => Ok(closed(job)),
+        Err(Refusal::TooLarge) if full.is_some() => Ok(Outcome::Refused(errors::NO_ROOM_TO_DELETE)),
+        Err(Refusal::TooLarge) => Ok(Outcome::Refused(errors::TOO_LARGE)),
+        Err(Refusal::Outdated) => Err(Interrupted::Retry),
+    }
+}
+
+pub(crate) fn transact<J: Job>(
+    job: &J,
+    store: &Store,
+    sequencer: &Sequencer,
+    now_ms: impl Fn() -> u64,
+    pace: Pace,
+    limits: Limits<'_>,
+    reply: &mut Reply<'_>,
+) -> Result<Outcome<J::Effect>, Interrupted> {
+    if sequencer.is_closed() {
+        return Ok(closed(job));
+    }
+    if pace == Pace::Patient {
+        return optimistic::transact(job, store, sequencer, now_ms, limits, reply);
+    }
+    let start = reply.mark();
+    let mut attempt = |in_stages: bool| {
+        reply.rewind(start);
+        let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
+        let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
+        transaction.count_from(limits.clock.count_from_ms());
+        let effect = match job.run_in_stages(&mut transaction, reply) {
+            Err(Interrupted::WouldBlock) => {
+                return Ok(Outcome::WouldBlock(transaction.into_misses()));
+            }
+            ran => ran?,
+        };
+        transaction.check_reservations()?;
+        commit(job, transaction, effect, limits, || true)
+    };
+    // Most jobs find their hot keys soon free. One that is not in stages can make all the others
+    // give up, so if they followed it there would be no end.
+    for _ in 0..STAGED_ATTEMPTS {
+        match attempt(true) {
+            Err(Interrupted::Retry) => {}
+            outcome => return outcome,
+        }
+    }
+    attempt(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use abreast_commands::Command;
+    use abreast_log::{Epoch, Point};
+    use abreast_resp::Protocol;
+    use abreast_store::Options;
+
+    use super::*;
+    use crate::exec::jobs::Single;
+
+    fn single<'a>(args: &'a [&'a [u8]]) -> Single<'a> {
+        Single { command: Command::find(args[0]).unwrap(), args }
+    }
+
+    /// As after an outage, or while no backup's disk finishes a sync.
+    #[test]
+    fn no_node_shows_a_key_that_expired_while_nothing_committed() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let sequencer = Sequencer::new(store.readable(), Epoch(1));
+        // The fault tests allow a key to be seen for 3 s after its deadline.
+        let (set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
+        let mut transaction =
+            store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
+        set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
+        transaction.commit().unwrap();
+        sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+
+        let get = |key: &[u8], sequencer| {
+            let (args, mut out) = ([b"GET", key], Vec::new());
+            let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+            let (now_ms, clock) = (|| then + 3001, ClockTrust::default());
+            match read(&single(&args), &store, sequencer, now_ms, Pace::Patient, clock, reply)
+                .unwrap()
+            {
+                Outcome::Refused(error) => error.to_owned(),
+                _ => String::from_utf8(out).unwrap(),
+            }
+        };
+        let (backup, primary) = (None, Some(&sequencer));
+        assert!(get(b"k", backup).starts_with("MASTERDOWN"));
+        assert_eq!(get(b"other", backup), "$-1\r\n");
+        assert_eq!(get(b"k", primary), "$-1\r\n");
+    }
+
+    #[test]
+    fn a_read_that_runs_again_to_expire_one_key_still_refuses_another_that_is_in_doubt() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+        let (sequencer, then) = (Sequencer::new(store.readable(), Epoch(1)), 1_000_000);
+        let mut out = Vec::new();
+        let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+        for (key, ms) in [(&b"expired"[..], &b"1"[..]), (b"doubtful", b"5000")] {
+            let args = [b"SET", key, b"v", b"PX", ms];
+            let set = single(&args);
+            let mut transaction =
+                store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
+            set.run(&mut transaction, reply).unwrap();
+            transaction.commit().unwrap();
+        }
+        sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+
+        let (mget, clock) =
+            (single(&[b"MGET", b"expired", b"doubtful"]), ClockTrust::doubtful_until(then + 5000));
+        let outcome =
+            read(&mget, &store, Some(&sequencer), || then + 2, Pace::Patient, clock, reply);
+        assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
+    }
+
+    #[test]
+    fn times_to_live_count_from_the_time_that_a_slow_link_keeps_from_the_log() {
+        for pace in [Pace::Quick, Pace::Patient] {
+            let dir = tempfile::tempdir().unwrap();
+            let store =
+                Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
+            let (sequencer, then) = (Sequencer::new(store.readable(), Epoch(1)), 1_000_000);
+            let ask = |request: &str, now_ms: u64, clock| {
+                let args = Vec::from_iter(request.split(' ').map(str::as_bytes));
+                let (job, mut out) = (single(&args), Vec::new());
+                let reply = &mut Reply::new(&mut out, Protocol::Resp2);
+                let outcome = match job.writes() {
+                    true => transact(
+                        &job,
+                        &store,
+                        &sequencer,
+                        || now_ms,
+                        pace,
+                        Limits { disks: None, clock },
+                        reply,
+                    ),
+                    false => read(&job, &store, None, || now_ms, pace, clock, reply),
+                };
+                sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
+                assert!(store.readable().time_ms <= now_ms);
+                match outcome.unwrap() {
+                    Outcome::ClockHeld => "held".to_owned(),
+                    _ => String::from_utf8(out).unwrap().trim_end().to_owned(),
+                }
+            };
+            let held = |now_ms| ClockTrust::held_back_from(now_ms + 300);
+            assert_eq!(ask("SET k v PX 1000", then, held(then)), "+OK");
+            assert_eq!(ask("PTTL k", then, held(then)), ":1000");
+            assert_eq!(ask("PEXPIRETIME k", then, held(then)), ":1001300");
+            assert_eq!(ask("GET k", then + 1000, held(then + 1000)), "held");
+            assert_eq!(ask("PEXPIRE k 0", then, held(then)), ":1");
+            assert_eq!(ask("EXISTS k", then, held(then)), ":0");
+        }
+    }
+}

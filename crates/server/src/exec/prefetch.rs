@@ -1,0 +1,97 @@
+//! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
+//! for memory would be most of what they cost, and much of it with a hot key locked.
+
+use abreast_cluster::Service;
+use abreast_commands::{Access, likely_deadline};
+use abreast_store::Upcoming;
+use abreast_view::HashSecret;
+
+use crate::client::Client;
+use crate::client::input::{Input, Request};
+use crate::exec::jobs::Queue;
+
+/// A group ends here even inside a block, so that a connection's list of them stays small.
+const MAX_GROUP: usize = 64;
+/// Of a request with more arguments, the first keys would leave the cache before they were used.
+const MAX_ARGS: usize = 1024;
+
+/// Parses the next group of requests, and warms the store for those that `client` may make.
+/// `open_block` has the commands since a `MULTI` in an earlier group, which may have come long ago.
+pub(crate) fn parse_group(
+    input: &mut Input,
+    client: &Client,
+    service: &Service,
+    mut open_block: Option<&Queue>,
+) {
+    let (mut upcoming, secret) = (service.store.upcoming(), service.store.hash_secret());
+    let mut in_block = open_block.is_some();
+    for _ in 0..MAX_GROUP {
+        let Some(request) = input.parse_next() else { break };
+        match add(&mut upcoming, secret, client, request) {
+            Some(Edge::Opens) => in_block = true,
+            Some(Edge::Ends) => {
+                in_block = false;
+                if let Some(block) = open_block.take() {
+                    block
+                        .requests()
+                        .take(MAX_GROUP)
+                        .for_each(|request| _ = add(&mut upcoming, secret, client, request));
+                }
+            }
+            Some(Edge::ChangesUser) => break,
+            None => {}
+        }
+        if !in_block && upcoming.is_nearly_full() {
+            break;
+        }
+    }
+    upcoming.fetch();
+}
+
+/// Parses the next group of requests, which will not reach the store.
+pub(crate) fn parse_group_to_refuse(input: &mut Input) {
+    for _ in 0..MAX_GROUP {
+        if input.parse_next().is_none() {
+            return;
+        }
+    }
+}
+
+/// What a request does to a block, or to the group.
+enum Edge {
+    Opens,
+    Ends,
+    /// What the next requests may do is not known until this one has been answered.
+    ChangesUser,
+}
+
+#[inline]
+fn add(
+    upcoming: &mut Upcoming<'_>,
+    secret: &HashSecret,
+    client: &Client,
+    request: Request<'_>,
+) -> Option<Edge> {
+    let request = request.inside_at().unwrap_or(request);
+    let count = request.count();
+    let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
+    if command.access == Access::Server {
+        return match command.name {
+            "multi" => Some(Edge::Opens),
+            "exec" | "discard" => Some(Edge::Ends),
+            "auth" | "hello" | "reset" => Some(Edge::ChangesUser),
+            _ => None,
+        };
+    }
+    if !client.may_touch_data(&request) {
+        return None;
+    }
+    request.with_args(|args| {
+        command.stored_keys(args, |key| match command.likely_sets_deadline(count) {
+            true => upcoming.add_with_expiry(key, likely_deadline),
+            false => upcoming.add(key, command.access == Access::Write),
+        });
+        command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
+    });
+    None
+}

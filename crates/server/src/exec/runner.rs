@@ -1,0 +1,429 @@
+//! Turns an attempt at a job into a reply, or into the reason why the job has to wait.
+
+use std::time::{Duration, Instant};
+
+use abreast_budget::{Account, OverBudget};
+use abreast_cluster::{Moment, Service, Unavailable};
+use abreast_log::Position;
+use abreast_resp::{Protocol, Reply};
+use abreast_store::{Misses, Pace};
+
+use crate::client::memory::{QUICK_LIMIT, must_drain_first};
+use crate::client::output::Output;
+use crate::commands::admin::Errand;
+use crate::errors;
+use crate::exec::backoff::{self, Backoff};
+use crate::exec::{Job, Outcome, execute};
+
+/// How long a primary holds a client's writes back before it refuses them, for overload and for its
+/// clock together. A bulk load retries nothing, so it has to be slowed down instead.
+const MAX_HOLD: Duration = Duration::from_secs(3);
+
+/// The CPU time that a request may use on a thread that has other clients.
+pub(crate) const QUICK_CPU: Duration = Duration::from_millis(5);
+
+/// Why the session stopped working through its input.
+pub(crate) enum Pause {
+    /// It needs more.
+    Input,
+    /// Its replies have piled up.
+    Output,
+    /// The next request writes, and the primary is overloaded. Or the node is waking from a pause.
+    Overload,
+    /// The next request sets a deadline, and waits for a check of the clock since it came.
+    Check(Moment),
+    /// The next request needs memory that other clients hold.
+    Memory,
+    /// The next request needs a key that a slow request has locked, and tries again at this time.
+    Lock(Instant),
+    /// The next request needs a thread of its own.
+    Thread,
+    /// The next request is parked until these have been read from the disk.
+    Disk(Misses),
+    /// It has had its thread for long enough.
+    Turn,
+    /// The next request waits for a position to be readable, for a time at most.
+    Position(Position, Option<Instant>),
+    /// The next request met the end of the session's service, and runs again on the next.
+    NextService,
+    /// The next request waits for more backups to have some writes, and counts again at this time.
+    Backups(Instant),
+    /// The next request asks who is primary, which is being decided.
+    Election,
+    /// The last request's reply is the result of this.
+    Errand(Errand),
+    /// There will be no more requests.
+    Close,
+}
+
+impl Pause {
+    /// Whether it may last for as long as the client has asked, or as something outside the node takes.
+    pub(crate) fn may_be_long(&self) -> bool {
+        matches!(
+            self,
+            Self::Position(_, Some(_)) | Self::Backups(_) | Self::Election | Self::Errand(_)
+        )
+    }
+
+    /// Whether the request that paused has yet to be answered.
+    pub(crate) fn repeats_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Output
+                | Self::Overload
+                | Self::Check(_)
+                | Self::Memory
+                | Self::Lock(_)
+                | Self::Thread
+                | Self::Disk(_)
+                | Self::Position(..)
+                | Self::NextService
+                | Self::Backups(_)
+                | Self::Election
+        )
+    }
+}
+
+/// How a request is to be run.
+#[derive(Clone, Copy)]
+pub(crate) struct Manner {
+    /// [`Pace::Patient`] if this thread may block.
+    pub(crate) patience: Pace,
+    /// All of it had come by then.
+    pub(crate) arrival: Moment,
+    /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
+    pub(crate) slow: bool,
+    /// If it misses memory it may be parked, rather than given a thread.
+    pub(crate) may_park: bool,
+    /// It has probably waited for longer than its client likes, so it is refused.
+    pub(crate) late: bool,
+    /// Its client may take this backup for the primary, so it is refused.
+    pub(crate) misplaced: bool,
+    /// It came inside an `AT`, so its reply goes out with its position.
+    pub(crate) wrapped: bool,
+    /// If the service ends, the connection goes on with the node's next, rather than close.
+    pub(crate) outlasts_service: bool,
+}
+
+impl Manner {
+    fn refusal(self, writes: bool) -> Option<&'static str> {
+        let ended = || errors::unavailable(Unavailable::Ended, writes);
+        self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
+    }
+}
+
+/// When a connection's requests began to be held back, for each reason that still applies.
+#[derive(Default)]
+pub(crate) struct HeldBack {
+    overload: Option<Instant>,
+    clock: Option<Instant>,
+    lock: Option<Backoff>,
+    /// The arrival of the last requests that have had to wait for a check of the clock.
+    check: Option<Moment>,
+    /// For how long the next request has been held for any of these but a lock, up to `paused_at`.
+    spent: Duration,
+    paused_at: Option<Instant>,
+}
+
+impl HeldBack {
+    /// The session has stopped for `pause`.
+    #[inline]
+    pub(crate) fn pause(&mut self, pause: &Pause, now: impl FnOnce() -> Instant) {
+        self.paused_at = matches!(pause, Pause::Overload | Pause::Check(_)).then(now);
+    }
+
+    /// The session goes on.
+    #[inline]
+    pub(crate) fn resume(&mut self, now: Instant) {
+        if let Some(paused_at) = self.paused_at.take() {
+            self.spent += now - paused_at;
+        }
+    }
+
+    /// Whether any request has had to wait for a check of the clock.
+    pub(crate) fn has_awaited_check(&self) -> bool {
+        self.check.is_some()
+    }
+
+    /// The request has been answered.
+    #[inline]
+    pub(crate) fn end_request(&mut self) {
+        self.spent = Duration::ZERO;
+    }
+}
+
+/// Notes that a request is held back, and says whether it may be any longer. What it has `spent` in
+/// being held for other reasons counts too.
+fn may_wait(since: &mut Option<Instant>, spent: Duration) -> bool {
+    since.get_or_insert_with(|| Instant::now() - spent).elapsed() < MAX_HOLD
+}
+
+/// How much longer a request may wait for a check of the clock.
+pub(crate) fn time_for_check(arrival: Moment) -> Duration {
+    MAX_HOLD.saturating_sub(arrival.elapsed())
+}
+
+fn may_await_check(arrival: Moment) -> bool {
+    !time_for_check(arrival).is_zero()
+}
+
+/// Has a request that was refused memory wait for it, or else returns the error to answer with.
+pub(crate) fn wait_or_refuse(account: &Account, why: OverBudget) -> Result<&'static str, Pause> {
+    if why == OverBudget::Node && account.may_wait() {
+        return Err(Pause::Memory);
+    }
+    Ok(errors::over_budget(why))
+}
+
+/// What a job brings with it.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    /// The memory that its arguments take, which counts towards its limit.
+    pub(crate) bytes: usize,
+    /// It is too much work for a thread that has other clients.
+    pub(crate) large: bool,
+}
+
+/// The memory and the CPU time that a job may use at `pace`.
+#[inline]
+fn limits(
+    pace: Pace,
+    account: &Account,
+    load: Load,
+    max_cpu: Option<Duration>,
+) -> (usize, Option<Duration>) {
+    match pace {
+        Pace::Patient => (account.budget().request_limit().saturating_sub(load.bytes), max_cpu),
+        Pace::Quick => (QUICK_LIMIT, Some(QUICK_CPU)),
+    }
+}
+
+/// An attempt that only lacked a thread of its own is too slow, whatever stopped it.
+#[inline]
+fn or_too_slow<E>(outcome: Outcome<E>, pace: Pace, how: Manner) -> Outcome<E> {
+    match outcome {
+        Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) if pace == Pace::Quick => {
+            Outcome::TooSlow
+        }
+        Outcome::WouldBlock(_) if !how.may_park => Outcome::TooSlow,
+        outcome => outcome,
+    }
+}
+
+/// Limits the CPU time of the request that has just begun.
+#[inline]
+pub(crate) fn limit_work(max_cpu: Option<Duration>, pace: Pace, writes: bool) {
+    abreast_budget::limit_cpu(max_cpu);
+    if pace == Pace::Patient && !writes {
+        abreast_budget::give_way_if_slow();
+    }
+}
+
+/// The parts of a session that running a job needs.
+pub(crate) struct Runner<'a> {
+    pub(crate) service: Option<&'a Service>,
+    pub(crate) output: &'a mut Output,
+    pub(crate) protocol: Protocol,
+    pub(crate) account: &'a mut Account,
+    pub(crate) held_back: &'a mut HeldBack,
+    /// The CPU time that a job may use on a thread of its own.
+    pub(crate) max_cpu: Option<Duration>,
+}
+
+impl Runner<'_> {
+    /// Runs `job` and replies. Returns the position that it ran at and its effect, unless it was refused.
+    pub(crate) fn run<J: Job>(
+        self,
+        job: &J,
+        load: Load,
+        how: Manner,
+    ) -> Result<Option<(Position, J::Effect)>, Pause> {
+        let (offset, drawn) = (self.output.end(), self.account.drawn());
+        let (writes, own_writes) = (job.writes(), self.output.last_held());
+        let must_drain = must_drain_first(self.account, self.output);
+        let mut reply = self.output.reply(self.protocol);
+        if let Some(error) = how.refusal(writes) {
+            reply.error(error);
+            return Ok(None);
+        }
+        if self.account.must_wait() {
+            return Err(Pause::Memory);
+        }
+        let awaits_check =
+            self.held_back.check == Some(how.arrival) && may_await_check(how.arrival);
+        if awaits_check && lacks_check(self.service, how.arrival) {
+            return Err(Pause::Check(how.arrival));
+        }
+        let mut attempt = |pace| {
+            let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
+            let (limit, max_cpu) = limits(pace, self.account, load, self.max_cpu);
+            let run = || {
+                limit_work(max_cpu, pace, writes);
+                execute(job, service, how.arrival, own_writes.is_some(), pace, &mut reply)
+            };
+            or_too_slow(self.account.track(limit, run), pace, how)
+        };
+        let mut outcome =
+            if load.large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
+        match outcome {
+            Outcome::Locked => {
+                match self.held_back.lock.get_or_insert_with(Backoff::start).next_attempt() {
+                    Some(time) => return Err(Pause::Lock(time)),
+                    None => outcome = Outcome::TooSlow,
+                }
+            }
+            Outcome::TooSlow => {}
+            _ => self.held_back.lock = None,
+        }
+        if must_drain && matches!(outcome, Outcome::TooSlow) {
+            return Err(Pause::Output);
+        }
+        // A slow read should take a snapshot and no locks, so it lets the writes before it commit.
+        let first_wait_for = own_writes.filter(|_| !writes);
+        if matches!(outcome, Outcome::TooSlow)
+            && first_wait_for.is_none()
+            && how.patience == Pace::Patient
+        {
+            outcome = attempt(Pace::Patient);
+            self.held_back.lock = None;
+            backoff::note_patient_attempt(writes);
+        }
+        let HeldBack { overload, clock, check, spent, .. } = self.held_back;
+        clock.take_if(|_| outcome.is_answer());
+        let (position, effect, tentative) = match (outcome, first_wait_for) {
+            (Outcome::Read(position, effect), _) => (position, effect, false),
+            (Outcome::Tentative(position, effect), _) => (position, effect, true),
+            (Outcome::Refused(_), None)
+                if how.outlasts_service && self.service.is_some_and(Service::has_ended) =>
+            {
+                return Err(Pause::NextService);
+            }
+            // Its reply cannot leave before theirs. By then the lease is back, or the role has gone.
+            (Outcome::Refused(errors::STALE), Some(last)) => {
+                return Err(Pause::Position(last, None));
+            }
+            // There was a lease when it came. A write that was logged then would outlast this lapse.
+            (Outcome::Refused(errors::NO_REPLICAS), _) if awaits_check => {
+                return Err(Pause::Overload);
+            }
+            // By way of a pause, in which it gives back the memory of this attempt.
+            (outcome, _) if outcome.is_too_large() && job.economize() => {
+                return Err(Pause::Lock(Instant::now()));
+            }
+            (Outcome::Refused(error), _) => {
+                reply.error(error);
+                return Ok(None);
+            }
+            (Outcome::Overloaded, _) => {
+                return hold_back(overload, *spent, errors::OVERLOADED, &mut reply);
+            }
+            (Outcome::ClockHeld, _) => {
+                return hold_back(clock, *spent, errors::CLOCKS_DISAGREE, &mut reply);
+            }
+            (Outcome::ClockUnchecked, _) => {
+                return await_check(check, self.service, how.arrival, &mut reply);
+            }
+            (Outcome::Waking, _) => return Err(Pause::Overload),
+            (Outcome::OverBudget(why), _) => {
+                reply.error(wait_or_refuse(self.account, why)?);
+                return Ok(None);
+            }
+            (Outcome::WouldBlock(misses), _) => return Err(Pause::Disk(misses)),
+            (Outcome::TooSlow | Outcome::Locked, Some(last)) => {
+                return Err(Pause::Position(last, None));
+            }
+            (Outcome::TooSlow | Outcome::Locked, None) => return Err(Pause::Thread),
+        };
+        self.finish(offset, position, drawn, writes, tentative, how);
+        Ok(Some((position, effect)))
+    }
+
+    /// Deals with the reply at `offset`, of a job that began with `drawn` bytes in the account.
+    #[inline]
+    fn finish(
+        self,
+        offset: usize,
+        position: Position,
+        drawn: usize,
+        writes: bool,
+        tentative: bool,
+        how: Manner,
+    ) {
+        self.output.waits.add_lock_waits();
+        if writes {
+            self.held_back.overload = None;
+        }
+        if how.wrapped {
+            self.output.wrap(offset, position);
+        }
+        if tentative {
+            let otherwise = if writes { errors::UNCERTAIN } else { errors::ROLE_CHANGED };
+            self.output.hold(offset, position, otherwise);
+            if writes {
+                self.output.count_write(self.account.drawn() - drawn);
+            }
+        }
+    }
+}
+
+/// Whether the node leads, and no peer has checked its clock since `arrival`.
+fn lacks_check(service: Option<&Service>, arrival: Moment) -> bool {
+    service.is_some_and(|it| {
+        it.sequencer.is_some() && !it.has_ended() && !it.clock.is_checked_since(arrival)
+    })
+}
+
+/// Has the request wait for a check of the clock, or refuses it if it has waited long enough.
+fn await_check<T>(
+    waiting: &mut Option<Moment>,
+    service: Option<&Service>,
+    arrival: Moment,
+    reply: &mut Reply<'_>,
+) -> Result<Option<T>, Pause> {
+    // A slow attempt may have outlasted the wait, and the check have come meanwhile.
+    let is_overdue = |arrival| !may_await_check(arrival) && lacks_check(service, arrival);
+    // What was sent behind a request that waited in vain has been held with it.
+    if !is_overdue(arrival) && !waiting.is_some_and(is_overdue) {
+        *waiting = Some(arrival);
+        return Err(Pause::Check(arrival));
+    }
+    reply.error(errors::CLOCKS_DISAGREE);
+    Ok(None)
+}
+
+/// Has the request wait, or refuses it with `error` if it has waited long enough.
+fn hold_back<T>(
+    since: &mut Option<Instant>,
+    spent: Duration,
+    error: &str,
+    reply: &mut Reply<'_>,
+) -> Result<Option<T>, Pause> {
+    if may_wait(since, spent) {
+        return Err(Pause::Overload);
+    }
+    reply.error(error);
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a request that has been through these pauses, of 1.5 s each, may be held again.
+    fn may_wait_after(held_back: &mut HeldBack, pauses: &[Pause]) -> bool {
+        for pause in pauses {
+            let now = Instant::now();
+            held_back.pause(pause, || now);
+            held_back.resume(now + MAX_HOLD / 2);
+        }
+        may_wait(&mut None, held_back.spent)
+    }
+
+    #[test]
+    fn a_write_is_held_for_three_seconds_in_all() {
+        let held_back = &mut HeldBack::default();
+        assert!(!may_wait_after(held_back, &[Pause::Check(Moment::now()), Pause::Overload]));
+        held_back.end_request();
+        assert!(may_wait_after(held_back, &[Pause::Input, Pause::Memory, Pause::Thread]));
+    }
+}

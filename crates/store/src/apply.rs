@@ -1,0 +1,126 @@
+//! Installing and publishing batches, and rolling back what was never published.
+
+use std::sync::atomic::Ordering;
+
+use abreast_log::{Batch, BatchHeader, Point, Position, Write};
+
+use crate::key::SHARDS;
+use crate::{Change, Event, Store, checkpoint, mvcc};
+
+impl Store {
+    /// Hashes the key of a write of the record at `position`, for [`Self::install`].
+    #[inline(always)]
+    pub fn change<'a>(&self, position: Position, write: Write<'a>) -> Change<'a> {
+        Change::new(self.hash_secret(), position, write)
+    }
+
+    /// Installs some of the writes of a batch that is not yet published. Batches and writes may
+    /// come in any order, on any threads. Neighbours that share a shard share its locking.
+    pub fn install(&self, batch: &BatchHeader, changes: &[Change<'_>]) {
+        mvcc::install::install(&self.shared, batch, changes, true);
+    }
+
+    /// The same, but it leaves out the writes of keys whose shards stay taken, and returns those.
+    pub fn try_install<'a>(
+        &self,
+        batch: &BatchHeader,
+        changes: &'a [Change<'a>],
+    ) -> Vec<&'a [Change<'a>]> {
+        mvcc::install::install(&self.shared, batch, changes, false)
+    }
+
+    /// How many versions, generations and nodes of trees all installs have visited: a measure of
+    /// their work that does not depend on how busy the machine is.
+    pub fn install_steps(&self) -> u64 {
+        self.shared.install_steps.total()
+    }
+
+    /// Counts a sample of a replayed batch towards [`Stats::hot_keys`].
+    pub fn sample(&self, batch: &Batch) {
+        batch
+            .records()
+            .for_each(|(position, record)| self.shared.hot_keys.sample(position, record));
+    }
+
+    /// Makes the next batch readable, and starts the checkpoint that it may ask for. It must be
+    /// committed, installed, and durable on this node.
+    pub fn publish(&self, batch: &BatchHeader) {
+        let publishing = self.publishing.lock();
+        assert_eq!(
+            batch.first(),
+            self.readable().position.next(),
+            "batches are published in order"
+        );
+        let prefix = self.shared.prefixes.publish(batch.end);
+        let published_bytes = self.shared.queue.publish(batch.batch_size() as u64);
+        if batch.point == Point::Verify {
+            self.shared.last_to_verify.store(batch.end.position.0, Ordering::Relaxed);
+            self.shared.underway.add(batch.end.position);
+        }
+        if let Point::Scrub(_) = batch.point {
+            self.shared.scrubs_due.fetch_add(1, Ordering::Relaxed);
+        }
+        if batch.point != Point::Plain {
+            self.request(checkpoint::Request { prefix, point: batch.point, published_bytes });
+        }
+        (self.shared.on_event)(Event::Readable(batch.end));
+        drop(publishing);
+        self.published.fetch_max(batch.end.position.0, Ordering::Release);
+    }
+
+    /// The caller holds `publishing`.
+    pub(crate) fn request(&self, request: checkpoint::Request) {
+        if let Some(checkpoints) = &*self.checkpoints.lock() {
+            self.shared.queue.request(request.published_bytes);
+            // If the thread has ended, it has reported why.
+            let _ = checkpoints.send(request);
+        }
+    }
+
+    /// Drops every version past the readable position. The sequencer must be closed.
+    pub fn roll_back(&self) {
+        let (memory, position) = (&self.shared.memory, self.readable().position);
+        (0..SHARDS).for_each(|index| memory.write(index).roll_back(&memory.secret, position));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use abreast_log::{Mark, Record};
+
+    use super::*;
+    use crate::Options;
+
+    /// Replay publishes a new primary's first record, and another thread the next.
+    #[test]
+    fn a_batch_is_not_published_before_the_checkpoint_of_the_last_is_queued() {
+        let dir = tempfile::tempdir().unwrap();
+        let (sender, published) = crossbeam_channel::unbounded();
+        let on_event = move |event| {
+            if let Event::Readable(mark) = event {
+                sender.send(mark.position.0).unwrap();
+            }
+        };
+        let store =
+            Store::open(dir.path(), Options::with_public_secret(1 << 30), on_event).unwrap();
+        let publish = |position, point| {
+            let end = Mark { position: Position(position), ..Mark::default() };
+            store.publish(Batch::new([Record::default()], end, point).header());
+        };
+        let early = std::thread::scope(|scope| {
+            // This stops the first thread where its batch is readable and its checkpoint not queued.
+            let _queue = store.checkpoints.lock();
+            scope.spawn(|| publish(1, Point::Checkpoint));
+            while store.readable().position < Position(1) {
+                std::thread::yield_now();
+            }
+            assert_eq!(store.published(), Position::ZERO);
+            scope.spawn(|| publish(2, Point::Plain));
+            published.recv_timeout(Duration::from_millis(500)).ok()
+        });
+        assert_eq!(early.into_iter().chain(published.try_iter()).collect::<Vec<_>>(), [1, 2]);
+        assert_eq!(store.published(), Position(2));
+    }
+}

@@ -1,0 +1,226 @@
+//! Backpressure: when writes and replay must wait for checkpoints or memory, and how background I/O is paced.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use abreast_log::{Point, Position};
+use parking_lot::Mutex;
+
+use crate::cache::admission::Need;
+use crate::checkpoint::queue::{PRESSED, SMALL_ROOM};
+use crate::{Backlog, Bucket, Error, Shared, Store, cache, checkpoint, options};
+
+impl Store {
+    /// Whether checkpoints or eviction are so far behind that writing more would overrun the memory
+    /// bound, or the process is at that bound. It passes by itself.
+    pub fn is_congested(&self) -> bool {
+        let shared = &self.shared;
+        (shared.is_behind()
+            || shared.is_memory_full.load(Ordering::Relaxed)
+            || shared.is_replay_waiting.load(Ordering::Relaxed)
+            || shared.excess_percent.load(Ordering::Relaxed) >= 100)
+            && shared.check_open().is_ok()
+    }
+
+    /// Whether replay may install a batch of `bytes`.
+    ///
+    /// [Congestion](Self::is_congested) counts checkpoints, but one may be far larger than this store
+    /// would make it. So replay also has a limit in bytes. It waits only for a checkpoint that is due,
+    /// since the next is marked further on in the log, and not on a full disk, since a wipe must get in.
+    ///
+    /// Small objects take several times more memory than log, so a huge batch must also fit in the table.
+    pub fn has_room_to_replay(&self, bytes: u64) -> bool {
+        let fits = self.unsaved_bytes() + bytes <= self.shared.options.most_unsaved_bytes()
+            && (bytes < self.huge_bytes() as u64 || !self.shared.would_overflow(bytes));
+        fits || self.shared.queue.due() == 0 || self.is_out_of_space()
+    }
+
+    /// Waits until it [has room](Self::has_room_to_replay), or is closed. Checkpoints hurry meanwhile.
+    pub fn make_room_to_replay(&self, bytes: u64) {
+        self.hurry_checkpoints_until(|| self.has_room_to_replay(bytes));
+    }
+
+    fn hurry_checkpoints_until(&self, is_done: impl Fn() -> bool) {
+        let shared = &self.shared;
+        shared.is_replay_waiting.store(true, Ordering::Relaxed);
+        while !is_done() && shared.pause(Duration::from_millis(1)).is_ok() {}
+        shared.is_replay_waiting.store(false, Ordering::Relaxed);
+    }
+
+    /// Makes room for `bytes` more of a log whose checkpoints were spaced for a much larger node.
+    ///
+    /// If nothing else will do, it takes a checkpoint that the log has not marked, and says where. That
+    /// is a last resort, since the stretch between two marks then has no digest to compare. It waits for a
+    /// full disk too: the next wipe may be any amount of log away.
+    pub fn keep_up_with_larger_nodes(&self, bytes: u64) -> Option<Position> {
+        let Shared { queue, options, prefixes, .. } = &*self.shared;
+        let is_outgrown = || {
+            queue.unrequested_bytes() >= options.overlong_bytes()
+                && self.shared.would_overflow(bytes)
+        };
+        let save_and_evict = || {
+            self.hurry_checkpoints_until(|| queue.due() == 0);
+            self.wait_for_eviction();
+        };
+        is_outgrown().then(save_and_evict)?;
+        let publishing = self.publishing.lock();
+        let prefix = is_outgrown().then(|| Arc::clone(&prefixes.current()))?;
+        let (position, published_bytes) = (prefix.end.position, queue.published());
+        self.request(checkpoint::Request { prefix, point: Point::Plain, published_bytes });
+        drop(publishing);
+        save_and_evict();
+        Some(position)
+    }
+
+    /// Waits until the table is about within its room, or eviction has done what it can. A huge batch
+    /// comes all at once, so eviction cannot keep pace with it, and has to go first.
+    pub fn wait_for_eviction(&self) {
+        let shared = &self.shared;
+        let hand = || shared.eviction_hand.load(Ordering::Relaxed);
+        let enough = hand() + cache::evict::VISITS_TO_EVICT_ALL;
+        while !shared.has_room_for(0, Need::Slight)
+            && hand() < enough
+            && shared.pause(Duration::from_millis(1)).is_ok()
+        {}
+    }
+
+    /// How hard writers should be held back so that the store never [stalls](Self::is_congested), from
+    /// 0 while checkpoints and eviction keep up to 1. It moves smoothly, and with no writes it passes.
+    pub fn pressure(&self) -> f64 {
+        let excess = f64::from(self.shared.excess_percent.load(Ordering::Relaxed)) / 100.0;
+        ((self.shared.backlog().max(excess) - PRESSED) / (1.0 - PRESSED)).clamp(0.0, 1.0)
+    }
+
+    /// Whether it is short of memory that only a checkpoint can free, and none is due.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.shared.is_short_of_memory() && self.shared.queue.due() == 0
+    }
+
+    /// How many bytes of log a primary with this store should put between checkpoints. Larger ones
+    /// write less in all, but pin more memory and make a start longer. So they shrink as the
+    /// engine's indexes leave less.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.shared.checkpoint_bytes()
+    }
+
+    /// A batch of this size is *huge*: it is as much as a checkpoint, and matters to the bound on memory.
+    pub fn huge_bytes(&self) -> usize {
+        self.checkpoint_bytes().max(8 << 20) as usize
+    }
+
+    /// About the most disk that checkpoints need for all that is readable. The log may take far less,
+    /// since it compresses values together.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.shared.queue.published().saturating_sub(self.shared.queue.saved())
+    }
+
+    /// Tells the store the least `memory` that another member has. Every node has to hold all that
+    /// lies between two checkpoints, so they must [suit](Self::checkpoint_bytes) the smallest.
+    pub fn note_smallest_peer(&self, memory: Option<u64>) {
+        let memory = memory.unwrap_or(u64::MAX);
+        if self.shared.smallest_peer.load(Ordering::Relaxed) != memory {
+            self.shared.smallest_peer.store(memory, Ordering::Relaxed);
+        }
+    }
+
+    /// Tells the store how short of memory the process is, from 0 to 1. The store gives up that share
+    /// of the cache that it can do without.
+    pub fn note_memory_pressure(&self, pressure: f64) {
+        let dispensable = self.shared.budget - cache::evict::least_room(self.shared.budget);
+        self.shared.withheld.store((dispensable as f64 * pressure) as u64, Ordering::Relaxed);
+    }
+
+    /// Tells the store whether the process may take no more memory. It is [congested](Self::is_congested)
+    /// meanwhile, so its owner must say so only for a short time, while it raises the pressure.
+    pub fn note_full_memory(&self, is_full: bool) {
+        if self.shared.is_memory_full.load(Ordering::Relaxed) != is_full {
+            self.shared.is_memory_full.store(is_full, Ordering::Relaxed);
+        }
+    }
+
+    /// Has checkpoints and merges leave the disk alone for a moment, since a sync of the log was slow.
+    pub fn make_way_for_log(&self) {
+        self.shared.governor.lock().note_slow_sync(self.shared.opened.elapsed());
+    }
+
+    /// How long background work that reads or writes the disk should wait before its next `bytes`.
+    pub fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {
+        self.shared.delay(bucket, backlog, bytes)
+    }
+}
+
+impl Shared {
+    /// Whether the table may cache `bytes` more. It is usually about full, so this allows it to go
+    /// over, but by less than would hold writers back.
+    pub(crate) fn has_room_for(&self, bytes: usize, need: Need) -> bool {
+        let over = match need {
+            Need::Slight => self.options.slack() / 2,
+            Need::Pressing => self.most_excess() / 2,
+        };
+        self.memory.bytes() + bytes as u64 <= self.room.load(Ordering::Relaxed) + over
+    }
+
+    /// How far eviction may lag before writers have to wait.
+    pub(crate) fn most_excess(&self) -> u64 {
+        self.room.load(Ordering::Relaxed) / 8 + self.options.slack()
+    }
+
+    pub(crate) fn is_short_of_memory(&self) -> bool {
+        self.is_short_of_memory.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn checkpoint_bytes(&self) -> u64 {
+        let own = self.options.checkpoint_bytes(self.room.load(Ordering::Relaxed), self.budget);
+        own.min(options::most_checkpoint_bytes(self.smallest_peer.load(Ordering::Relaxed)))
+    }
+
+    pub(crate) fn delay(&self, bucket: &mut Bucket, backlog: Backlog, bytes: u64) -> Duration {
+        let (mut governor, now) = (self.governor.lock(), self.opened.elapsed());
+        governor.note_log(now, self.queue.published());
+        governor.delay(now, bucket, backlog, bytes)
+    }
+
+    /// Waits until the governor allows `bytes` more of `backlog`.
+    pub(crate) fn pace(
+        &self,
+        bucket: &Mutex<Bucket>,
+        backlog: Backlog,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        /// Shorter waits are put off until they add up.
+        const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
+        /// A longer one is cut up, so that it does not hold up closing.
+        const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+        let mut delay = self.delay(&mut bucket.lock(), backlog, bytes);
+        while delay >= SHORTEST_SLEEP {
+            self.pause(delay.min(LONGEST_SLEEP))?;
+            delay = delay.saturating_sub(LONGEST_SLEEP);
+        }
+        self.check_open()
+    }
+
+    pub(crate) fn backlog(&self) -> f64 {
+        self.queue.backlog(self.checkpoint_bytes())
+    }
+
+    /// Whether `bytes` more would leave the table further over its budget than the node can bear.
+    pub(crate) fn would_overflow(&self, bytes: u64) -> bool {
+        self.memory.bytes() + bytes >= self.budget + SMALL_ROOM
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        let is_out_of_memory = || self.would_overflow(0);
+        let is_stuck = || self.is_out_of_space.load(Ordering::Relaxed);
+        self.queue.is_full(|| self.checkpoint_bytes(), is_out_of_memory, is_stuck)
+    }
+
+    /// Notes how far eviction lags, as a share of what it may. Every write reads that, so it is left
+    /// alone unless it changes and matters.
+    pub(crate) fn set_excess(&self, share: f64) {
+        let percent = if share < PRESSED { 0 } else { (share * 100.0).min(100.0) as u8 };
+        if self.excess_percent.load(Ordering::Relaxed) != percent {
+            self.excess_percent.store(percent, Ordering::Relaxed);
+        }
+    }
+}

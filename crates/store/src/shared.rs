@@ -1,0 +1,105 @@
+//! What the store's users and its background threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use abreast_engine::Engine;
+use abreast_log::Mark;
+use arc_swap::ArcSwapOption;
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+
+use crate::checkpoint::queue::Queue;
+use crate::{
+    Bucket, Error, Event, Options, cache, checkpoint, expiry, governor, integrity, mvcc, report,
+    txn,
+};
+
+/// What the store's users and its background threads share.
+pub(crate) struct Shared {
+    pub(crate) options: Options,
+    pub(crate) memory: mvcc::memory::Memory,
+    pub(crate) doorkeeper: cache::admission::Doorkeeper,
+    /// What `memory` and the engine's indexes may hold together.
+    pub(crate) budget: u64,
+    /// The part of `budget` that the rest of the process needs, as the store's owner last said.
+    pub(crate) withheld: AtomicU64,
+    /// What that and the engine leave of `budget`, as the evictor last found.
+    pub(crate) room: AtomicU64,
+    /// The least memory that any other member has, as the store's owner last said.
+    pub(crate) smallest_peer: AtomicU64,
+    pub(crate) prefixes: CachePadded<mvcc::prefix::Prefixes>,
+    /// Gone once the store is closed, so that the folder is free even if the store lingers.
+    pub(crate) engine: ArcSwapOption<Arc<dyn Engine>>,
+    /// The engine may be as new as this, so no older prefix can be read. Never goes down.
+    pub(crate) oldest_readable: AtomicU64,
+    /// What the engine holds. Changed only under `ingesting`.
+    pub(crate) checkpointed: Mutex<Mark>,
+    pub(crate) ingesting: Mutex<()>,
+    pub(crate) queue: Queue,
+    /// Slices that the log has asked for, and that are neither digested nor skipped yet.
+    pub(crate) scrubs_due: AtomicUsize,
+    /// Somebody waits until the engine holds this position.
+    pub(crate) last_to_verify: AtomicU64,
+    pub(crate) underway: integrity::underway::Underway,
+    /// The size of the engine's files just after the last checkpoint or merge.
+    pub(crate) disk_bytes: AtomicU64,
+    /// As the evictor last heard from the engine.
+    pub(crate) largest_block_bytes: AtomicU64,
+    /// The checkpoint under way has found the disk full.
+    pub(crate) is_out_of_space: AtomicBool,
+    /// See [`Store::take_refusal`].
+    pub(crate) was_refused: AtomicBool,
+    /// The same, for each thread that compacts.
+    pub(crate) compaction_is_out_of_space: [AtomicBool; checkpoint::compaction::THREADS],
+    /// The checkpoint under way has found the disk full, and is a wipe or comes before one.
+    pub(crate) is_wipe_held_up: AtomicBool,
+    /// As its owner last said.
+    pub(crate) is_short_of_room: AtomicBool,
+    pub(crate) governor: Mutex<governor::Governor>,
+    /// The governor's times count from this.
+    pub(crate) opened: Instant,
+    pub(crate) compaction_bucket: Mutex<Bucket>,
+    /// How far memory is over its budget while the evictor is at work on it, in percent of what it may be.
+    pub(crate) excess_percent: AtomicU8,
+    /// Memory is further over its budget than readers can take it, and eviction has not mended that.
+    pub(crate) is_short_of_memory: AtomicBool,
+    /// As the store's owner last said of the process.
+    pub(crate) is_memory_full: AtomicBool,
+    /// Replay is in [`Store::make_room_to_replay`], and waits for a checkpoint.
+    pub(crate) is_replay_waiting: AtomicBool,
+    pub(crate) fills: report::Counter,
+    pub(crate) install_steps: report::Counter,
+    pub(crate) evictions: CachePadded<AtomicU64>,
+    /// How many visits to shards the evictors have begun.
+    pub(crate) eviction_hand: CachePadded<AtomicUsize>,
+    pub(crate) hot_keys: CachePadded<txn::hot_keys::HotKeys>,
+    pub(crate) expiry_bounds: expiry::LowerBounds,
+    pub(crate) reservations: CachePadded<txn::reservations::Reservations>,
+    pub(crate) key_memos: cache::reader::keys::Memos,
+    pub(crate) closed: AtomicBool,
+    pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Shared {
+    pub(crate) fn check_open(&self) -> Result<(), Error> {
+        if self.closed.load(Ordering::Relaxed) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// Whether somebody waits for the engine to hold a state that it does not yet.
+    pub(crate) fn is_verify_due(&self) -> bool {
+        self.last_to_verify.load(Ordering::Relaxed) > self.oldest_readable.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn pause(&self, time: Duration) -> Result<(), Error> {
+        std::thread::sleep(time);
+        self.check_open()
+    }
+
+    pub(crate) fn report(&self, error: Error) {
+        if !matches!(error, Error::Closed) {
+            (self.on_event)(Event::Failed(error));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The disk space that the store holds and needs, and what it does when there is none.
+
+use std::sync::atomic::Ordering;
+
+use crate::Store;
+
+impl Store {
+    /// The size of the engine's files just after the last checkpoint or merge. It does not ask the engine.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    /// About the most disk that the engine needs in order to free the room of what is deleted.
+    pub fn largest_merge_bytes(&self) -> u64 {
+        let engine = self.shared.engine.load();
+        engine.as_ref().map_or(0, |engine| engine.stats().working_bytes)
+    }
+
+    /// What the compactions that are due have yet to read, the part of [`Self::largest_merge_bytes`]
+    /// that deletions may take meanwhile, and what the largest needs beyond [`Self::passing_bytes`].
+    pub fn merges_due(&self) -> (u64, u64, u64) {
+        self.shared.engine.load().as_ref().map_or((0, 0, 0), |engine| engine.stats().merges_due())
+    }
+
+    /// The disk that compactions take at present, beyond what the data does.
+    pub fn passing_bytes(&self) -> u64 {
+        self.shared
+            .engine
+            .load()
+            .as_ref()
+            .map_or(0, |engine| engine.stats().compaction_output_bytes)
+    }
+
+    /// Whether a checkpoint or a compaction has found the disk full, and is trying again.
+    pub fn is_out_of_space(&self) -> bool {
+        self.shared.is_out_of_space.load(Ordering::Relaxed)
+            || self
+                .shared
+                .compaction_is_out_of_space
+                .iter()
+                .any(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    /// Whether a checkpoint or a compaction has found the disk full since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.shared.was_refused.swap(false, Ordering::Relaxed)
+    }
+
+    /// Whether a checkpoint has found the disk full, and is trying again.
+    pub fn is_checkpoint_held_up(&self) -> bool {
+        self.shared.is_out_of_space.load(Ordering::Relaxed)
+    }
+
+    /// Whether it waits for a little room in order to save a wipe, which will free all that it has.
+    pub fn is_wipe_held_up(&self) -> bool {
+        self.shared.is_wipe_held_up.load(Ordering::Relaxed)
+    }
+
+    /// Tells the store whether its disk is short of room, as its owner should several times a
+    /// second. If it is, the store frees what has been deleted, in the background.
+    pub fn note_shortage(&self, is_short: bool) {
+        self.shared.is_short_of_room.store(is_short, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,368 @@
+//! Opening and closing a store, and starting reads and transactions on it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use abreast_budget::Account;
+use abreast_log::{Mark, Position, Sequencer};
+use abreast_view::{HashSecret, Interrupted};
+use crossbeam_channel::Sender;
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+
+use crate::cache::reader::Reader;
+use crate::checkpoint::metadata::Metadata;
+use crate::checkpoint::queue::Queue;
+use crate::{
+    Answers, Backend, Checkpoint, Error, Event, Export, IndexShard, Misses, Options, Pace,
+    Reservation, Scope, Shared, Snapshot, Stats, Transaction, Upcoming, cache, checkpoint,
+    default_backend, expiry, key, mvcc, report, txn,
+};
+
+/// One node's objects.
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) earlier_checkpoints: Vec<Checkpoint>,
+    /// Held while a batch is published. Whoever sees it readable may publish the next, on another
+    /// thread, and must not overtake its checkpoint.
+    pub(crate) publishing: Mutex<()>,
+    /// The end of the last batch that is past that lock.
+    pub(crate) published: AtomicU64,
+    /// Taken on closing, which ends the checkpoint thread.
+    pub(crate) checkpoints: Mutex<Option<Sender<checkpoint::Request>>>,
+    pub(crate) threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Store {
+    /// Opens the store in `dir`, or creates it. It loads nothing, whatever its size.
+    pub fn open(
+        dir: &Path,
+        options: Options,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, Error> {
+        Self::open_with(&*default_backend(), dir, options, on_event)
+    }
+
+    /// The same, on an engine of the caller's choice.
+    pub fn open_with(
+        backend: &dyn Backend,
+        dir: &Path,
+        options: Options,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, Error> {
+        let engine = backend.open(dir, key::hasher(options.hash_secret))?;
+        let Metadata { mark, recent, .. } = Metadata::load(&*engine, &options.hash_secret)?;
+        let budget = options.budget(mark.position);
+        let shared = Arc::new(Shared {
+            options,
+            memory: mvcc::memory::Memory::new(mark.position, options),
+            doorkeeper: cache::admission::Doorkeeper::new(options.doorkeeper_bytes() as usize),
+            budget,
+            withheld: 0.into(),
+            room: budget.into(),
+            smallest_peer: u64::MAX.into(),
+            prefixes: mvcc::prefix::Prefixes::new(mark).into(),
+            engine: Some(Arc::new(engine.clone())).into(),
+            oldest_readable: mark.position.0.into(),
+            checkpointed: mark.into(),
+            ingesting: Mutex::default(),
+            queue: Queue::default(),
+            scrubs_due: 0.into(),
+            last_to_verify: 0.into(),
+            underway: Default::default(),
+            disk_bytes: engine.stats().disk_bytes.into(),
+            largest_block_bytes: 0.into(),
+            is_out_of_space: false.into(),
+            was_refused: false.into(),
+            compaction_is_out_of_space: Default::default(),
+            is_wipe_held_up: false.into(),
+            is_short_of_room: false.into(),
+            governor: Mutex::default(),
+            opened: Instant::now(),
+            compaction_bucket: Mutex::default(),
+            excess_percent: 0.into(),
+            is_short_of_memory: false.into(),
+            is_memory_full: false.into(),
+            is_replay_waiting: false.into(),
+            fills: report::Counter::default(),
+            install_steps: report::Counter::default(),
+            evictions: CachePadded::default(),
+            eviction_hand: CachePadded::default(),
+            hot_keys: CachePadded::default(),
+            expiry_bounds: expiry::LowerBounds::new(),
+            reservations: CachePadded::default(),
+            key_memos: cache::reader::keys::Memos::new(),
+            closed: false.into(),
+            on_event: Box::new(on_event),
+        });
+        // Bounded by those who heed `is_congested`.
+        let (checkpoints, requests) = crossbeam_channel::unbounded();
+        let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
+        let (earlier_checkpoints, publishing) = (recent, Mutex::default());
+        let published = mark.position.0.into();
+        let store =
+            Self { shared, earlier_checkpoints, publishing, published, checkpoints, threads };
+        for thread in 0..cache::evict::threads() {
+            let engine = engine.clone();
+            store.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
+        }
+        for thread in 0..checkpoint::compaction::THREADS {
+            let engine = engine.clone();
+            store.spawn("compact", move |shared| {
+                checkpoint::compaction::run(shared, &*engine, thread)
+            })?;
+        }
+        store.spawn("checkpoint", move |shared| {
+            checkpoint::run(shared, &*engine, &requests);
+            Ok(())
+        })?;
+        Ok(Arc::new(store))
+    }
+
+    fn spawn(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Shared) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        let run = move || work(&shared).unwrap_or_else(|error| shared.report(error));
+        let thread = std::thread::Builder::new().name(name.into()).spawn(run);
+        self.threads.lock().push(thread.map_err(Error::Thread)?);
+        Ok(())
+    }
+
+    /// The end of the prefix that a snapshot taken now would show. It never goes back.
+    pub fn readable(&self) -> Mark {
+        self.shared.prefixes.current().end
+    }
+
+    /// The readable position, once [`Self::publish`] is done with it. Another thread can then publish
+    /// the next batch without waiting.
+    pub fn published(&self) -> Position {
+        Position(self.published.load(Ordering::Acquire))
+    }
+
+    /// The end of the prefix that is in the engine.
+    pub fn checkpointed(&self) -> Mark {
+        *self.shared.checkpointed.lock()
+    }
+
+    /// The last checkpoints before it was opened, oldest first. A copy has those of its source.
+    pub fn earlier_checkpoints(&self) -> &[Checkpoint] {
+        &self.earlier_checkpoints
+    }
+
+    /// The secret that its keys and members are hashed with.
+    #[inline]
+    pub fn hash_secret(&self) -> &HashSecret {
+        &self.shared.memory.secret
+    }
+
+    /// An empty set of keys, for [`Self::begin`].
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        Scope::new(*self.hash_secret())
+    }
+
+    /// An empty list of objects to bring into the processor's cache.
+    #[inline]
+    pub fn upcoming(&self) -> Upcoming<'_> {
+        Upcoming::new(&self.shared)
+    }
+
+    /// Starts to read `misses` from the engine, and returns. It first draws the memory for their
+    /// answers from the `allowance`, an account and the most to draw, and leaves out any that do not fit.
+    ///
+    /// `done` is usually called on one of the engine's threads, so it should only pass the answers
+    /// on, for [`Self::fill`]. If the store is closed, or nothing fits, `done` is dropped instead.
+    pub fn submit(
+        &self,
+        misses: Misses,
+        allowance: (Account, usize),
+        done: impl FnOnce(Answers) + Send + 'static,
+    ) {
+        misses.submit(&self.shared, allowance, done);
+    }
+
+    /// Caches what this store's [`Self::submit`] has read, except what a checkpoint has outdated.
+    /// Says whether there was room for it all. If not, reading it again would not help.
+    pub fn fill(&self, answers: Answers) -> bool {
+        answers.fill(&self.shared)
+    }
+
+    /// A view of the readable prefix.
+    pub fn snapshot(&self, pace: Pace) -> Snapshot<'_> {
+        Snapshot::new(Reader::new(&self.shared, None, pace))
+    }
+
+    /// Starts a transaction on the keys in `scope`, at the time `now_ms` or the log's, whichever
+    /// is later. It is interrupted at once if `sequencer` is closed.
+    #[inline]
+    pub fn begin<'a>(
+        &'a self,
+        sequencer: &'a Sequencer,
+        scope: Scope,
+        now_ms: u64,
+        pace: Pace,
+    ) -> Result<Transaction<'a>, Interrupted> {
+        Transaction::begin(&self.shared, sequencer, Some(scope), (now_ms, pace))
+    }
+
+    /// Has a long install that has locked any of the keys of `scope` do their shards early.
+    pub fn ask_for(&self, scope: &Scope) {
+        scope.ask_for(&self.shared.memory);
+    }
+
+    /// Starts a transaction that locks nothing, and reads a snapshot. Running commands on it brings
+    /// what they read into memory. It can commit only after [`Transaction::lock_if_unchanged`].
+    pub fn rehearse<'a>(
+        &'a self,
+        sequencer: &'a Sequencer,
+        now_ms: u64,
+        pace: Pace,
+    ) -> Result<Transaction<'a>, Interrupted> {
+        Transaction::begin(&self.shared, sequencer, None, (now_ms, pace))
+    }
+
+    /// Reserves the keys that `keys` shows, and first waits for the earlier reservations of them.
+    /// Other writers of those keys [give way](Transaction::check_reservations). The caller must hold
+    /// no lock and no reservation. If the keys are too many to list, all writers give way.
+    pub fn reserve(
+        &self,
+        sequencer: &Sequencer,
+        keys: impl FnOnce(&mut dyn FnMut(&[u8])),
+    ) -> Result<Reservation<'_>, Interrupted> {
+        let mut hashes = Some(Vec::new());
+        keys(&mut |key| {
+            let hash = self.shared.memory.key(key).hash;
+            hashes.take_if(|hashes| !txn::reservations::Reservations::list(hashes, hash));
+        });
+        self.shared.reservations.reserve(&self.shared.memory, sequencer, hashes, false)
+    }
+
+    /// The same for every key.
+    pub fn reserve_everything(
+        &self,
+        sequencer: &Sequencer,
+    ) -> Result<Reservation<'_>, Interrupted> {
+        self.shared.reservations.reserve(&self.shared.memory, sequencer, None, true)
+    }
+
+    /// Must be called when this node becomes primary, before its first transaction. Until its sweeps
+    /// show otherwise, any shard may then have keys that have expired.
+    pub fn reset_expiry_bounds(&self) {
+        self.shared.expiry_bounds.reset();
+    }
+
+    /// On the primary, a time that no key's deadline comes before.
+    pub fn earliest_deadline_ms(&self) -> u64 {
+        self.shared.expiry_bounds.earliest_ms()
+    }
+
+    /// On the primary, the shards where [`Transaction::delete_expired`] may have work at `now_ms`.
+    pub fn shards_due(&self, now_ms: u64) -> Vec<IndexShard> {
+        if self.readable().totals.expiring == 0 {
+            return Vec::new();
+        }
+        self.shared.expiry_bounds.due(now_ms).collect()
+    }
+
+    /// While a checkpoint is due, a number that changes whenever the work on it gets further.
+    pub fn checkpoint_progress(&self) -> Option<u64> {
+        self.shared.queue.progress()
+    }
+
+    /// The same for each [kind of read](Engine::read_progress) of the disk.
+    pub fn read_progress(&self) -> [Option<u64>; 2] {
+        self.shared.engine.load().as_ref().map_or([None; 2], |engine| engine.read_progress())
+    }
+
+    /// See [`Engine::write_times`].
+    pub fn write_times(&self) -> [Option<abreast_engine::CallTimes>; 3] {
+        self.shared.engine.load().as_ref().map_or([None; 3], |engine| engine.write_times())
+    }
+
+    /// Each published [`Point::Verify`] that has no digest yet, with a count that is greater than at
+    /// the last call if any work has been done towards it.
+    pub fn digests_underway(&self) -> BTreeMap<Position, u64> {
+        self.shared.underway.report()
+    }
+
+    /// Whether a slice of the scrub is under way or waiting.
+    pub fn is_scrubbing(&self) -> bool {
+        self.shared.scrubs_due.load(Ordering::Relaxed) > 0
+    }
+
+    /// The largest piece of those files that has to be in memory at once. It does not ask the engine.
+    pub fn largest_block_bytes(&self) -> u64 {
+        self.shared.largest_block_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Figures for operators.
+    pub fn stats(&self) -> Stats {
+        let (shared, engine) = (&self.shared, self.shared.engine.load());
+        let engine = engine.as_ref().map(|engine| engine.stats()).unwrap_or_default();
+        Stats {
+            memory_bytes: shared.memory.bytes(),
+            memory_budget: shared.room.load(Ordering::Relaxed),
+            disk_bytes: engine.disk_bytes,
+            live_bytes: engine.live_bytes,
+            index_bytes: engine.memory_bytes,
+            compaction_debt_bytes: engine.compaction_debt_bytes,
+            checkpoints_due: shared.queue.due(),
+            fills: shared.fills.total(),
+            evictions: shared.evictions.load(Ordering::Relaxed),
+            hot_keys: shared.hot_keys.top(10),
+        }
+    }
+
+    /// Holds on to the last checkpoint, so that it can be copied.
+    pub fn export(&self) -> Result<Export, Error> {
+        let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
+        let _no_ingest = self.shared.ingesting.lock();
+        Ok(Export { files: engine.export()?, mark: self.checkpointed() })
+    }
+
+    /// Reads all of the last checkpoint, and fails if an object is damaged. A file with other
+    /// damage is rewritten soon, and until then an export [has damage](Export::has_damage).
+    pub fn look_for_damage(&self) -> Result<(), Error> {
+        let engine = self.shared.engine.load_full().ok_or(Error::Closed)?;
+        let go_on = || self.shared.check_open();
+        checkpoint::digest_all(&*engine.snapshot(), self.hash_secret(), &go_on).map(drop)
+    }
+
+    /// Stops the background threads and frees the folder. A checkpoint under way is abandoned.
+    /// Views that then need the engine are interrupted.
+    pub fn close(&self) {
+        self.shared.closed.store(true, Ordering::Relaxed);
+        self.checkpoints.lock().take();
+        let current = std::thread::current().id();
+        for thread in self.threads.lock().drain(..).filter(|t| t.thread().id() != current) {
+            thread.join().expect("one of the store's threads panicked");
+        }
+        if let Some(engine) = self.shared.engine.swap(None) {
+            while Arc::strong_count(&engine) > 1 || Arc::strong_count(&*engine) > 1 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.close();
+        if let Some(shared) = Arc::get_mut(&mut self.shared) {
+            shared.memory.free_in_background();
+        }
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Store").field("readable", &self.readable()).finish_non_exhaustive()
+    }
+}
