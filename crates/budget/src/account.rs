@@ -18,7 +18,7 @@ const MAX_WAIT: Duration = Duration::from_secs(300);
 /// refusal with [`OverBudget::Node`] it waits for [`poll_room`](Self::poll_room) and tries again,
 /// for as long as [`may_wait`](Self::may_wait) allows. It then calls [`end_wait`](Self::end_wait), and
 /// [`pass_turn`](Self::pass_turn) whenever it is between requests. While it waits for anything, it
-/// consults a [`Tenure`](crate::Tenure).
+/// consults a [`EvictionTimer`](crate::EvictionTimer).
 #[derive(Debug)]
 pub struct Account {
     budget: &'static Budget,

@@ -67,7 +67,7 @@ impl Overdue {
     }
 }
 
-/// What a [review](Tenure::review) has found.
+/// What a [review](EvictionTimer::review) has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// The client keeps too little to matter.
@@ -82,7 +82,7 @@ pub enum Verdict {
 
 /// For how long one client has kept more than its share.
 #[derive(Debug)]
-pub struct Tenure {
+pub struct EvictionTimer {
     budget: &'static Budget,
     /// None while the client is within its share.
     excess: Option<Excess>,
@@ -103,7 +103,7 @@ struct Excess {
     moved: usize,
 }
 
-impl Tenure {
+impl EvictionTimer {
     /// For a client that keeps nothing yet.
     pub fn new(budget: &'static Budget) -> Self {
         Self { budget, excess: None, listed: None, seen_waiting: None, excused_until: None }
@@ -222,7 +222,7 @@ impl Tenure {
     }
 }
 
-impl Drop for Tenure {
+impl Drop for EvictionTimer {
     fn drop(&mut self) {
         self.unlist();
     }

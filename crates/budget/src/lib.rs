@@ -7,7 +7,7 @@
 //! 2. A client that needs more waits in a *queue*, and the first in the queue draws on the *reserve*.
 //!    That holds any one request.
 //! 3. Once a client has waited for a second, the largest holder that is over its share and
-//!    keeps the node waiting is [evicted](Tenure).
+//!    keeps the node waiting is [evicted](EvictionTimer).
 //!
 //! **The invariant: nobody waits for its turn while it holds any of the reserve.** So whoever is
 //! first waits only for clients that do not wait for it, and the queue cannot deadlock. A client
@@ -46,7 +46,7 @@ use parking_lot::Mutex;
 pub use account::Account;
 pub use cpu::{give_way_if_slow, limit_cpu, step, thread_cpu_time};
 pub use crowding::ThreadWait;
-pub use eviction::{Tenure, Verdict};
+pub use eviction::{EvictionTimer, Verdict};
 pub use tracker::{Charge, admit, check, reserve};
 
 use crate::crowding::Crowding;

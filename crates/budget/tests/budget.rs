@@ -6,7 +6,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use abreast_budget::{
-    Account, Budget, Charge, FREE_BYTES, OverBudget, Tenure, Verdict, admit, check, reserve,
+    Account, Budget, Charge, EvictionTimer, FREE_BYTES, OverBudget, Verdict, admit, check, reserve,
 };
 
 const MIB: usize = 1 << 20;
@@ -115,11 +115,11 @@ fn a_holder_of_the_reserve_does_not_creep_into_the_shared_pool() {
 }
 
 /// A holder under review, by a clock that the test moves.
-struct Reviewed(Account, Tenure);
+struct Reviewed(Account, EvictionTimer);
 
 impl Reviewed {
     fn new(budget: &'static Budget, bytes: usize) -> Self {
-        Self(holder(budget, bytes), Tenure::new(budget))
+        Self(holder(budget, bytes), EvictionTimer::new(budget))
     }
 
     fn is_evicted(&mut self, start: Instant, millis: u64) -> bool {
@@ -158,7 +158,7 @@ fn large_holders_that_take_all_they_can_give_way_to_modest_ones() {
     let hold_large = || {
         let (mut account, answer) = ask(&BUDGET, 2 * MIB);
         account.pass_turn(0);
-        answer.ok().map(|()| Reviewed(account, Tenure::new(&BUDGET)))
+        answer.ok().map(|()| Reviewed(account, EvictionTimer::new(&BUDGET)))
     };
     let mut large: Vec<_> = std::iter::from_fn(hold_large).collect();
     let (start, mut millis, mut modest) = (Instant::now(), 0, Vec::new());
@@ -174,7 +174,7 @@ fn large_holders_that_take_all_they_can_give_way_to_modest_ones() {
             answer = account.try_set(2 * FREE_BYTES);
         }
         account.leave_queue();
-        modest.push(Reviewed(account, Tenure::new(&BUDGET)));
+        modest.push(Reviewed(account, EvictionTimer::new(&BUDGET)));
     }
     assert!(large.len() >= 28);
 }
@@ -260,7 +260,7 @@ fn an_idle_holder_does_not_keep_others_in_a_moving_queue_for_ever() {
 #[test]
 fn no_turn_holds_up_others_until_they_are_refused() {
     static BUDGET: Budget = Budget::new(64 * MIB);
-    let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), Tenure::new(&BUDGET));
+    let ((busy, _), mut tenure) = (ask(&BUDGET, 32 * MIB), EvictionTimer::new(&BUDGET));
     let (_waiter, start) = (ask(&BUDGET, 40 * MIB), Instant::now());
     let mut review = |seconds| tenure.review(&busy, 0, || start + Duration::from_secs(seconds));
     assert_eq!([review(10), review(20)], [Verdict::Small, Verdict::Evicted]);
@@ -304,7 +304,7 @@ fn in_turn(budget: &'static Budget, bytes: usize, wanted: usize) -> (Reviewed, [
     let (mut account, answer) = ask(budget, bytes);
     assert_eq!(answer, Ok(()));
     account.end_wait();
-    (Reviewed(account, Tenure::new(budget)), [(); 2].map(|()| ask(budget, wanted).0))
+    (Reviewed(account, EvictionTimer::new(budget)), [(); 2].map(|()| ask(budget, wanted).0))
 }
 
 impl Reviewed {
@@ -346,7 +346,7 @@ fn a_client_that_stalls_in_its_turn_is_evicted_if_it_is_large_or_the_next_needs_
 fn a_client_in_nobodys_way_may_stall_for_longer_by_as_long_as_it_has_waited() {
     static BUDGET: Budget = Budget::new(64 * MIB);
     let ((first, [second, _last]), start) = (in_turn(&BUDGET, 10 * MIB, 10 * MIB), Instant::now());
-    let mut second = Reviewed(second, Tenure::new(&BUDGET));
+    let mut second = Reviewed(second, EvictionTimer::new(&BUDGET));
     assert_eq!(second.evicted_at(start, 0..8000), None);
     drop(first);
     assert!(!second.0.must_wait() && second.0.try_set(10 * MIB).is_ok());

@@ -25,7 +25,7 @@ use crate::primary::log_sender;
 use crate::primary::send_stream::Outflow;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
-use crate::space::accounting::{Room, UNLIMITED};
+use crate::space::accounting::{DiskSpace, UNLIMITED};
 use crate::{Service, clock, transfer};
 
 /// Ticks between two looks at the whole cluster.
@@ -117,7 +117,7 @@ impl Driver {
     fn carry_out(&mut self, shared: &Arc<Shared>, output: Output) {
         match output {
             Output::Lease(_) | Output::Fresh(_)
-                if !shared.outlets.digests.lock().may_serve(shared.name) => {}
+                if !shared.events.digests.lock().may_serve(shared.name) => {}
             Output::Send { to, envelope } => self.send(to, envelope),
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config.into()))),
@@ -212,7 +212,7 @@ impl Driver {
     fn lead(&mut self, shared: &Shared, epoch: Epoch, epoch_id: EpochId, after: LogId) {
         assert_eq!(after, self.end.into(), "the state machine and the log agree on the end");
         tracing::info!(%epoch, position = %after.position, "elected");
-        shared.outlets.digests.lock().elected(after.position);
+        shared.events.digests.lock().elected(after.position);
         let end = Mark { epoch_id, ..self.end };
         self.update_clock(shared);
         let (store_bytes, clock) = (self.store.disk_bytes(), Arc::clone(&shared.clock));
@@ -233,7 +233,7 @@ impl Driver {
         }
         assert_eq!(self.store.readable(), self.end, "transactions must see the whole log");
         tracing::info!(epoch = %self.end.epoch, "serving as primary");
-        let (services, allowance) = (&shared.outlets.services, self.allowance(shared));
+        let (services, allowance) = (&shared.events.services, self.allowance(shared));
         let service =
             services.lead(&self.store, &shared.clock, &leadership.sequencer, until, allowance);
         self.leadership.as_mut().expect("it is still the leader").service = Some(service);
@@ -263,7 +263,7 @@ impl Driver {
     pub(crate) fn allowance(&self, shared: &Shared) -> u64 {
         let (own, Status { name, members, .. }) = (*shared.room.lock(), self.machine.status());
         let allowance_of = |member: &MemberStatus| {
-            let room = self.peers.remarks(member.name).room;
+            let room = self.peers.gossip(member.name).room;
             let copy_bytes = own.copy_bytes(self.store.disk_bytes());
             if lacks_store(member.report) { room.awaiting_copy(copy_bytes) } else { room }
                 .allowance()
@@ -275,17 +275,17 @@ impl Driver {
     }
 
     /// How the disks stand of the other members that are in touch.
-    pub(crate) fn reachable_rooms(&self) -> impl Iterator<Item = Room> {
+    pub(crate) fn reachable_rooms(&self) -> impl Iterator<Item = DiskSpace> {
         let Status { name, members, .. } = self.machine.status();
         let others = members.into_iter().filter(move |m| m.name != name && m.reachable);
-        others.map(|m| self.peers.remarks(m.name).room)
+        others.map(|m| self.peers.gossip(m.name).room)
     }
 
     /// How the disks stand of the other members that a write could be saved on.
-    pub(crate) fn others_rooms(&self) -> impl Iterator<Item = Room> {
+    pub(crate) fn others_rooms(&self) -> impl Iterator<Item = DiskSpace> {
         let Status { name, members, .. } = self.machine.status();
         let others = members.into_iter().filter(move |m| m.name != name);
-        others.filter(|m| m.in_sync_set && m.reachable).map(|m| self.peers.remarks(m.name).room)
+        others.filter(|m| m.in_sync_set && m.reachable).map(|m| self.peers.gossip(m.name).room)
     }
 
     fn stop_leading(&mut self, shared: &Shared) {
@@ -307,8 +307,8 @@ impl Driver {
         let is_primary = self.leadership.as_ref().is_some_and(|l| l.service.is_some());
         match fresh {
             Some(_) if is_primary => {}
-            Some(time) => shared.outlets.services.follow(&self.store, &shared.clock, time),
-            None => shared.outlets.services.withdraw(),
+            Some(time) => shared.events.services.follow(&self.store, &shared.clock, time),
+            None => shared.events.services.withdraw(),
         }
     }
 
@@ -316,14 +316,14 @@ impl Driver {
     pub(crate) fn wake(&mut self, shared: &Shared) {
         self.machine.handle(clock::now(), Input::Paused);
         (self.fresh, self.has_woken) = (self.fresh.map(|_| Time::ZERO), true);
-        shared.outlets.services.void();
+        shared.events.services.void();
     }
 
     fn stop_serving(&mut self, shared: &Shared) {
         self.stopped = true;
         self.commander = None;
         self.leadership.take().iter_mut().for_each(Leadership::close);
-        shared.outlets.services.withdraw();
+        shared.events.services.withdraw();
     }
 
     /// Ends all serving and sending for good, and gives up the threads to be joined.
@@ -377,8 +377,8 @@ impl Driver {
         let Status { name, members, .. } = self.machine.status();
         let others = members.iter().filter(|m| m.reachable && m.name != name);
         let reachable: Vec<_> = others.map(|m| m.name).collect();
-        let is_outvoted = shared.outlets.digests.lock().is_outvoted(&reachable);
-        if shared.outlets.services.set_outvoted(is_outvoted) && is_outvoted {
+        let is_outvoted = shared.events.digests.lock().is_outvoted(&reachable);
+        if shared.events.services.set_outvoted(is_outvoted) && is_outvoted {
             tracing::warn!("no other node has this one's digest: serving no data during the audit");
         }
     }
@@ -395,7 +395,7 @@ impl Driver {
                 name,
                 readable,
                 lag,
-                store_pressure: self.peers.remarks(name).store_pressure,
+                store_pressure: self.peers.gossip(name).store_pressure,
             })
             .collect();
         if let Some(leadership) = self.leadership.as_mut().filter(|l| l.service.is_some()) {

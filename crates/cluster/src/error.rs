@@ -68,7 +68,7 @@ pub enum Error {
     Format(String),
     /// The data folder could not be read or changed.
     #[error("the data folder failed: {0}")]
-    Folder(Arc<io::Error>),
+    DataDir(Arc<io::Error>),
     /// The log failed.
     #[error("{0}")]
     Log(Arc<DiskError>),
@@ -106,7 +106,7 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        Self::Folder(error.into())
+        Self::DataDir(error.into())
     }
 }
 

@@ -58,7 +58,7 @@ mod wal;
 
 pub use abreast_coordinator::{EtcdTls, Url};
 pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
-pub use admin::archive::{Backup, BackupError, Manifest, restore};
+pub use admin::archive::{Archive, BackupError, Manifest, restore};
 pub use admin::failovers::Failover;
 pub use admin::requests::{MemberDigest, Verification};
 pub use admin::status::{Holding, MemberStatus, Status};

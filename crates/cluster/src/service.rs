@@ -12,7 +12,7 @@ use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 
 use crate::space::accounting::UNLIMITED;
-use crate::space::ballast::Reserve;
+use crate::space::ballast::Ballast;
 use crate::{ClockTrust, ClusterClock, Moment, clock};
 
 /// The promised 2 s, less a margin for clocks that run at different rates.
@@ -77,9 +77,9 @@ pub struct Service {
     read_only: AtomicBool,
     /// The gate of admission control: it is open while [`Sequencer::filled_bytes`] is below this.
     admit_below: AtomicU64,
-    /// What is left of the [allowance](crate::space::accounting::Room::allowance) on a nearly full disk.
+    /// What is left of the [allowance](crate::space::accounting::DiskSpace::allowance) on a nearly full disk.
     allowance: AtomicU64,
-    reserve: Option<Arc<Reserve>>,
+    reserve: Option<Arc<Ballast>>,
     progress: watch::Sender<Progress>,
 }
 
@@ -247,7 +247,7 @@ pub(crate) struct Services {
     /// It is about the store, and so outlasts a change of role.
     is_outvoted: Arc<AtomicBool>,
     /// It is set as the node starts.
-    pub(crate) reserve: OnceLock<Arc<Reserve>>,
+    pub(crate) reserve: OnceLock<Arc<Ballast>>,
 }
 
 impl Services {

@@ -2,7 +2,7 @@
 
 use crate::{Position, Record};
 
-/// A tray keeps at most this much memory after a burst, or a large record.
+/// An append buffer keeps at most this much memory after a burst, or a large record.
 const KEEP_BYTES: usize = 1 << 20;
 /// It forgets a burst by this share each time that it is emptied, which halves it in a few seconds.
 /// Sooner, and a steady load would keep paying for fresh memory.
@@ -11,9 +11,9 @@ const FORGET: usize = 256;
 /// at once as for one. So it is written to this far ahead.
 const STRIDE: usize = 2 << 10;
 
-/// Records in order of position, with gaps where other trays have theirs.
+/// Records in order of position, with gaps where other append buffers have theirs.
 #[derive(Debug, Default)]
-pub(crate) struct Tray {
+pub(crate) struct AppendBuffer {
     /// The records, and then zeros.
     bytes: Vec<u8>,
     /// Each record's position, and where it ends. With these among the bytes, the sealer would wait
@@ -23,7 +23,7 @@ pub(crate) struct Tray {
     lately: usize,
 }
 
-impl Tray {
+impl AppendBuffer {
     #[inline]
     pub(crate) fn push(&mut self, position: Position, record: Record<'_>) {
         let start = self.ends.last().map_or(0, |(_, end)| *end);

@@ -20,7 +20,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer_pool::Arena;
-use crate::{Blocks, MAX_RECORD_BYTES, Mark, Position, Record, Slice, packing, varint};
+use crate::{BufferPool, MAX_RECORD_BYTES, Mark, Position, Record, Slice, packing, varint};
 
 thread_local! {
     /// Where this thread unpacks batches.
@@ -307,7 +307,7 @@ pub(crate) struct OpenBatch {
 
 impl OpenBatch {
     /// Sees to it that `record` will lie in one of `blocks`.
-    pub(crate) fn make_room(&mut self, record: Record<'_>, blocks: &mut Blocks) {
+    pub(crate) fn make_room(&mut self, record: Record<'_>, blocks: &mut BufferPool) {
         blocks.make_room(&mut self.bytes, BatchHeader::SIZE + varint::MAX_SIZE + record.size());
     }
 

@@ -13,12 +13,12 @@ const MAX_FREE: usize = 4;
 
 /// Lends out blocks, and has each back when everything that was split from it has been dropped.
 #[derive(Debug, Default)]
-pub struct Blocks {
+pub struct BufferPool {
     /// An empty share of each block, oldest first. The last share of a block can reclaim it.
     lent: VecDeque<BytesMut>,
 }
 
-impl Blocks {
+impl BufferPool {
     /// The size of a block. What is larger gets memory of its own.
     pub const SIZE: usize = 2 << 20;
 
@@ -54,7 +54,7 @@ impl Blocks {
 /// Hands out pieces of blocks, for what has a size that is known beforehand.
 #[derive(Debug, Default)]
 pub(crate) struct Arena {
-    blocks: Blocks,
+    blocks: BufferPool,
     /// What is left of the newest block.
     rest: BytesMut,
 }
@@ -63,7 +63,7 @@ impl Arena {
     /// An empty buffer with room for `size` bytes.
     pub(crate) fn take(&mut self, size: usize) -> BytesMut {
         // As `rest`, this much would be kept until the next call, which may never come.
-        if size > Blocks::SIZE {
+        if size > BufferPool::SIZE {
             return BytesMut::with_capacity(size);
         }
         self.blocks.make_room(&mut self.rest, size);
@@ -78,10 +78,10 @@ mod tests {
 
     #[test]
     fn a_block_is_used_again_only_once_all_of_it_is_free() {
-        let (mut blocks, mut buffer) = (Blocks::default(), BytesMut::new());
-        let mut fill = |blocks: &mut Blocks, byte| {
-            blocks.make_room(&mut buffer, Blocks::SIZE);
-            buffer.resize(Blocks::SIZE, byte);
+        let (mut blocks, mut buffer) = (BufferPool::default(), BytesMut::new());
+        let mut fill = |blocks: &mut BufferPool, byte| {
+            blocks.make_room(&mut buffer, BufferPool::SIZE);
+            buffer.resize(BufferPool::SIZE, byte);
             buffer.split().freeze()
         };
         let burst: Vec<_> = (0..20).map(|byte| fill(&mut blocks, byte)).collect();

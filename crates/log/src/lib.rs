@@ -18,7 +18,7 @@ mod slice;
 pub mod varint;
 
 pub use batch::{Batch, BatchError, BatchHeader, Point};
-pub use buffer_pool::Blocks;
+pub use buffer_pool::BufferPool;
 pub use disk::{DiskError, Ending, Finds, History, Log, Outline, Remnant, Writer};
 pub use disk::{end_at_damage, is_log_file, save_finds};
 pub use packing::{Packer, pack, unpack};

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 
-use crate::append_buffer::Tray;
+use crate::append_buffer::AppendBuffer;
 use crate::batch::OpenBatch;
 use crate::{
-    Batch, BatchHeader, Blocks, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
+    Batch, BatchHeader, BufferPool, Epoch, MAX_RECORD_BYTES, Mark, Point, Position, Record, Totals,
     varint,
 };
 
-/// Threads beyond this many share trays.
-const TRAYS: usize = 32;
+/// Threads beyond this many share append buffers.
+const APPEND_BUFFERS: usize = 32;
 /// Some tens of microseconds' worth.
 const SPINS: usize = 800;
 /// A record waits this many times this long for [held time](Sequencer::hold_time), and then ends the hold.
@@ -97,14 +97,14 @@ pub enum Refusal {
 ///
 /// Giving out a position is the write path's only step that all records take in turn, and what it
 /// costs is cache lines that move between cores. So it touches just one. The record itself goes to
-/// its thread's [`Tray`], and the sealer puts the trays' records in order.
+/// its thread's [`AppendBuffer`], and the sealer puts the append buffers' records in order.
 ///
 /// Locks are taken in the order of the fields. None is a fair one, which on a busy machine would be
 /// handed to threads that have no core.
 #[derive(Debug)]
 pub struct Sequencer {
     sealer: Mutex<Sealer>,
-    trays: [CachePadded<Mutex<Tray>>; TRAYS],
+    append_buffers: [CachePadded<Mutex<AppendBuffer>>; APPEND_BUFFERS],
     head: CachePadded<Mutex<Head>>,
     has_records: Condvar,
     /// Set only under the head's lock. Every transaction reads it, so it is kept away from that.
@@ -133,10 +133,10 @@ struct Head {
 #[derive(Debug, Default)]
 struct Sealer {
     sealed: Position,
-    /// Empty between seals. They change places with the threads' trays.
-    trays: [Tray; TRAYS],
+    /// Empty between seals. They change places with the threads' append buffers.
+    append_buffers: [AppendBuffer; APPEND_BUFFERS],
     batch: OpenBatch,
-    blocks: Blocks,
+    blocks: BufferPool,
 }
 
 /// Appenders hold their keys' locks, so one that slept here would stop a hot key.
@@ -151,10 +151,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect(POISONED)
 }
 
-fn this_threads_tray() -> usize {
+fn this_threads_append_buffer() -> usize {
     static THREADS: AtomicUsize = AtomicUsize::new(0);
-    thread_local!(static TRAY: usize = THREADS.fetch_add(1, Ordering::Relaxed) % TRAYS);
-    TRAY.with(|tray| *tray)
+    thread_local!(static APPEND_BUFFER: usize = THREADS.fetch_add(1, Ordering::Relaxed) % APPEND_BUFFERS);
+    APPEND_BUFFER.with(|append_buffer| *append_buffer)
 }
 
 impl Sequencer {
@@ -162,7 +162,7 @@ impl Sequencer {
     pub fn new(end: Mark, epoch: Epoch) -> Self {
         Self {
             sealer: Mutex::new(Sealer { sealed: end.position, ..Sealer::default() }),
-            trays: Default::default(),
+            append_buffers: Default::default(),
             head: Mutex::new(Head { end: Mark { epoch, ..end }, ..Head::default() }).into(),
             has_records: Condvar::new(),
             closed: CachePadded::default(),
@@ -180,7 +180,7 @@ impl Sequencer {
             self.wait_for_held_time(draft.time_ms);
         }
         // While this is held, nothing is sealed.
-        let mut tray = lock(&self.trays[this_threads_tray()]);
+        let mut append_buffer = lock(&self.append_buffers[this_threads_append_buffer()]);
         let mut head = lock(&self.head);
         if self.is_closed() {
             return Err(Refusal::Closed);
@@ -191,8 +191,8 @@ impl Sequencer {
         }
         let wake_sealer = std::mem::take(&mut head.sealer_waits);
         drop(head);
-        tray.push(slot.position, draft.record);
-        drop(tray);
+        append_buffer.push(slot.position, draft.record);
+        drop(append_buffer);
         if wake_sealer {
             self.has_records.notify_one();
         }
@@ -269,15 +269,17 @@ impl Sequencer {
     pub fn seal_with(&self, point: Point, huge_bytes: usize) -> Vec<Batch> {
         let mut sealer = lock(&self.sealer);
         let ends = {
-            let mut trays = self.trays.each_ref().map(|tray| lock(tray));
+            let mut append_buffers =
+                self.append_buffers.each_ref().map(|append_buffer| lock(append_buffer));
             let ends = lock(&self.head).end_batches(point);
-            for (tray, empty) in trays.iter_mut().zip(&mut sealer.trays) {
-                std::mem::swap(&mut **tray, empty);
+            for (append_buffer, empty) in append_buffers.iter_mut().zip(&mut sealer.append_buffers)
+            {
+                std::mem::swap(&mut **append_buffer, empty);
             }
             ends
         };
         let batches = sealer.gather(&ends, point, huge_bytes);
-        sealer.trays.iter_mut().for_each(Tray::clear);
+        sealer.append_buffers.iter_mut().for_each(AppendBuffer::clear);
         batches
     }
 
@@ -340,18 +342,19 @@ impl Head {
 }
 
 impl Sealer {
-    /// Copies its trays into batches with these `ends`.
+    /// Copies its append buffers into batches with these `ends`.
     fn gather(&mut self, ends: &[Mark], point: Point, huge_bytes: usize) -> Vec<Batch> {
         let Some(last) = ends.last() else { return Vec::new() };
         let first = self.sealed.next().0;
         let mut records = vec![None; (last.position.0 - self.sealed.0) as usize];
-        for (position, record) in self.trays.iter().flat_map(Tray::records) {
+        for (position, record) in self.append_buffers.iter().flat_map(AppendBuffer::records) {
             records[(position.0 - first) as usize] = Some(record);
         }
         let mut batches = Vec::with_capacity(ends.len());
         for end in ends {
             for position in self.sealed.next().0..=end.position.0 {
-                let record = records[(position - first) as usize].expect("it is in some tray");
+                let record =
+                    records[(position - first) as usize].expect("it is in some append_buffer");
                 self.batch.make_room(record, &mut self.blocks);
                 self.batch.push(record);
             }
@@ -384,11 +387,20 @@ mod tests {
     }
 
     #[test]
-    fn trays_keep_their_memory_between_bursts_and_give_it_back_when_idle() {
+    fn append_buffers_keep_their_memory_between_bursts_and_give_it_back_when_idle() {
         let sequencer = Sequencer::new(Mark::default(), Epoch(1));
         let memory = || -> usize {
-            let in_use: usize = sequencer.trays.iter().map(|tray| lock(tray).memory()).sum();
-            in_use + lock(&sequencer.sealer).trays.iter().map(Tray::memory).sum::<usize>()
+            let in_use: usize = sequencer
+                .append_buffers
+                .iter()
+                .map(|append_buffer| lock(append_buffer).memory())
+                .sum();
+            in_use
+                + lock(&sequencer.sealer)
+                    .append_buffers
+                    .iter()
+                    .map(AppendBuffer::memory)
+                    .sum::<usize>()
         };
         let seal = |times| (0..times).for_each(|_| drop(sequencer.seal(Point::Plain)));
         sequencer.append(Draft { record: Record(&[0; 500_000]), ..Draft::tick(0) }).unwrap();

@@ -52,9 +52,10 @@ pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
 pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
-pub use mutation::Weakening;
+pub use mutation::Mutation;
 pub use node::Node;
 pub use status::{
-    Ailment, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth, Trouble,
+    Degradation, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth,
+    Trouble,
 };
 pub use timing::{Time, Timing};

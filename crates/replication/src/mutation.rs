@@ -6,7 +6,7 @@
 /// A change to the rules that looks reasonable and breaks a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(not(feature = "weakenings"), allow(unreachable_pub))]
-pub enum Weakening {
+pub enum Mutation {
     /// Count a restarted node's promise like any other.
     TrustRestarted,
     /// Elect the longest log.
@@ -114,7 +114,7 @@ pub enum Weakening {
 }
 
 #[cfg(feature = "weakenings")]
-impl Weakening {
+impl Mutation {
     /// Every one.
     pub const ALL: [Self; 51] = [
         Self::TrustRestarted,

@@ -62,7 +62,7 @@ pub enum Footing {
 
 /// Why a node that answers may still get nowhere as a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Ailment {
+pub enum Degradation {
     /// Its log's syncs hang again and again.
     #[error("its disk keeps hanging: replace it")]
     Log,
@@ -126,7 +126,7 @@ pub struct Report {
     /// Its disk is not finishing its syncs.
     pub stalled: bool,
     /// What else keeps it from making progress.
-    pub ailment: Option<Ailment>,
+    pub ailment: Option<Degradation>,
     /// Its disk has hardly held it up of late.
     pub steady: bool,
     /// Whether its links would let it hold a lease.
@@ -344,9 +344,9 @@ pub enum Trouble {
          as a primary or in the sync set: see to its network, or to its load"
     )]
     Far(Name),
-    /// See [`Ailment`].
+    /// See [`Degradation`].
     #[error("{0} would hold up writes as a primary, since {1}")]
-    Ailing(Name, Ailment),
+    Ailing(Name, Degradation),
 }
 
 impl Trouble {

@@ -69,7 +69,7 @@ struct Server {
     node: Arc<Node>,
     budget: &'static Budget,
     primary_watch: PrimaryWatch,
-    holdings: copies::Holdings,
+    holdings: commands::wait::Holdings,
     started: Instant,
     port: u16,
     memory: u64,
@@ -108,10 +108,10 @@ impl Serving {
 pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
     let server = Arc::new(Server {
         node,
-        lobby: gate::lobby(&options)?,
-        budget: memory::budget_for(options.memory),
+        lobby: net::handshake::lobby(&options)?,
+        budget: client::memory::budget_for(options.memory),
         primary_watch: PrimaryWatch::new(),
-        holdings: copies::Holdings::default(),
+        holdings: commands::wait::Holdings::default(),
         started: Instant::now(),
         port: options.listener.local_addr()?.port(),
         memory: options.memory,
@@ -132,7 +132,7 @@ pub fn start(node: Arc<Node>, options: Options) -> io::Result<Serving> {
         }
     }
     spawn("announce", &server, |server| server.primary_watch.run(&server.node))?;
-    spawn("expire", &server, |server| sweeper::run(&server.node))?;
+    spawn("expire", &server, |server| exec::expiry::run(&server.node))?;
     Ok(Serving(server))
 }
 
@@ -167,7 +167,7 @@ fn accept(server: &Arc<Server>, listener: &TcpListener, port: Port, to: &[mpsc::
                 let Some(arrival) = lobby.receive(socket, address) else { return Ok(()) };
                 let (client, worker) = (client(arrival.socket())?, worker.clone());
                 let id = client.entry.id;
-                let task = arrival.greet(|guest| gate::enter(guest, client, worker));
+                let task = arrival.greet(|guest| net::handshake::enter(guest, client, worker));
                 server.clients.attach_in_lobby(id, task);
                 return Ok(());
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use abreast_cluster::Storage;
 use abreast_commands::stored_key;
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use common::start;
 
 fn blocking_threads() -> usize {
@@ -24,10 +24,10 @@ fn requests_behind_one_slow_holder_take_no_blocking_thread() {
     client.ask_until("SET hot 0", "+OK");
     let service = nodes[0].service().unwrap();
     for (command, reply) in [("INCR hot", ":1"), ("EXISTS hot", ":1")] {
-        let mut scope = service.store.scope();
+        let mut scope = service.store.lock_set();
         scope.add(&stored_key(b"hot"));
         let sequencer = service.sequencer.as_deref().unwrap();
-        let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+        let holder = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
         std::thread::scope(|threads| {
             let asker = threads.spawn(|| client.ask(&[command]));
             std::thread::sleep(Duration::from_millis(100));

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use abreast_replication::Weakening;
+use abreast_replication::Mutation;
 use clap::Parser;
 
 /// Runs Abreast's replication under faults drawn from seeds, and checks its promises.
@@ -27,12 +27,12 @@ struct Options {
     // it has no gain to measure. journal/measurements/simulator.md gives the first seed that catches each.
     /// Break this rule, as in `ElectLongest`. The run should then fail.
     #[arg(long, value_parser = parse_weakening)]
-    weaken: Option<Weakening>,
+    weaken: Option<Mutation>,
 }
 
-fn parse_weakening(name: &str) -> Result<Weakening, String> {
-    let found = Weakening::ALL.into_iter().find(|weakening| format!("{weakening:?}") == name);
-    found.ok_or_else(|| format!("choose from {:?}", Weakening::ALL))
+fn parse_weakening(name: &str) -> Result<Mutation, String> {
+    let found = Mutation::ALL.into_iter().find(|weakening| format!("{weakening:?}") == name);
+    found.ok_or_else(|| format!("choose from {:?}", Mutation::ALL))
 }
 
 fn main() -> ExitCode {

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use abreast_replication::Weakening;
+use abreast_replication::Mutation;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -24,7 +24,7 @@ pub struct Failure {
 
 /// Runs one seed, printing what happens if `tracing`. If it damages a log, it runs a second time with
 /// holes in that place, so that neither fault makes the other rarer. The counts are the first run's.
-pub fn run_seed(seed: u64, weakening: Option<Weakening>, tracing: bool) -> Result<Counts, Failure> {
+pub fn run_seed(seed: u64, weakening: Option<Mutation>, tracing: bool) -> Result<Counts, Failure> {
     let settings = Settings { weakening, ..Settings::draw(&mut SmallRng::seed_from_u64(!seed)) };
     let new_world = |has_holes| {
         let mut world = World::new(seed, settings.clone());
@@ -70,7 +70,7 @@ fn run(world: &mut World) -> Result<(), Violation> {
 /// Runs the seeds on so many threads, and gives the lowest that fails, or else the totals.
 pub fn run_seeds(
     seeds: Range<u64>,
-    weakening: Option<Weakening>,
+    weakening: Option<Mutation>,
     threads: usize,
 ) -> Result<Counts, Failure> {
     let next = AtomicU64::new(seeds.start);

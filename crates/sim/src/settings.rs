@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abreast_replication::{Timing, Weakening};
+use abreast_replication::{Mutation, Timing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -38,7 +38,7 @@ pub struct Settings {
     /// How much a clock may run fast or slow, in thousandths.
     pub drift: u64,
     /// A rule to break on every node.
-    pub weakening: Option<Weakening>,
+    pub weakening: Option<Mutation>,
 }
 
 impl Default for Settings {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use abreast_log::Epoch;
-use abreast_replication::{Ailment, Command, CommandError, Trouble, Weakening};
+use abreast_replication::{Command, CommandError, Degradation, Mutation, Trouble};
 use abreast_sim::Defect::*;
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
@@ -16,7 +16,7 @@ const fn ms(milliseconds: u64) -> Duration {
 }
 
 /// A cluster that is whole and under load, with machine 0 as its primary.
-fn cluster(seed: u64, members: usize, weakening: Option<Weakening>) -> World {
+fn cluster(seed: u64, members: usize, weakening: Option<Mutation>) -> World {
     let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
     world.run_until_whole().and_then(|_| world.run_for(ms(1000 + seed * 7))).unwrap();
     assert_eq!(world.primary(), Some(0));
@@ -31,7 +31,7 @@ fn story(members: usize, tell: impl Fn(&mut World) -> Outcome) {
 
 /// The story ends well, and with the weakening it breaks the promise.
 fn needs(
-    (weakening, promise): (Weakening, Promise),
+    (weakening, promise): (Mutation, Promise),
     members: usize,
     tell: impl Fn(&mut World) -> Outcome,
 ) {
@@ -40,7 +40,7 @@ fn needs(
     assert!((0..10).any(|seed| outcome(seed).is_err_and(|why| why.promise == promise)));
 }
 
-const GIVING_WAY: (Weakening, Promise) = (Weakening::KeepRole, Promise::Recovers);
+const GIVING_WAY: (Mutation, Promise) = (Mutation::KeepRole, Promise::Recovers);
 
 fn inject(world: &mut World, faults: impl IntoIterator<Item = Fault>) {
     faults.into_iter().for_each(|fault| world.inject(fault));
@@ -91,7 +91,7 @@ fn a_new_leader_that_cannot_call_gives_way() {
         world.run_until(|world| world.config().leader == Some(name_of(1)))?;
         world.idle = false;
         recovers_within(world, 4500)?;
-        assert!(says(world, 2, &Trouble::Ailing(name_of(1), Ailment::Streams)));
+        assert!(says(world, 2, &Trouble::Ailing(name_of(1), Degradation::Streams)));
         Ok(())
     });
 }
@@ -99,7 +99,7 @@ fn a_new_leader_that_cannot_call_gives_way() {
 /// It steps down before it has taken office, so the sync set still has the primary that died.
 #[test]
 fn a_new_leader_whose_disk_hangs_still_counts_in_the_next_election() {
-    needs((Weakening::IgnoreStuckPromise, Promise::Recovers), 4, |world| {
+    needs((Mutation::IgnoreStuckPromise, Promise::Recovers), 4, |world| {
         world.idle = true;
         world.run_for(ms(500))?;
         inject(world, [StickDisk(1, ms(600_000)), Kill(0)]);
@@ -112,7 +112,7 @@ fn a_new_leader_whose_disk_hangs_still_counts_in_the_next_election() {
 
 #[test]
 fn a_node_whose_disk_hangs_is_waited_for_if_it_has_the_only_copy() {
-    needs((Weakening::CountAnyStuckLog, Promise::Saved), 4, |world| {
+    needs((Mutation::CountAnyStuckLog, Promise::Saved), 4, |world| {
         inject(world, [HoldStreams(2, ms(1000)), HoldStreams(3, ms(1000))]);
         world.inject(HideCoordinator(0b1111));
         world.run_for(ms(500))?;
@@ -129,7 +129,7 @@ fn a_node_whose_disk_hangs_is_waited_for_if_it_has_the_only_copy() {
 
 #[test]
 fn a_node_that_cannot_call_is_waited_for_if_it_has_the_only_copy() {
-    needs((Weakening::PassOverAnyLog, Promise::Saved), 4, |world| {
+    needs((Mutation::PassOverAnyLog, Promise::Saved), 4, |world| {
         inject(world, [HoldStreams(2, ms(1000)), HoldStreams(3, ms(1000))]);
         world.run_for(ms(500))?;
         inject(world, [Impair(1, Some(CannotCall)), PowerCut(0)]);
@@ -162,7 +162,7 @@ fn a_primary_that_cannot_be_replaced_serves_reads_and_goes_on_when_it_recovers()
     story(4, |world| {
         inject(world, [CoordinatorDown(true), Impair(0, Some(HungStore))]);
         world.run_for(ms(15_000))?;
-        assert!(says(world, 1, &Trouble::Ailing(name_of(0), Ailment::Store)));
+        assert!(says(world, 1, &Trouble::Ailing(name_of(0), Degradation::Store)));
         world.inject(Impair(0, None));
         recovers_within(world, 0)?;
         assert_eq!((world.primary(), world.counts.stale_refusals), (Some(0), 0));
@@ -215,7 +215,7 @@ fn a_laggard_leads_if_no_other_node_reaches_the_coordinator() {
 
 #[test]
 fn elections_that_cannot_succeed_become_rare_and_status_says_so() {
-    needs((Weakening::ElectWithoutPause, Promise::Recovers), 3, |world| {
+    needs((Mutation::ElectWithoutPause, Promise::Recovers), 3, |world| {
         // What the third node lacks is then only in a store that cannot be believed.
         world.inject(LoseDisk(2, Loss::Empty));
         world.run_for(ms(15_000))?;
@@ -230,7 +230,7 @@ fn elections_that_cannot_succeed_become_rare_and_status_says_so() {
 
 #[test]
 fn a_switchover_stops_no_writes_while_the_coordinator_is_full() {
-    needs((Weakening::SkipTrialSwap, Promise::Recovers), 4, |world| {
+    needs((Mutation::SkipTrialSwap, Promise::Recovers), 4, |world| {
         inject(world, [CoordinatorFull(true), Command(0, Command::Switchover { to: None })]);
         world.run_until(|world| world.outcome.is_some())?;
         assert_eq!(world.outcome, Some(Err(CommandError::Unfinished)));
@@ -242,7 +242,7 @@ fn a_switchover_stops_no_writes_while_the_coordinator_is_full() {
 /// Each step takes most of a disk's limit, and the seal longer than that.
 #[test]
 fn a_switchover_answers_the_last_writes_though_each_step_is_slow() {
-    needs((Weakening::DrainInOneLimit, Promise::Recovers), 3, |world| {
+    needs((Mutation::DrainInOneLimit, Promise::Recovers), 3, |world| {
         world.inject(HoldSeals(0, ms(2500)));
         world.run_for(ms(100))?;
         world.inject(Command(0, Command::Switchover { to: None }));
@@ -265,7 +265,7 @@ fn a_switchover_does_not_wait_for_ever_for_a_seal() {
 
 #[test]
 fn a_primary_goes_on_if_the_coordinator_fills_up_during_a_handover() {
-    needs((Weakening::ResumeResigned, Promise::OneWriter), 3, |world| {
+    needs((Mutation::ResumeResigned, Promise::OneWriter), 3, |world| {
         let version = world.config().version;
         world.inject(Command(0, Command::Switchover { to: None }));
         while world.config().version == version {
@@ -413,7 +413,7 @@ fn a_primary_behind_a_slow_link_gives_way() {
 #[test]
 fn a_backup_behind_a_slow_link_is_out_of_the_sync_set_until_that_is_mended() {
     for delays in SLOW_LINKS {
-        needs((Weakening::KeepSlowBackup, Promise::Recovers), 4, |world| {
+        needs((Mutation::KeepSlowBackup, Promise::Recovers), 4, |world| {
             congest(world, 3, delays)?;
             recovers_within(world, 0)?;
             expect(world.config().sync_set.len() == 3, "it has stayed")?;
@@ -430,7 +430,7 @@ fn a_backup_behind_a_slow_link_is_out_of_the_sync_set_until_that_is_mended() {
 #[test]
 fn a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set() {
     for (to, from) in [(0, 1100), (0, 1400), (800, 1100)] {
-        needs((Weakening::KeepSlowBackup, Promise::Recovers), 4, |world| {
+        needs((Mutation::KeepSlowBackup, Promise::Recovers), 4, |world| {
             world.inject(SlowLink(3, ms(to), ms(from)));
             world.run_for(ms(1000))?;
             for _ in 0..100 {
@@ -445,7 +445,7 @@ fn a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set() {
 
 #[test]
 fn a_backup_behind_a_slow_link_saves_writes_if_the_other_gets_no_log() {
-    needs((Weakening::PreferStarved, Promise::Recovers), 3, |world| {
+    needs((Mutation::PreferStarved, Promise::Recovers), 3, |world| {
         world.inject(SlowLink(2, ms(0), ms(500)));
         world.run_for(ms(6000))?;
         expect(world.config().sync_set.len() == 2, "it never left")?;
@@ -473,13 +473,13 @@ fn an_election_waits_for_a_backup_behind_a_slow_link_and_is_not_won_by_it() {
     for delays in SLOW_LINKS {
         story(4, |world| tell(world, delays));
     }
-    needs((Weakening::IgnoreDelays, Promise::Recovers), 4, |world| tell(world, (0, 1100)));
+    needs((Mutation::IgnoreDelays, Promise::Recovers), 4, |world| tell(world, (0, 1100)));
 }
 
 /// It hears the others at once, and has yet to learn that they do not hear it.
 #[test]
 fn a_backup_whose_link_has_only_just_slowed_does_not_stand() {
-    needs((Weakening::IgnoreDelays, Promise::Recovers), 4, |world| {
+    needs((Mutation::IgnoreDelays, Promise::Recovers), 4, |world| {
         inject(world, [SlowLink(1, ms(0), ms(1500)), Kill(0)]);
         recovers_within(world, 4500)?;
         expect(world.config().epoch == Epoch(2), "one election is enough")
@@ -541,7 +541,7 @@ fn a_busy_machine_changes_nothing() {
 #[test]
 fn a_backup_behind_a_slow_link_saves_writes_if_the_log_only_trickles_to_the_others() {
     for members in [3, 4] {
-        needs((Weakening::PreferTrailing, Promise::Recovers), members, |world| {
+        needs((Mutation::PreferTrailing, Promise::Recovers), members, |world| {
             world.inject(SlowLink(1, ms(0), ms(500)));
             world.run_for(ms(6000))?;
             let is_in = |world: &World| world.config().sync_set.contains(&name_of(1));
@@ -588,7 +588,7 @@ fn lost_packets_move_no_role_unless_they_are_the_primarys_alone() {
             for _ in 0..30 {
                 world.run_for(ms(1000))?;
                 let is_blamed =
-                    |it| says(world, it, &Trouble::Ailing(name_of(it), Ailment::Packets));
+                    |it| says(world, it, &Trouble::Ailing(name_of(it), Degradation::Packets));
                 expect(
                     !suspects.clone().any(is_blamed),
                     &format!("{lossy:?} of {members} lose packets"),
@@ -608,7 +608,7 @@ fn the_role_does_not_go_round_if_every_primary_loses_packets() {
         let second = world.primary().unwrap();
         world.run_for(ms(2000))?;
         // By chance, its stalls may have passed for silence first.
-        if !says(world, second, &Trouble::Ailing(name_of(0), Ailment::Packets)) {
+        if !says(world, second, &Trouble::Ailing(name_of(0), Degradation::Packets)) {
             return Ok(());
         }
         inject(world, [LosePackets(0, 0, 0), LosePackets(second, 0, 15)]);
@@ -631,7 +631,7 @@ fn a_busy_primary_is_not_blamed_for_a_backup_that_trails() {
             world.run_for(ms(400))?;
             world.inject(Resume(0));
             world.run_for(ms(800))?;
-            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Ailment::Packets)));
+            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Degradation::Packets)));
         }
         Ok(())
     });
@@ -646,7 +646,7 @@ fn a_busy_primary_is_not_taken_for_one_that_loses_packets() {
             world.run_for(ms(stall))?;
             world.inject(Resume(0));
             world.run_for(ms(1000 - stall))?;
-            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Ailment::Packets)));
+            assert!(!says(world, 0, &Trouble::Ailing(name_of(0), Degradation::Packets)));
         }
         Ok(())
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, CommandError, Footing, Trouble, Weakening};
+use abreast_replication::{Command, CommandError, Footing, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
@@ -15,7 +15,7 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// Tells the story to twenty clusters of three, each whole and under load, with machine 0 as its
 /// primary. With the weakening, each must break one of those promises.
-fn story(weakened: Option<(Weakening, &[Promise])>, tell: impl Fn(&mut World) -> Outcome) {
+fn story(weakened: Option<(Mutation, &[Promise])>, tell: impl Fn(&mut World) -> Outcome) {
     for seed in 0..20 {
         let run = |weakening| {
             let settings =
@@ -67,7 +67,7 @@ fn lose_a_store_and_a_disk(world: &mut World, span: Duration) -> Result<Position
 
 #[test]
 fn a_log_that_has_lost_its_store_still_gives_an_election_the_last_writes() {
-    story(Some((Weakening::DropLogWithStore, &[Promise::Recovers])), |world| {
+    story(Some((Mutation::DropLogWithStore, &[Promise::Recovers])), |world| {
         lose_a_store_and_a_disk(world, ms(200))?;
         world.inject(Start(0));
         world.run_until_whole().map(drop)
@@ -88,7 +88,7 @@ fn it_does_so_in_a_forced_election_too_whichever_node_is_asked() {
 
 #[test]
 fn a_log_that_no_store_reaches_is_a_loss_that_an_operator_can_accept() {
-    story(Some((Weakening::CountStrandedLog, &[Promise::Recovers])), |world| {
+    story(Some((Mutation::CountStrandedLog, &[Promise::Recovers])), |world| {
         lose_a_store_and_a_disk(world, ms(5000))?;
         world.inject(Start(0));
         assert!(accept_loss(world, 1)? >= Position(300));
@@ -111,7 +111,7 @@ fn miss_an_epoch(world: &mut World, loss: Loss) -> Result<Position, Violation> {
 #[test]
 fn data_that_cannot_be_judged_is_replaced_and_never_matched() {
     let second_meaning = &[Promise::Saved, Promise::Identical];
-    story(Some((Weakening::BelieveUnproven, second_meaning)), |world| {
+    story(Some((Mutation::BelieveUnproven, second_meaning)), |world| {
         miss_an_epoch(world, Loss::Fork)?;
         world.inject(Start(2));
         world.run_until_whole().map(drop)
@@ -172,7 +172,7 @@ fn two_logs_with_different_holes_are_restored_with_no_operator() {
 
 #[test]
 fn no_loss_is_accepted_before_they_have_had_their_chance() {
-    story(Some((Weakening::ForceBeforeSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ForceBeforeSearch, &[Promise::Saved])), |world| {
         damage_both_logs(world, 0)?;
         let offer = |world: &World| world.status(2)?.troubles.iter().find_map(Trouble::loss_after);
         world.run_until(|world| offer(world).is_some())?;
@@ -198,7 +198,7 @@ fn damage_one_log_and_tear_the_other(world: &mut World) -> Outcome {
 
 #[test]
 fn a_last_write_that_passed_for_torn_is_taken_from_behind_the_holes_of_another_log() {
-    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
         damage_one_log_and_tear_the_other(world)?;
         world.run_until_whole().map(drop)
     });
@@ -206,7 +206,7 @@ fn a_last_write_that_passed_for_torn_is_taken_from_behind_the_holes_of_another_l
 
 #[test]
 fn no_shorter_log_is_elected_while_the_search_fails() {
-    story(Some((Weakening::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
         damage_one_log_and_tear_the_other(world)?;
         world.inject(FailSearches(0, ms(8000)));
         world.run_for(ms(8000))?;
@@ -222,7 +222,7 @@ fn cut_between_the_holders(world: &mut World) {
 
 #[test]
 fn no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node() {
-    story(Some((Weakening::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ElectAfterFailedSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
@@ -273,7 +273,7 @@ fn a_loss_can_be_accepted_while_the_search_fails() {
 
 #[test]
 fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
-    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
@@ -288,7 +288,7 @@ fn a_last_write_that_passes_for_torn_in_both_logs_is_put_together() {
 
 #[test]
 fn a_hole_further_back_does_not_keep_a_bad_last_write_from_being_looked_for() {
-    story(Some((Weakening::ElectBeforeSearch, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ElectBeforeSearch, &[Promise::Saved])), |world| {
         world.inject(Kill(2));
         world.run_for(ms(200))?;
         world.run_until(|world| committed(world, 0) > world.watermark() + 30)?;
@@ -317,7 +317,7 @@ fn strand_a_store(world: &mut World) -> Outcome {
 
 #[test]
 fn no_loss_is_accepted_before_a_stranded_store_is_back_in_use() {
-    story(Some((Weakening::ForceBeforeGoingBack, &[Promise::Saved])), |world| {
+    story(Some((Mutation::ForceBeforeGoingBack, &[Promise::Saved])), |world| {
         strand_a_store(world)?;
         (1..3).for_each(|machine| world.inject(LoseDisk(machine, Loss::Empty)));
         (0..3).for_each(|machine| world.inject(Start(machine)));

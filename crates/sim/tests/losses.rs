@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use abreast_log::{Epoch, Position};
-use abreast_replication::{Command, CommandError, Trouble, Weakening};
+use abreast_replication::{Command, CommandError, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Fault, Loss, Promise, Settings, Violation, World, name_of};
 
@@ -19,7 +19,7 @@ const fn ms(milliseconds: u64) -> Duration {
 fn run(
     seed: u64,
     members: usize,
-    weakening: Option<Weakening>,
+    weakening: Option<Mutation>,
     tell: impl Fn(&mut World) -> Outcome,
 ) -> Outcome {
     let mut world = World::new(seed, Settings { members, weakening, ..Settings::default() });
@@ -29,7 +29,7 @@ fn run(
 }
 
 /// Tells it to twenty. With the `weakening`, each must lose a saved write.
-fn story(members: usize, weakening: Option<Weakening>, tell: impl Fn(&mut World) -> Outcome) {
+fn story(members: usize, weakening: Option<Mutation>, tell: impl Fn(&mut World) -> Outcome) {
     for seed in 0..20 {
         run(seed, members, None, &tell)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
@@ -79,7 +79,7 @@ fn black_out_with_laggards(world: &mut World, laggards: Range<usize>) -> Outcome
 #[test]
 fn a_forced_election_waits_for_members_that_have_only_just_started() {
     for (members, laggards) in [(4, 0b10), (5, 0b110)] {
-        story(members, Some(Weakening::ForceAtOnce), |world| {
+        story(members, Some(Mutation::ForceAtOnce), |world| {
             black_out_with_laggards(world, 1..members - 2)?;
             world.inject(Isolate(laggards));
             each(world, 1..members, Start);
@@ -97,7 +97,7 @@ fn a_forced_election_waits_for_members_that_have_only_just_started() {
 
 #[test]
 fn a_forced_election_waits_for_a_member_that_is_opening_its_data() {
-    story(4, Some(Weakening::IgnoreOpening), |world| {
+    story(4, Some(Mutation::IgnoreOpening), |world| {
         black_out_with_laggards(world, 1..3)?;
         each(world, 1..3, Start);
         for tick in 0..130 {
@@ -116,7 +116,7 @@ fn a_forced_election_waits_for_a_member_that_is_opening_its_data() {
 
 #[test]
 fn a_lone_node_that_is_told_to_go_on_takes_the_better_log_of_the_next_to_start() {
-    story(3, Some(Weakening::ForceAtOnce), |world| {
+    story(3, Some(Mutation::ForceAtOnce), |world| {
         black_out_with_laggards(world, 1..2)?;
         world.inject(Start(1));
         world.run_for(ms(10_000))?;
@@ -152,7 +152,7 @@ fn no_greater_loss_is_forced_than_was_shown() {
 #[test]
 fn the_loss_that_is_named_begins_where_a_later_primary_did() {
     for restarts in [false, true] {
-        story(3, Some(Weakening::NameLogEnd), |world| {
+        story(3, Some(Mutation::NameLogEnd), |world| {
             // The primary logs a tail that never commits, and the others go on without it.
             let saved = world.status(1).unwrap().members[1].report.unwrap().committed;
             world.inject(Isolate(1));
@@ -194,7 +194,7 @@ fn a_second_loss_is_named_by_the_log_that_is_kept_though_a_longer_one_is_back() 
 
 #[test]
 fn a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_changed_sides() {
-    story(4, Some(Weakening::ForgetLosses), |world| {
+    story(4, Some(Mutation::ForgetLosses), |world| {
         each(world, 2..4, PowerCut);
         world.run_until(|world| world.config().sync_set.len() == 2)?;
         let mut shared = None;
@@ -220,7 +220,7 @@ fn a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_change
 #[test]
 fn the_loss_that_is_named_covers_an_earlier_one_that_the_value_does_not_know() {
     for is_remade in [false, true] {
-        story(4, Some(Weakening::ForgetLosses), |world| {
+        story(4, Some(Mutation::ForgetLosses), |world| {
             each(world, 2..4, PowerCut);
             world.run_until(|world| world.config().sync_set.len() == 2)?;
             world.run_for(ms(2000))?;
@@ -286,7 +286,7 @@ fn a_value_that_was_made_anew_loses_nothing_and_outlasts_one_empty_disk() {
 
 #[test]
 fn two_empty_disks_stop_a_cluster_whose_value_was_made_anew() {
-    story(3, Some(Weakening::BelieveZeroFloor), |world| {
+    story(3, Some(Mutation::BelieveZeroFloor), |world| {
         black_out_with_laggards(world, 2..3)?;
         world.inject(RemakeValue);
         // So only the floor can show it.
@@ -318,7 +318,7 @@ fn put_back_two_disks(world: &mut World, span: Duration, restarted: Range<usize>
 #[test]
 fn two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes() {
     for restarted in [0..2, 0..4] {
-        story(4, Some(Weakening::IgnoreWatermark), |world| {
+        story(4, Some(Mutation::IgnoreWatermark), |world| {
             put_back_two_disks(world, ms(3000), restarted.clone())?;
             for machine in 0..4 {
                 assert!(matches!(trouble(world, machine), Trouble::DisksOld { .. }));
@@ -336,7 +336,7 @@ fn two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes() {
 #[test]
 fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_watermark() {
     for is_remade in [false, true] {
-        story(3, Some(Weakening::ForgetHoldings), |world| {
+        story(3, Some(Mutation::ForgetHoldings), |world| {
             each(world, 0..2, CopyDisk);
             world.run_for(ms(3000))?;
             world.inject(CoordinatorDown(true));
@@ -357,7 +357,7 @@ fn a_third_disk_shows_two_old_ones_after_a_power_cut_though_it_reaches_the_water
 
 #[test]
 fn a_backup_raises_the_watermark_if_the_primary_cannot() {
-    story(4, Some(Weakening::IgnoreWatermark), |world| {
+    story(4, Some(Mutation::IgnoreWatermark), |world| {
         world.inject(HideCoordinator(1));
         put_back_two_disks(world, ms(5000), 0..4)?;
         assert!(matches!(trouble(world, 0), Trouble::DisksOld { .. }));
@@ -388,7 +388,7 @@ fn what_a_primary_has_called_committed_counts_against_its_disk() {
     };
     story(3, None, tell);
     // A report may come in time to do the same, so not every cluster goes wrong.
-    let is_broken = |seed| run(seed, 3, Some(Weakening::IgnoreCommits), tell).is_err();
+    let is_broken = |seed| run(seed, 3, Some(Mutation::IgnoreCommits), tell).is_err();
     assert!((0..20).any(is_broken));
 }
 
@@ -452,7 +452,7 @@ fn remake_value_and_recover(world: &mut World) -> Outcome {
 fn a_node_that_has_seen_a_later_value_halts_and_the_others_say_why() {
     // The witness is of the old sync set, or has come and gone before those nodes start.
     for (knows, witness) in [(true, 1), (false, 2)] {
-        story(4, Some(Weakening::CompareOnlyEpochs), |world| {
+        story(4, Some(Mutation::CompareOnlyEpochs), |world| {
             restore_old_value(world, knows)?;
             world.inject(Start(witness));
             world.run_for(ms(500))?;
@@ -501,7 +501,7 @@ fn nodes_that_come_back_to_a_fork_keep_their_writes_and_stop_it() {
         assert_eq!(outcome(world)?, Ok(()));
         world.run_until_whole().map(drop)
     };
-    story(4, Some(Weakening::YieldCommitted), tell);
+    story(4, Some(Mutation::YieldCommitted), tell);
 }
 
 #[test]
@@ -551,7 +551,7 @@ fn a_node_of_an_epoch_that_the_value_never_knew_stops_those_that_have_gone_on() 
         assert_eq!(outcome(world)?, Ok(()));
         world.run_until_whole().map(drop)
     };
-    story(4, Some(Weakening::ServeOnOldValue), tell);
+    story(4, Some(Mutation::ServeOnOldValue), tell);
 }
 
 fn switch_over(world: &mut World, to: usize) -> Outcome {
@@ -596,7 +596,7 @@ fn two_histories_stop_a_cluster_whose_value_was_made_anew_until_a_loss_is_accept
     for (successors, elections) in
         [(&[][..], 1), (&[], 2), (&[2], 2), (&[2, 3], 1), (&[2, 3, 2], 2)]
     {
-        story(4, Some(Weakening::ElectAmongHistories), |world| {
+        story(4, Some(Mutation::ElectAmongHistories), |world| {
             let shared = fork(world, successors, elections)?;
             remake_value_over_fork(world, shared)?;
             if successors.len() > elections {
@@ -615,7 +615,7 @@ fn two_histories_stop_a_cluster_whose_value_was_made_anew_until_a_loss_is_accept
 /// With no checkpoints, which would show what is committed, and have logs replaced by copies.
 fn run_untrimmed(
     seed: u64,
-    weakening: Option<Weakening>,
+    weakening: Option<Mutation>,
     tell: impl Fn(&mut World) -> Outcome,
 ) -> Outcome {
     let settings = Settings { checkpoint_every: u64::MAX, weakening, ..Settings::default() };
@@ -655,7 +655,7 @@ fn logs_of_two_histories_are_not_joined_in_an_epoch_that_both_have() {
     };
     for seed in 0..10 {
         run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-        let broken = run_untrimmed(seed, Some(Weakening::MatchByNumbers), tell);
+        let broken = run_untrimmed(seed, Some(Mutation::MatchByNumbers), tell);
         let broken = broken.map_err(|violation| violation.promise);
         assert!(matches!(broken, Err(Promise::Saved | Promise::Identical)), "{seed}: {broken:?}");
     }
@@ -678,7 +678,7 @@ fn the_other_history_of_such_a_cluster_is_kept_if_the_best_logs_are_emptied() {
 
 #[test]
 fn a_node_that_is_epochs_behind_the_trimmed_logs_does_not_stop_a_value_that_was_made_anew() {
-    story(4, Some(Weakening::ForgetFloors), |world| {
+    story(4, Some(Mutation::ForgetFloors), |world| {
         world.inject(Kill(3));
         world.run_until(|world| world.config().sync_set.len() == 3)?;
         [1, 2, 0].into_iter().try_for_each(|to| switch_over(world, to))?;
@@ -699,7 +699,7 @@ fn a_node_that_is_epochs_behind_the_trimmed_logs_does_not_stop_a_value_that_was_
 #[test]
 fn the_loss_that_is_named_covers_a_history_that_is_out_of_sight() {
     for is_remade in [false, true] {
-        story(4, Some(Weakening::NameVisibleLoss), |world| {
+        story(4, Some(Mutation::NameVisibleLoss), |world| {
             let shared = fork(world, &[2], 1)?;
             if is_remade {
                 each(world, 0..2, PowerCut);
@@ -714,7 +714,7 @@ fn the_loss_that_is_named_covers_a_history_that_is_out_of_sight() {
 
 #[test]
 fn a_loss_is_not_forced_once_a_member_has_shown_that_it_is_greater() {
-    story(4, Some(Weakening::ForceGreaterLoss), |world| {
+    story(4, Some(Mutation::ForceGreaterLoss), |world| {
         fork(world, &[2], 1)?;
         each(world, 0..2, PowerCut);
         world.inject(Start(0));
@@ -740,7 +740,7 @@ fn they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history() {
     };
     for seed in 0..10 {
         run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-        let broken = run_untrimmed(seed, Some(Weakening::CutReceived), tell);
+        let broken = run_untrimmed(seed, Some(Mutation::CutReceived), tell);
         assert_eq!(broken.map_err(|it| it.promise), Err(Promise::Saved), "seed {seed}");
     }
 }
@@ -761,7 +761,7 @@ fn they_stop_it_though_that_backups_log_is_damaged_before_they_part() {
     };
     for seed in 0..10 {
         run_untrimmed(seed, None, tell).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-        let broken = run_untrimmed(seed, Some(Weakening::ForgetDamagedEnd), tell);
+        let broken = run_untrimmed(seed, Some(Mutation::ForgetDamagedEnd), tell);
         assert_eq!(broken.map_err(|it| it.promise), Err(Promise::Saved), "seed {seed}");
     }
 }
@@ -781,7 +781,7 @@ fn the_tail_of_a_primary_that_was_cut_off_does_not_stop_a_value_that_was_made_an
 
 #[test]
 fn the_loss_that_is_named_covers_a_history_whose_disks_are_lost() {
-    story(4, Some(Weakening::NameVisibleLoss), |world| {
+    story(4, Some(Mutation::NameVisibleLoss), |world| {
         let shared = fork(world, &[], 1)?;
         each(world, 0..2, PowerCut);
         each(world, 2..4, |machine| LoseDisk(machine, Loss::Empty));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abreast_replication::Weakening;
+use abreast_replication::Mutation;
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, Settings, Violation, World};
 
@@ -25,7 +25,7 @@ fn story(members: usize, tell: impl Fn(&mut World) -> Outcome) {
             tell(&mut world)
         };
         run(None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-        let broken = run(Some(Weakening::LeaveLogForCopy)).map_err(|violation| violation.promise);
+        let broken = run(Some(Mutation::LeaveLogForCopy)).map_err(|violation| violation.promise);
         assert_eq!(broken, Err(Promise::Recovers), "seed {seed}");
     }
 }

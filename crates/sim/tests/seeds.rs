@@ -1,6 +1,6 @@
 //! Random faults: the rules keep the promises, and no weaker rules do.
 
-use abreast_replication::Weakening;
+use abreast_replication::Mutation;
 use abreast_sim::{Promise, run_seed, run_seeds};
 
 #[test]
@@ -22,7 +22,7 @@ fn a_seed_always_gives_the_same_run() {
 
 /// Some seed must break this very promise with the weakening, and nothing without it. The search
 /// begins at the seed that did when this was written, and goes on if the code has changed since.
-fn breaks(weakening: Weakening, promise: Promise, from: u64) {
+fn breaks(weakening: Mutation, promise: Promise, from: u64) {
     let is_broken = |&seed: &u64| {
         run_seed(seed, Some(weakening), false).is_err_and(|f| f.violation.promise == promise)
     };
@@ -42,65 +42,65 @@ fn breaks(weakening: Weakening, promise: Promise, from: u64) {
 
 #[test]
 fn trusting_a_restarted_node_loses_a_write() {
-    breaks(Weakening::TrustRestarted, Promise::Saved, 112);
+    breaks(Mutation::TrustRestarted, Promise::Saved, 112);
 }
 
 #[test]
 fn electing_the_longest_log_loses_a_write() {
-    breaks(Weakening::ElectLongest, Promise::Saved, 22310);
+    breaks(Mutation::ElectLongest, Promise::Saved, 22310);
 }
 
 #[test]
 fn electing_with_two_missing_loses_a_write() {
-    breaks(Weakening::ElectWithTwoMissing, Promise::Saved, 148);
+    breaks(Mutation::ElectWithTwoMissing, Promise::Saved, 148);
 }
 
 #[test]
 fn taking_the_promise_from_disk_loses_a_write() {
-    breaks(Weakening::PromiseFromDisk, Promise::Saved, 25440);
+    breaks(Mutation::PromiseFromDisk, Promise::Saved, 25440);
 }
 
 #[test]
 fn trusting_at_the_committed_position_loses_a_write() {
-    breaks(Weakening::TrustAtCommitted, Promise::Saved, 10876);
+    breaks(Mutation::TrustAtCommitted, Promise::Saved, 10876);
 }
 
 #[test]
 fn counting_an_outsider_loses_a_write() {
-    breaks(Weakening::CountOutsiders, Promise::Saved, 4974);
+    breaks(Mutation::CountOutsiders, Promise::Saved, 4974);
 }
 
 #[test]
 fn shrinking_the_sync_set_early_loses_a_write() {
-    breaks(Weakening::ShrinkEarly, Promise::Saved, 3776);
+    breaks(Mutation::ShrinkEarly, Promise::Saved, 3776);
 }
 
 #[test]
 fn counting_a_leaving_backup_loses_a_write() {
-    breaks(Weakening::CountLeaving, Promise::Saved, 6745);
+    breaks(Mutation::CountLeaving, Promise::Saved, 6745);
 }
 
 #[test]
 fn leading_without_the_best_log_loses_a_write() {
-    breaks(Weakening::LeadWithoutBestLog, Promise::Saved, 28);
+    breaks(Mutation::LeadWithoutBestLog, Promise::Saved, 28);
 }
 
 #[test]
 fn counting_a_stuck_node_with_the_best_log_loses_a_write() {
-    breaks(Weakening::CountAnyStuckLog, Promise::Saved, 58);
+    breaks(Mutation::CountAnyStuckLog, Promise::Saved, 58);
 }
 
 #[test]
 fn not_waiting_out_the_lease_makes_two_writers() {
-    breaks(Weakening::IgnoreLease, Promise::OneWriter, 1086);
+    breaks(Mutation::IgnoreLease, Promise::OneWriter, 1086);
 }
 
 #[test]
 fn ignoring_a_pause_that_the_clock_missed_serves_a_stale_read() {
-    breaks(Weakening::IgnorePause, Promise::Fresh, 755);
+    breaks(Mutation::IgnorePause, Promise::Fresh, 755);
 }
 
 #[test]
 fn vouching_without_a_lease_serves_a_stale_read() {
-    breaks(Weakening::VouchWithoutLease, Promise::Fresh, 23);
+    breaks(Mutation::VouchWithoutLease, Promise::Fresh, 23);
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use abreast_log::{Epoch, Position};
-use abreast_replication::{Command, CommandError, Trouble, Weakening};
+use abreast_replication::{Command, CommandError, Mutation, Trouble};
 use abreast_sim::Fault::*;
 use abreast_sim::{Loss, Promise, Settings, Violation, World, name_of};
 
@@ -309,7 +309,7 @@ fn a_store_that_was_away_when_the_others_were_judged_neither_serves_nor_leads() 
         world.run_until_whole().map(drop)
     };
     story(3, tell);
-    let weakening = Some(Weakening::IgnoreDoubt);
+    let weakening = Some(Mutation::IgnoreDoubt);
     let mut world = World::new(0, Settings { members: 3, weakening, ..Settings::default() });
     world.run_until_whole().and_then(|_| world.run_for(ms(1000))).unwrap();
     assert_eq!(tell(&mut world).map_err(|violation| violation.promise), Err(Promise::Saved));

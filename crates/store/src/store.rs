@@ -18,8 +18,8 @@ use crate::cache::reader::Reader;
 use crate::checkpoint::metadata::Metadata;
 use crate::checkpoint::queue::Queue;
 use crate::{
-    Answers, Backend, Checkpoint, Error, Event, Export, IndexShard, Misses, Options, Pace,
-    Reservation, Scope, Shared, Snapshot, Stats, Transaction, Upcoming, cache, checkpoint,
+    Answers, Backend, Checkpoint, Error, Event, Export, GroupPrefetch, IndexShard, IoMode, LockSet,
+    Misses, Options, Reservation, Shared, Snapshot, Stats, Transaction, cache, checkpoint,
     default_backend, expiry, key, mvcc, report, txn,
 };
 
@@ -164,14 +164,14 @@ impl Store {
 
     /// An empty set of keys, for [`Self::begin`].
     #[inline]
-    pub fn scope(&self) -> Scope {
-        Scope::new(*self.hash_secret())
+    pub fn lock_set(&self) -> LockSet {
+        LockSet::new(*self.hash_secret())
     }
 
     /// An empty list of objects to bring into the processor's cache.
     #[inline]
-    pub fn upcoming(&self) -> Upcoming<'_> {
-        Upcoming::new(&self.shared)
+    pub fn prefetch(&self) -> GroupPrefetch<'_> {
+        GroupPrefetch::new(&self.shared)
     }
 
     /// Starts to read `misses` from the engine, and returns. It first draws the memory for their
@@ -195,37 +195,37 @@ impl Store {
     }
 
     /// A view of the readable prefix.
-    pub fn snapshot(&self, pace: Pace) -> Snapshot<'_> {
-        Snapshot::new(Reader::new(&self.shared, None, pace))
+    pub fn snapshot(&self, io_mode: IoMode) -> Snapshot<'_> {
+        Snapshot::new(Reader::new(&self.shared, None, io_mode))
     }
 
-    /// Starts a transaction on the keys in `scope`, at the time `now_ms` or the log's, whichever
+    /// Starts a transaction on the keys in `lock_set`, at the time `now_ms` or the log's, whichever
     /// is later. It is interrupted at once if `sequencer` is closed.
     #[inline]
     pub fn begin<'a>(
         &'a self,
         sequencer: &'a Sequencer,
-        scope: Scope,
+        lock_set: LockSet,
         now_ms: u64,
-        pace: Pace,
+        io_mode: IoMode,
     ) -> Result<Transaction<'a>, Interrupted> {
-        Transaction::begin(&self.shared, sequencer, Some(scope), (now_ms, pace))
+        Transaction::begin(&self.shared, sequencer, Some(lock_set), (now_ms, io_mode))
     }
 
-    /// Has a long install that has locked any of the keys of `scope` do their shards early.
-    pub fn ask_for(&self, scope: &Scope) {
-        scope.ask_for(&self.shared.memory);
+    /// Has a long install that has locked any of the keys of `lock_set` do their shards early.
+    pub fn ask_for(&self, lock_set: &LockSet) {
+        lock_set.ask_for(&self.shared.memory);
     }
 
     /// Starts a transaction that locks nothing, and reads a snapshot. Running commands on it brings
     /// what they read into memory. It can commit only after [`Transaction::lock_if_unchanged`].
-    pub fn rehearse<'a>(
+    pub fn dry_run<'a>(
         &'a self,
         sequencer: &'a Sequencer,
         now_ms: u64,
-        pace: Pace,
+        io_mode: IoMode,
     ) -> Result<Transaction<'a>, Interrupted> {
-        Transaction::begin(&self.shared, sequencer, None, (now_ms, pace))
+        Transaction::begin(&self.shared, sequencer, None, (now_ms, io_mode))
     }
 
     /// Reserves the keys that `keys` shows, and first waits for the earlier reservations of them.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use abreast_budget::{Account, Budget};
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Epoch, Mark, Point, Record, Sequencer, Write};
-use abreast_store::{Options, Pace, Store, Versioned};
+use abreast_store::{IoMode, Options, Store, Versioned};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{Direction, HEADER, Interrupted, View};
 
@@ -71,13 +71,13 @@ fn pin(store: &Store, mebibytes: u8) {
 
 /// Caches what it reads, if it may.
 fn get(store: &Store, key: &[u8], field: &[u8]) -> bool {
-    let mut snapshot = store.snapshot(Pace::Patient);
+    let mut snapshot = store.snapshot(IoMode::Blocking);
     snapshot.read_ahead();
     snapshot.get(key, field, &mut Vec::new()).unwrap()
 }
 
 fn count(store: &Store, range: abreast_view::FieldRange<'_>) -> usize {
-    let (mut snapshot, mut count) = (store.snapshot(Pace::Patient), 0);
+    let (mut snapshot, mut count) = (store.snapshot(IoMode::Blocking), 0);
     snapshot.read_ahead();
     let visit = &mut |_: &[u8], _: &[u8]| {
         count += 1;
@@ -104,7 +104,7 @@ fn what_is_read_of_a_collection_that_has_had_one_write_is_evicted() {
 fn what_is_read_and_then_deleted_is_evicted() {
     let fields = numbers();
     let store = cold(fields.iter().map(|field| put(KEY, field, LONG)));
-    let mut before = store.snapshot(Pace::Patient);
+    let mut before = store.snapshot(IoMode::Blocking);
     for field in &fields {
         assert!(get(&store, KEY, field));
         apply(&store, Point::Plain, [Write::Object { key: KEY, field, value: None }]);
@@ -134,7 +134,7 @@ fn what_is_read_for_a_parked_request_is_cached_only_if_there_is_room() {
     let store = cold(keys.iter().map(|key| put(key, HEADER, b"value")));
     let budget = Box::leak(Box::new(Budget::new(1 << 30)));
     let mut misses = keys.iter().filter_map(|key| {
-        let mut snapshot = store.snapshot(Pace::Quick);
+        let mut snapshot = store.snapshot(IoMode::NonBlocking);
         let found = snapshot.get(key, HEADER, &mut Vec::new());
         (found == Err(Interrupted::WouldBlock)).then(|| snapshot.into_misses())
     });
@@ -156,7 +156,7 @@ fn eviction_does_not_bring_back_cleared_members() {
     // Each clear drops the generations that nobody can read, and so in the end the first.
     let clear = |_| apply(&store, Point::Plain, [Write::ClearMembers { key: KEY }]);
     (0..4).for_each(clear);
-    let mut cleared = store.snapshot(Pace::Patient);
+    let mut cleared = store.snapshot(IoMode::Blocking);
     (0..4).for_each(clear);
     pin(&store, 15);
     // Each of these evictions takes a lap.
@@ -226,9 +226,9 @@ fn wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one() {
     apply(&store, Point::Plain, keys.iter().map(|key| put(key, b"member", b"")));
     let sequencer = Sequencer::new(store.readable(), Epoch(1));
     let wipe = || {
-        let mut scope = store.scope();
+        let mut scope = store.lock_set();
         scope.add_everything();
-        let mut transaction = store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+        let mut transaction = store.begin(&sequencer, scope, 0, IoMode::Blocking).unwrap();
         transaction.clear_all();
         transaction.commit().unwrap();
         sequencer.seal(Point::Plain);

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Options, Pace, Stats, Store};
+use abreast_store::{IoMode, Options, Stats, Store};
 use abreast_view::{Direction, HEADER, View};
 
 const MEMORY: u64 = 32 << 20;
@@ -40,7 +40,7 @@ fn settle(store: &Store) {
 fn read(store: &Store, keys: Range<u32>, read: impl Fn(&mut dyn View, &[u8])) -> u64 {
     let before = store.stats().fills;
     for key in keys {
-        read(&mut store.snapshot(Pace::Patient), &key.to_be_bytes());
+        read(&mut store.snapshot(IoMode::Blocking), &key.to_be_bytes());
         if key % 1000 == 0 {
             settle(store);
         }
@@ -139,7 +139,7 @@ fn a_cold_scan_finds_the_huge_members_at_both_ends_of_its_range() {
                 fields.extend_from_slice(field);
                 ControlFlow::Continue(())
             };
-            store.snapshot(Pace::Patient).scan(b"key", range, direction, visit).unwrap();
+            store.snapshot(IoMode::Blocking).scan(b"key", range, direction, visit).unwrap();
             sender.send(fields).unwrap();
         });
         assert_eq!(receiver.recv_timeout(Duration::from_secs(60)).unwrap(), expected);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Event, Options, Pace, Store};
+use abreast_store::{Event, IoMode, Options, Store};
 use abreast_view::{Direction, View};
 use rand::prelude::*;
 
@@ -51,7 +51,7 @@ fn compare(store: &Store, members: &Members, first: u32, count: u32) {
         ControlFlow::Continue(())
     };
     let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-    store.snapshot(Pace::Patient).scan(KEY, range, Direction::Forward, &mut visit).unwrap();
+    store.snapshot(IoMode::Blocking).scan(KEY, range, Direction::Forward, &mut visit).unwrap();
     assert_eq!(expected.count(), 0);
 }
 

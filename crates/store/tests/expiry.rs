@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use abreast_log::{Draft, Epoch, Point, Sequencer};
-use abreast_store::{Options, Pace, Store, Transaction};
+use abreast_store::{IoMode, Options, Store, Transaction};
 use abreast_view::{Direction, Expiry, HEADER, Totals, View};
 use rand::prelude::*;
 
@@ -26,9 +26,9 @@ impl Primary {
     }
 
     fn begin(&self, key: &[u8], now_ms: u64) -> Transaction<'_> {
-        let mut scope = self.store.scope();
+        let mut scope = self.store.lock_set();
         scope.add(key);
-        self.store.begin(&self.sequencer, scope, now_ms, Pace::Patient).unwrap()
+        self.store.begin(&self.sequencer, scope, now_ms, IoMode::Blocking).unwrap()
     }
 
     /// Writes a key, which `exists` with the `old` expiry or else is new.
@@ -71,7 +71,7 @@ impl Primary {
 
     /// Whether a key has a header, and whether it has members.
     fn objects(&self, key: &[u8]) -> (bool, bool) {
-        let (mut snapshot, mut has_members) = (self.store.snapshot(Pace::Patient), false);
+        let (mut snapshot, mut has_members) = (self.store.snapshot(IoMode::Blocking), false);
         let mut note = |_: &[u8], _: &[u8]| {
             has_members = true;
             ControlFlow::Break(())
@@ -127,7 +127,7 @@ fn sweeps_delete_the_keys_that_are_due_through_restarts_and_roll_backs() {
         );
     }
     let mut listed = Vec::new();
-    primary.store.snapshot(Pace::Patient).keys(0, 10_000, &mut listed).unwrap();
+    primary.store.snapshot(IoMode::Blocking).keys(0, 10_000, &mut listed).unwrap();
     listed.sort();
     assert!(listed.iter().eq(model.keys().copied()));
     assert!(primary.store.stats().hot_keys.iter().all(|(key, _)| !key.starts_with("\\xff")));
@@ -186,7 +186,7 @@ fn a_rehearsed_sweep_does_not_make_later_sweeps_pass_over_a_key() {
     primary.set(b"sooner", false, None, at(1000));
     for shard in primary.store.shards_due(2000) {
         let mut rehearsal =
-            primary.store.rehearse(&primary.sequencer, 2000, Pace::Patient).unwrap();
+            primary.store.dry_run(&primary.sequencer, 2000, IoMode::Blocking).unwrap();
         rehearsal.delete_expired(shard).unwrap();
     }
     primary.sweep(2000);

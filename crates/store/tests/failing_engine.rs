@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use abreast_engine::{Backend, Error, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, Position, Record, Write};
-use abreast_store::{Digest, Event, Options, Pace, Store};
+use abreast_store::{Digest, Event, IoMode, Options, Store};
 use abreast_vfs::sim::{Restart, SimDisk};
 use abreast_view::{HEADER, Interrupted, View};
 use rand::prelude::*;
@@ -35,7 +35,7 @@ fn write_and_checkpoint(store: &Store, value: &[u8]) {
 
 fn read(store: &Store) -> Result<Option<Vec<u8>>, Interrupted> {
     let mut value = Vec::new();
-    Ok(store.snapshot(Pace::Patient).get(b"key", HEADER, &mut value)?.then_some(value))
+    Ok(store.snapshot(IoMode::Blocking).get(b"key", HEADER, &mut value)?.then_some(value))
 }
 
 fn fail(backend: &InMemory, doomed: Operation, error: fn() -> Error) {
@@ -260,7 +260,7 @@ fn digests_around_wipes(seed: u64, is_full: bool) -> Vec<Digest> {
                 disk.set_capacity(0);
             }
             90 => wait_until(|| store.is_out_of_space()),
-            45 | 95 | 115 => readers.push((number, store.snapshot(Pace::Patient))),
+            45 | 95 | 115 => readers.push((number, store.snapshot(IoMode::Blocking))),
             99 => assert!(!store.is_wipe_held_up()),
             150 => wait_until(|| store.is_wipe_held_up()),
             _ => {}
@@ -293,7 +293,7 @@ fn digests_around_wipes(seed: u64, is_full: bool) -> Vec<Digest> {
     for crashed in crashes.into_iter().step_by(7).chain([disk.restart(Restart::Kill)]) {
         let (store, _) = open(&Lsm::new(crashed.vfs()));
         let at = store.checkpointed().position.0 as usize;
-        let found = state_of(&mut store.snapshot(Pace::Patient)).unwrap();
+        let found = state_of(&mut store.snapshot(IoMode::Blocking)).unwrap();
         assert!(at >= 40 && found == states[at], "seed {seed} at {at}");
         store.close();
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use abreast_log::{Draft, Epoch, Point, Sequencer};
-use abreast_store::{Error, Options, Pace, Store};
+use abreast_store::{Error, IoMode, Options, Store};
 use abreast_view::{HEADER, HashSecret, View};
 
 const BOTTOM_HALF: u64 = u32::MAX as u64;
@@ -56,9 +56,9 @@ fn check(view: &mut dyn View, keys: &[Vec<u8>]) {
 fn a_scan_neither_shows_nor_heeds_the_bottom_half_of_a_hash() {
     let (dir, keys) = (tempfile::tempdir().unwrap(), keys());
     let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
-    let (sequencer, mut scope) = (Sequencer::new(store.readable(), Epoch(1)), store.scope());
+    let (sequencer, mut scope) = (Sequencer::new(store.readable(), Epoch(1)), store.lock_set());
     scope.add_everything();
-    let mut transaction = store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+    let mut transaction = store.begin(&sequencer, scope, 0, IoMode::Blocking).unwrap();
     keys.iter().for_each(|key| transaction.put(key, HEADER, b"value"));
     check(&mut transaction, &keys);
     transaction.commit().unwrap();
@@ -66,7 +66,7 @@ fn a_scan_neither_shows_nor_heeds_the_bottom_half_of_a_hash() {
     // The keys are found in memory at first, and in the engine after a checkpoint.
     for point in [Point::Plain, Point::Checkpoint] {
         publish(&store, &sequencer, point);
-        check(&mut store.snapshot(Pace::Patient), &keys);
+        check(&mut store.snapshot(IoMode::Blocking), &keys);
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
-use abreast_store::{Backend, Digest, Event, Options, Pace, Store, audit, default_backend};
+use abreast_store::{Backend, Digest, Event, IoMode, Options, Store, audit, default_backend};
 use abreast_view::{Direction, HEADER, HashSecret, MapView, View};
 use rand::prelude::*;
 
@@ -123,9 +123,9 @@ fn compare(view: &mut dyn View, model: &mut MapView, reads: usize, rng: &mut Std
 }
 
 fn transact(store: &Store, sequencer: &Sequencer, model: &mut MapView, rng: &mut StdRng) {
-    let mut scope = store.scope();
+    let mut scope = store.lock_set();
     scope.add_everything();
-    let mut transaction = store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let mut transaction = store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     for _ in 0..rng.random_range(1..4) {
         let seed = rng.random();
         write(&mut transaction, seed);
@@ -155,13 +155,13 @@ fn lead(store: &Store, model: &mut MapView, point: Point, rng: &mut StdRng) -> V
     for _ in 0..rng.random_range(1..8) {
         let mut before = model.clone();
         (0..rng.random_range(1..8)).for_each(|_| transact(store, &sequencer, model, rng));
-        compare(&mut store.snapshot(Pace::Patient), &mut before, 3, rng);
+        compare(&mut store.snapshot(IoMode::Blocking), &mut before, 3, rng);
         for batch in sequencer.seal(Point::Plain) {
             store.publish(batch.header());
             batches.push(batch);
         }
         if rng.random_ratio(1, 3) {
-            held.push((store.snapshot(Pace::Patient), model.clone()));
+            held.push((store.snapshot(IoMode::Blocking), model.clone()));
         }
     }
     sequencer.append(Draft::tick(0)).unwrap();
@@ -196,7 +196,7 @@ fn run(backend: &dyn Backend, seed: u64) -> u64 {
         let batches = lead(&primary.store, &mut model, Point::Verify, rng);
         replay_shuffled(&backup.store, &batches, rng);
         for node in &nodes {
-            compare(&mut node.store.snapshot(Pace::Patient), &mut model, 20, rng);
+            compare(&mut node.store.snapshot(IoMode::Blocking), &mut model, 20, rng);
         }
         let [rolling, _] = ["rolling", "full"].map(|which| {
             let digests = nodes.each_ref().map(|node| node.digests.recv().unwrap());
@@ -238,7 +238,7 @@ fn fall_behind(seed: u64) {
                 1
             }));
         }
-        let reader = backup.store.snapshot(Pace::Patient);
+        let reader = backup.store.snapshot(IoMode::Blocking);
         replay_shuffled(&backup.store, &batches, rng);
         assert!(!backup.store.is_congested(), "replay would wait for twelve small checkpoints");
         drop(reader);
@@ -252,7 +252,7 @@ fn fall_behind(seed: u64) {
         // A whole state's digest comes when it is ready.
         let found: HashSet<_> = backup.digests.iter().take(expected.len()).collect();
         assert_eq!(found, HashSet::from_iter(expected), "the digests of seed {seed}");
-        compare(&mut backup.store.snapshot(Pace::Patient), &mut model, 50, rng);
+        compare(&mut backup.store.snapshot(IoMode::Blocking), &mut model, 50, rng);
     }
 }
 
@@ -277,9 +277,9 @@ fn transactions_of_very_many_writes_match_a_plain_map_and_their_replay() {
     let ([primary, backup], mut model) = (&nodes, MapView::default());
     for _ in 0..20 {
         let sequencer = Sequencer::new(primary.store.readable(), Epoch(1));
-        let mut scope = primary.store.scope();
+        let mut scope = primary.store.lock_set();
         scope.add_everything();
-        let mut transaction = primary.store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+        let mut transaction = primary.store.begin(&sequencer, scope, 0, IoMode::Blocking).unwrap();
         let padded_at = rng.random_range(0..100);
         for step in 0..200 {
             let seed = rng.random();
@@ -296,7 +296,7 @@ fn transactions_of_very_many_writes_match_a_plain_map_and_their_replay() {
         batches.iter().for_each(|batch| primary.store.publish(batch.header()));
         replay_shuffled(&backup.store, &batches, rng);
         for node in &nodes {
-            compare(&mut node.store.snapshot(Pace::Patient), &mut model, 100, rng);
+            compare(&mut node.store.snapshot(IoMode::Blocking), &mut model, 100, rng);
         }
         for which in ["rolling", "full"] {
             let [a, b] = nodes.each_ref().map(|node| node.digests.recv().unwrap());

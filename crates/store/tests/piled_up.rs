@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use abreast_engine::{Backend, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
-use abreast_store::{Event, Options, Pace, Store};
+use abreast_store::{Event, IoMode, Options, Store};
 use abreast_vfs::sim::SimDisk;
 use abreast_view::{HEADER, HashSecret, Interrupted, View};
 use parking_lot::Mutex;
@@ -96,7 +96,7 @@ fn a_checkpoint_gives_up_on_a_slow_reader_before_writers_are_held_back() {
     let store = Store::open_with(&backend, dir.path(), options, |_| {}).unwrap();
     let started = Instant::now();
     for _ in 0..24 {
-        let mut reader = store.snapshot(Pace::Patient);
+        let mut reader = store.snapshot(IoMode::Blocking);
         publish_padding(&store, 0, Point::Checkpoint);
         publish_padding(&store, store.checkpoint_bytes() * 3 / 2, Point::Checkpoint);
         assert_eq!(store.pressure(), 0.0);

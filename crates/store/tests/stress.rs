@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Draft, Epoch, Point, Position, Sequencer};
-use abreast_store::{Digest, Event, Options, Pace, Store};
+use abreast_store::{Digest, Event, IoMode, Options, Store};
 use abreast_view::{Direction, HEADER, Interrupted, View};
 use rand::prelude::*;
 
@@ -47,7 +47,7 @@ impl Node {
     /// Checks every account, or one, and then rests, so that the evictor finds them unused.
     fn audit(&self, rng: &mut StdRng) -> Result<(), Interrupted> {
         std::thread::sleep(Duration::from_millis(rng.random_range(0..10)));
-        let mut snapshot = self.store.snapshot(Pace::Patient);
+        let mut snapshot = self.store.snapshot(IoMode::Blocking);
         if snapshot.end().position == Position::ZERO {
             return Ok(());
         } else if !rng.random_ratio(1, 100) {
@@ -123,7 +123,7 @@ fn transfer(
 fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<(), Interrupted> {
     let from = any_account(rng);
     let accounts = [from, (from + rng.random_range(1..5)) % ACCOUNTS];
-    let mut scope = store.scope();
+    let mut scope = store.lock_set();
     accounts.iter().for_each(|account| scope.add(&account.to_be_bytes()));
     let run = |pace, rng: &mut StdRng| {
         let mut transaction = store.begin(sequencer, scope.clone(), 0, pace)?;
@@ -131,16 +131,16 @@ fn transact(store: &Store, sequencer: &Sequencer, rng: &mut StdRng) -> Result<()
         transaction.commit().map(drop).map_err(|_| Interrupted::Retry)
     };
     std::thread::sleep(Duration::from_micros(200));
-    run(Pace::Quick, rng).or_else(|_| {
-        transfer(&mut store.rehearse(sequencer, 0, Pace::Patient)?, accounts, rng)?;
-        run(Pace::Patient, rng)
+    run(IoMode::NonBlocking, rng).or_else(|_| {
+        transfer(&mut store.dry_run(sequencer, 0, IoMode::Blocking)?, accounts, rng)?;
+        run(IoMode::Blocking, rng)
     })
 }
 
 fn open_accounts(store: &Store, sequencer: &Sequencer) {
-    let mut scope = store.scope();
+    let mut scope = store.lock_set();
     scope.add_everything();
-    let mut transaction = store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let mut transaction = store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     for account in 0..ACCOUNTS {
         set_balance(&mut transaction, account, COINS);
         for coin in (0..COINS).map(|coin| format!("{coin}-{account}")) {

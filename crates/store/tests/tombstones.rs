@@ -6,7 +6,7 @@ use std::ops::Bound::Unbounded;
 use std::ops::{ControlFlow, Range};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
-use abreast_store::{Options, Pace, Snapshot, Store};
+use abreast_store::{IoMode, Options, Snapshot, Store};
 use abreast_view::Direction::{self, Backward, Forward};
 use abreast_view::{Interrupted, View};
 
@@ -38,12 +38,12 @@ fn only_the_first_scan_pays_for_deleted_members() {
     for first_direction in [Forward, Backward] {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Options::with_public_secret(1 << 30), |_| {}).unwrap();
-        let quickly = |direction| scan(&mut store.snapshot(Pace::Quick), direction);
+        let quickly = |direction| scan(&mut store.snapshot(IoMode::NonBlocking), direction);
         write(&store, 0..MEMBERS, Some(b""));
-        let mut before = store.snapshot(Pace::Patient);
+        let mut before = store.snapshot(IoMode::Blocking);
         write(&store, 0..100_000, None);
         write(&store, 100_001..MEMBERS, None);
-        assert_eq!(scan(&mut store.snapshot(Pace::Patient), first_direction), Ok(vec![100_000]));
+        assert_eq!(scan(&mut store.snapshot(IoMode::Blocking), first_direction), Ok(vec![100_000]));
         for direction in [Forward, Backward] {
             assert_eq!(quickly(direction), Ok(vec![100_000]));
             assert!(scan(&mut before, direction).unwrap().into_iter().eq(0..MEMBERS));
@@ -64,9 +64,9 @@ fn a_scan_does_not_skip_members_that_were_deleted_after_its_snapshot() {
     write(&store, 0..9000, Some(b""));
     write(&store, 0..3000, None);
     write(&store, 6000..9000, None);
-    let mut older = store.snapshot(Pace::Patient);
+    let mut older = store.snapshot(IoMode::Blocking);
     write(&store, 3000..6000, None);
-    assert_eq!(scan(&mut store.snapshot(Pace::Patient), Forward), Ok(vec![]));
+    assert_eq!(scan(&mut store.snapshot(IoMode::Blocking), Forward), Ok(vec![]));
     for direction in [Forward, Backward] {
         assert!(scan(&mut older, direction).unwrap().into_iter().eq(3000..6000));
     }

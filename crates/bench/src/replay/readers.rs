@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use abreast_commands::Command;
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{Pace, Store};
+use abreast_store::{IoMode, Store};
 
 use crate::workload::Workload;
 
@@ -38,7 +38,7 @@ impl<'a> Readers<'a> {
                 std::thread::sleep(TURN / 50);
                 continue;
             };
-            let (read, mut snapshot) = (workload.next_read(0), store.snapshot(Pace::Patient));
+            let (read, mut snapshot) = (workload.next_read(0), store.snapshot(IoMode::Blocking));
             let mut answered = true;
             read.commands(workload.data(), &mut |args: &[&[u8]]| {
                 let command = Command::find(args[0]).expect("the workload's commands exist");

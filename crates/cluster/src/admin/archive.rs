@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::requests;
 use crate::coordinator;
 use crate::data_dir::format;
-use crate::data_dir::{Folder, write_json};
+use crate::data_dir::{DataDir, write_json};
 use crate::runtime::shared::Shared;
 use crate::transfer::send::wait_until_mended;
 use crate::{Error, RequestError, Storage, Tuning, Url, Verification, clock};
@@ -145,7 +145,7 @@ impl Manifest {
     }
 
     /// Makes the empty folder `dir` a backup, if its files pass the check. `fetch` gives the bytes
-    /// of a file from an offset on, as [`Backup::read`] does.
+    /// of a file from an offset on, as [`Archive::read`] does.
     pub fn save<E: From<BackupError>>(
         &self,
         storage: &Storage,
@@ -189,13 +189,13 @@ impl Manifest {
 
 /// A checkpoint that a node keeps for as long as this lives.
 #[derive(Debug)]
-pub struct Backup {
+pub struct Archive {
     /// What it holds.
     pub manifest: Manifest,
     files: Vec<ExportedFile>,
 }
 
-impl Backup {
+impl Archive {
     /// The next bytes of one of the manifest's files. It waits for the disk.
     pub fn read(&self, name: &str, offset: u64) -> io::Result<Vec<u8>> {
         let file = self.files.iter().find(|file| file.name == name);
@@ -210,7 +210,7 @@ fn read_chunk(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
 }
 
 /// Holds a checkpoint that has every write acknowledged before the call.
-pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
+pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
     for _ in 0..ATTEMPTS {
         // A store that a rebuild brings has no digest of a point that it did not replay.
         let first = Arc::downgrade(&shared.driver.lock().store);
@@ -232,7 +232,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             }
             let primary = requests::primary(shared).await?;
             let (digest, confirmed_by) = confirm(verification, shared.name, primary)
-                .filter(|_| shared.outlets.digests.lock().is_corroborated(mark.into()))
+                .filter(|_| shared.events.digests.lock().is_corroborated(mark.into()))
                 .ok_or(BackupError::Unconfirmed)?;
             // The digest has read every byte, and so may have found a file that is to be rewritten.
             if files.iter().any(ExportedFile::is_damaged) {
@@ -243,7 +243,7 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Backup, BackupError> {
             }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
             let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
-            return Ok(Backup { manifest, files });
+            return Ok(Archive { manifest, files });
         }
     }
     Err(BackupError::NoCheckpoint)
@@ -303,13 +303,13 @@ pub(crate) fn restore_folder(
     (backup, manifest): (&Path, &Manifest),
     dir: &Path,
     config: &Config,
-) -> Result<Folder, BackupError> {
+) -> Result<DataDir, BackupError> {
     let vfs = &storage.vfs;
     let names = if vfs.exists(dir)? { vfs.list(dir)? } else { Vec::new() };
     if let Some(name) = names.iter().find(|name| !is_debris(name)) {
         return Err(BackupError::NotEmpty(name.clone()));
     }
-    let folder = Folder::lock(vfs, dir)?;
+    let folder = DataDir::lock(vfs, dir)?;
     for name in names.iter().filter(|name| TempDir::is_name(name)) {
         vfs.remove_dir_all(&dir.join(name))?;
     }

@@ -13,7 +13,7 @@ use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::digests::{Bulletin, Ruling, Verdict};
+use crate::digests::{DigestReport, Ruling, Verdict};
 use crate::link::{Link, Purpose};
 use crate::node::handover;
 use crate::node::maintenance;
@@ -141,7 +141,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
             }
             let doubt = shared.driver.lock().machine.doubt();
             let record = move |shared: &Arc<Shared>| {
-                shared.outlets.digests.lock().abide_by(ruling);
+                shared.events.digests.lock().abide_by(ruling);
                 // Until now it was passed over, and may have raised another.
                 withdraw(shared);
                 overrule(shared, health, verdict.as_ref()).map(|()| true)
@@ -150,7 +150,7 @@ async fn perform(shared: &Arc<Shared>, request: Request) -> Reply {
         }
         Request::Abide(ruling) => {
             let record = move |shared: &Arc<Shared>| {
-                shared.outlets.digests.lock().abide_by(ruling);
+                shared.events.digests.lock().abide_by(ruling);
                 maintenance::save_case(shared, shared.folder.vfs(), true).map(|()| true)
             };
             judge(shared, None, record).await.map(|()| None)
@@ -176,7 +176,7 @@ pub(crate) fn overrule(
     health: StoreHealth,
     verdict: Option<&Verdict>,
 ) -> io::Result<()> {
-    shared.outlets.digests.lock().overrule();
+    shared.events.digests.lock().overrule();
     shared.folder.set_verdict(verdict)?;
     maintenance::set_health(shared, health)
 }
@@ -268,7 +268,7 @@ pub(crate) async fn rebuild(shared: &Arc<Shared>, name: Name) -> Result<(), Requ
         (true, None, Some((suspect, _))) => {
             let backups =
                 Vec::from_iter(status.members.iter().map(|m| m.name).filter(|it| *it != name));
-            if !shared.outlets.digests.lock().are_alike_against(&backups, name, shared.name) {
+            if !shared.events.digests.lock().are_alike_against(&backups, name, shared.name) {
                 return Err(RequestError::BackupsMayDiffer(name.to_string()));
             }
             trust(shared, suspect).await.map(drop)
@@ -299,7 +299,7 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
         return Err(CommandError::NoStore(trusted).into());
     }
     // It is suspect, but on no other side, and would be left with nobody to serve.
-    if shared.outlets.digests.lock().of(trusted, shared.name).is_some_and(|it| it.has_wrong_cache) {
+    if shared.events.digests.lock().of(trusted, shared.name).is_some_and(|it| it.has_wrong_cache) {
         return Err(RequestError::WrongCache(trusted.to_string()));
     }
     // A member that only this node does not hear would go on serving the other side's data. One that
@@ -337,12 +337,12 @@ pub(crate) async fn trust(shared: &Arc<Shared>, trusted: Name) -> Result<Vec<Nam
     };
     let (right, mut wrong): (Vec<_>, Vec<_>) = judged.into_iter().partition(is_on_its_side);
     let verdict = {
-        let digests = shared.outlets.digests.lock();
+        let digests = shared.events.digests.lock();
         let lineage = |name| Some(&digests.of(name, shared.name)?.lineage);
         let lineages = right.iter().map(|&(name, _)| lineage(name).ok_or_else(|| unheard(name)));
         Verdict::trusting(lineages.collect::<Result<Vec<_>, _>>()?)
     };
-    let ruling = shared.outlets.digests.lock().last_ruling().next(present, clock::wall_ms());
+    let ruling = shared.events.digests.lock().last_ruling().next(present, clock::wall_ms());
     // Without the coordinator, the absentees learn of the ruling from those that are told it.
     let has_coordinator = !status.troubles.contains(&Trouble::NoCoordinator);
     if has_absentees && has_coordinator {
@@ -422,11 +422,11 @@ fn is_yet_to_be_filled(status: &Status, name: Name) -> bool {
 
 fn is_doubted(shared: &Shared, status: &Status, name: Name) -> bool {
     status.config.as_ref().and_then(|it| it.member(name)?.doubt).is_some()
-        || shared.outlets.digests.lock().is_passed_over(name)
+        || shared.events.digests.lock().is_passed_over(name)
 }
 
 fn differs(shared: &Shared, name: Name, trusted: Name) -> bool {
-    let check = shared.outlets.digests.lock().check(name, trusted, shared.name);
+    let check = shared.events.digests.lock().check(name, trusted, shared.name);
     matches!(check, DigestCheck::Differs(_))
 }
 
@@ -448,10 +448,10 @@ async fn await_comparison(shared: &Shared, trusted: Name) -> (Status, Vec<Name>)
 /// The position of the last state digest that any sound member has given.
 fn last_digest(shared: &Shared) -> Position {
     let members = members(shared);
-    let digests = shared.outlets.digests.lock();
+    let digests = shared.events.digests.lock();
     let sound = healths(&members).filter(|it| it.1 == StoreHealth::Sound);
     let bulletins = sound.filter_map(|(name, _)| digests.of(name, shared.name));
-    bulletins.map(Bulletin::last_state).max().unwrap_or(Position::ZERO)
+    bulletins.map(DigestReport::last_state).max().unwrap_or(Position::ZERO)
 }
 
 /// The members that are sound, as `trusted` is, and have shown neither that they are like it up to
@@ -465,7 +465,7 @@ fn uncompared(shared: &Shared, status: &Status, trusted: Name, point: Position) 
     let stopped: Vec<_> =
         with(StoreHealth::Suspect).filter(|it| !is_doubted(shared, status, *it)).collect();
     let report_of = |name| status.members.iter().find(|it| it.name == name)?.report;
-    let digests = || shared.outlets.digests.lock();
+    let digests = || shared.events.digests.lock();
     // One that has been passed over reports that a little later.
     let is_undisputed = |name| {
         sound.contains(&name)
@@ -516,7 +516,7 @@ pub(crate) async fn gather_digests(shared: &Shared, point: LogId) -> Verificatio
         for (wait, outcome) in waits.iter_mut().filter(|(_, outcome)| outcome.is_none()) {
             let member = members.iter().find(|m| m.name == wait.name && m.reachable);
             let bulletin =
-                shared.outlets.digests.lock().of(wait.name, shared.name).map(Bulletin::latest);
+                shared.events.digests.lock().of(wait.name, shared.name).map(DigestReport::latest);
             let report = (member.and_then(|member| member.report)).map(|it| Replayed {
                 readable: it.readable,
                 rebuilding: it.rebuilding || it.copying,
@@ -541,7 +541,7 @@ fn digests_underway(shared: &Shared, name: Name) -> BTreeMap<Position, u64> {
     let driver = shared.driver.lock();
     match name == shared.name {
         true => driver.store.digests_underway(),
-        false => driver.peers.remarks(name).digests_underway,
+        false => driver.peers.gossip(name).digests_underway,
     }
 }
 
@@ -583,7 +583,7 @@ impl Wait {
         &mut self,
         point: LogId,
         report: Option<Replayed>,
-        bulletin: &Bulletin,
+        bulletin: &DigestReport,
         steps: Option<u64>,
     ) -> Option<Result<Digest, &'static str>> {
         let position = point.position;
@@ -623,7 +623,7 @@ mod tests {
     #[test]
     fn a_digest_is_waited_for_however_long_it_advances_and_no_longer() {
         let point = LogId { epoch: Epoch(1), position: Position(7) };
-        let (mut wait, bulletin) = (Wait::new("a".parse().unwrap()), Bulletin::default());
+        let (mut wait, bulletin) = (Wait::new("a".parse().unwrap()), DigestReport::default());
         let report = Some(Replayed { readable: Position(9), rebuilding: false });
         let mut look = |steps| wait.look(point, report, &bulletin, Some(steps));
         let patience = MAX_STANDSTILL.div_duration_f64(POLL_INTERVAL).round() as usize;

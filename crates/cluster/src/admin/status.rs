@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::log_receiver;
 use crate::driver::Driver;
-use crate::peers::Remarks;
+use crate::peers::Gossip;
 use crate::runtime::shared::Shared;
 use crate::{DigestCheck, Failover, ScrubProgress, clock};
 
@@ -116,7 +116,7 @@ impl Holding {
     }
 }
 
-impl Remarks {
+impl Gossip {
     /// It may wait for replay, so the caller must not hold the driver's lock.
     pub(crate) fn own(shared: &Shared) -> Self {
         let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
@@ -154,7 +154,7 @@ impl Status {
 
     pub(crate) fn gather(shared: &Shared) -> Self {
         let log_bytes = shared.tail.log.bytes_after(Position::ZERO);
-        let own = Remarks::own(shared);
+        let own = Gossip::own(shared);
         let driver = shared.driver.lock();
         let mut seen = driver.machine.status();
         // Those members may be serving, and no loss is accepted while they run.
@@ -186,7 +186,7 @@ fn clock_troubles(members: &[MemberStatus]) -> Vec<String> {
     clock::troubles(&skews.collect::<Vec<_>>())
 }
 
-fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) -> Vec<String> {
+fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Gossip) -> Vec<String> {
     let mut troubles: Vec<_> = seen.troubles.iter().map(ToString::to_string).collect();
     let incompatible = driver.peers.incompatible();
     if !incompatible.is_empty() {
@@ -195,19 +195,18 @@ fn troubles(driver: &Driver, seen: &abreast_replication::Status, own: &Remarks) 
              may be serving: restart them, so that all members have the same"
         ));
     }
-    let remarks_of =
-        |name| if name == seen.name { own.clone() } else { driver.peers.remarks(name) };
+    let remarks_of = |name| if name == seen.name { own.clone() } else { driver.peers.gossip(name) };
     for member in seen.members.iter().filter(|member| member.reachable) {
-        let (name, remarks) = (member.name, remarks_of(member.name));
-        troubles.extend(remarks.room.trouble(name));
+        let (name, gossip) = (member.name, remarks_of(member.name));
+        troubles.extend(gossip.room.trouble(name));
         if let Some(primary) = seen.primary.filter(|primary| *primary != name)
-            && remarks.leaves_log
+            && gossip.leaves_log
             && member.report.is_some_and(|it| !it.copying && !it.rebuilding)
-            && let (Some(old), Some(new)) = (remarks.store_bytes, remarks_of(primary).store_bytes)
+            && let (Some(old), Some(new)) = (gossip.store_bytes, remarks_of(primary).store_bytes)
         {
-            troubles.push(remarks.room.wait(name, old, new));
+            troubles.push(gossip.room.wait(name, old, new));
         }
-        troubles.extend(remarks.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
+        troubles.extend(gossip.snag.map(|snag| snag.trouble(name, lacks_store(member.report))));
     }
     troubles
 }
@@ -221,18 +220,18 @@ fn describe(
     driver: &Driver,
     seen: &abreast_replication::Status,
     member: &Member,
-    own: &Remarks,
+    own: &Gossip,
 ) -> MemberStatus {
     let name = member.name;
     let heard = seen.members.iter().find(|heard| heard.name == name);
     let report = heard.and_then(|heard| heard.report);
     let reachable = heard.is_some_and(|heard| heard.reachable);
-    let (remarks, readable) = match name == shared.name {
+    let (gossip, readable) = match name == shared.name {
         // The state machine hears of this only once a tick.
         true => (own.clone(), Some(driver.store.readable().position)),
-        false => (driver.peers.remarks(name), report.map(|r| r.readable)),
+        false => (driver.peers.gossip(name), report.map(|r| r.readable)),
     };
-    let digests = shared.outlets.digests.lock();
+    let digests = shared.events.digests.lock();
     let bulletin = digests.of(name, shared.name);
     let source = bulletin.and_then(|bulletin| bulletin.lineage.source());
     let check = |primary| digests.check(name, primary, shared.name);
@@ -240,7 +239,7 @@ fn describe(
         name: name.to_string(),
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
-        sentinel_address: remarks.sentinel_address,
+        sentinel_address: gossip.sentinel_address,
         reachable,
         in_sync_set: heard.is_some_and(|heard| heard.in_sync_set),
         role: report.map(|r| r.role),
@@ -250,8 +249,8 @@ fn describe(
         readable: readable.unwrap_or_default(),
         lag_ms: report.and_then(|r| r.lag).filter(|_| reachable).map(|lag| lag.as_millis() as u64),
         clock_skew_ms: shared.clock.skew_ms(Some(name).filter(|name| *name != shared.name)),
-        holdup: remarks.holdup.filter(|_| reachable),
-        congested: remarks.congested && reachable,
+        holdup: gossip.holdup.filter(|_| reachable),
+        congested: gossip.congested && reachable,
         rebuilding: report.is_some_and(|r| r.rebuilding || r.copying),
         store: report.map(|r| r.store).unwrap_or_default(),
         lacks_store: lacks_store(report),

@@ -14,7 +14,7 @@ use crate::backup::relay::inlet::Inlet;
 use crate::clock;
 use crate::link::{Link, Sender};
 use crate::runtime::shared::Shared;
-use crate::transfer::Snag;
+use crate::transfer::RebuildBlocker;
 use crate::wal::flush;
 
 /// Takes a stream of batches for as long as the state machine wants it.
@@ -61,7 +61,7 @@ pub(crate) fn should_leave_log_to_others(shared: &Shared) -> bool {
 /// log waits for the copy, while two others that need no copy can go on taking writes. So does a log
 /// that has no store, since it cannot be trimmed, unless there is room for the copy twice over.
 fn should_let_copy_catch_up(shared: &Shared) -> bool {
-    let is_outrun = matches!(*shared.snag.lock(), Some(Snag::Outrun(_)));
+    let is_outrun = matches!(*shared.snag.lock(), Some(RebuildBlocker::Outrun(_)));
     let room = *shared.room.lock();
     let driver = shared.driver.lock();
     let is_outrun = is_outrun && driver.machine.is_being_rebuilt();
@@ -70,7 +70,7 @@ fn should_let_copy_catch_up(shared: &Shared) -> bool {
     }
     let members = driver.machine.status().members;
     let has_too_much = |member: &MemberStatus| {
-        let copy_bytes = driver.peers.remarks(member.name).store_bytes;
+        let copy_bytes = driver.peers.gossip(member.name).store_bytes;
         member.report.is_some_and(|it| it.role == Role::Primary)
             && copy_bytes.is_some_and(|bytes| room.lacks_for_copy(2 * bytes) > 0)
     };
@@ -79,7 +79,7 @@ fn should_let_copy_catch_up(shared: &Shared) -> bool {
     let stands_in = |member: &&MemberStatus| {
         (member.name != shared.name && member.in_sync_set && member.reachable)
             && member.report.is_some_and(is_well)
-            && !driver.peers.remarks(member.name).room.is_short()
+            && !driver.peers.gossip(member.name).room.is_short()
     };
     (is_outrun || members.iter().any(has_too_much)) && members.iter().filter(stands_in).count() >= 2
 }

@@ -8,13 +8,13 @@ use abreast_replay::{Holdup, NoRoom, Options, Replay};
 use abreast_store::Store;
 use parking_lot::{Condvar, Mutex};
 
-use crate::runtime::events::Outlets;
+use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
 use crate::wal::tail::Tail;
 
 pub(crate) struct Replayer {
     tail: Arc<Tail>,
-    outlets: Arc<Outlets>,
+    events: Arc<Events>,
     options: Options,
     orders: Mutex<Orders>,
     changed: Condvar,
@@ -32,9 +32,9 @@ struct Orders {
 }
 
 impl Replayer {
-    pub(crate) fn new(tail: Arc<Tail>, outlets: Arc<Outlets>, options: Options) -> Arc<Self> {
+    pub(crate) fn new(tail: Arc<Tail>, events: Arc<Events>, options: Options) -> Arc<Self> {
         let (orders, changed, worker, current) = Default::default();
-        Arc::new(Self { tail, outlets, options, orders, changed, worker, current })
+        Arc::new(Self { tail, events, options, orders, changed, worker, current })
     }
 
     /// Goes on from where `store` stands.
@@ -42,7 +42,7 @@ impl Replayer {
         *self.orders.lock() = Orders::default();
         let (this, store) = (Arc::clone(self), Arc::clone(store));
         *self.worker.lock() = Some(launcher.spawn("replayer", async move || {
-            this.run(&store).unwrap_or_else(|error| this.outlets.fail(error.into()));
+            this.run(&store).unwrap_or_else(|error| this.events.fail(error.into()));
         }));
     }
 

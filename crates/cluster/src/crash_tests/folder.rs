@@ -13,7 +13,7 @@ use abreast_vfs::{Open, Vfs};
 
 use super::{DIR, Member, SEGMENT_BYTES, Started, batch, checkpoint_files, mark};
 use crate::Error;
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::recovery::log_repair::{WayBack, set_aside};
 
 /// All that a start finds, and tells the state machine or an operator.
@@ -593,7 +593,7 @@ fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage(
     let seen =
         |version| Seen { edition: Edition { version, ..Edition::default() }, ..Seen::default() };
     let advance = |vfs: &Arc<dyn Vfs>, versions: &mut Vec<u64>| -> Outcome {
-        let folder = Folder::lock(vfs, DIR.as_ref())?;
+        let folder = DataDir::lock(vfs, DIR.as_ref())?;
         vfs.sync_dir(DIR.as_ref())?;
         let next = versions[versions.len() - 1] + 1;
         versions.push(next);
@@ -602,7 +602,7 @@ fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage(
         Ok(())
     };
     let recover = |vfs: &Arc<dyn Vfs>, versions: &mut Vec<u64>| -> Outcome {
-        let found = Folder::lock(vfs, DIR.as_ref())?.seen(1);
+        let found = DataDir::lock(vfs, DIR.as_ref())?.seen(1);
         assert!(versions.iter().any(|version| found == seen(*version)), "{found:?}");
         Ok(())
     };
@@ -611,7 +611,7 @@ fn what_was_seen_is_the_old_or_the_new_after_any_crash_and_nothing_after_damage(
 
     let vfs = SimDisk::new(0).vfs();
     let (folder, path) =
-        (Folder::lock(&vfs, DIR.as_ref()).unwrap(), Path::new(DIR).join("seen.json"));
+        (DataDir::lock(&vfs, DIR.as_ref()).unwrap(), Path::new(DIR).join("seen.json"));
     folder.set_seen(&vfs, 1, seen(1234)).unwrap();
     assert_eq!([folder.seen(1), folder.seen(2)], [seen(1234), Seen::default()]);
     let damaged = String::from_utf8(vfs.read(&path).unwrap()).unwrap().replace(":1234", ":9234");

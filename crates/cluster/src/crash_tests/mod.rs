@@ -14,7 +14,7 @@ use abreast_vfs::Vfs;
 use abreast_view::{HEADER, HashSecret};
 
 use crate::coordinator;
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::recovery::{Recovered, Recovery};
 use crate::{Error, Storage};
 
@@ -36,7 +36,7 @@ struct Member {
 
 /// What a node has open once it has recovered.
 struct Started {
-    folder: Folder,
+    folder: DataDir,
     checkpoint: Mark,
     writer: Writer,
     proven: bool,
@@ -53,7 +53,7 @@ impl Member {
 
     /// All that [`Node::start`](crate::Node::start) does to the disk before the store's threads run.
     fn start(&self, vfs: &Arc<dyn Vfs>) -> Result<Started, Error> {
-        let (folder, engine) = (Folder::lock(vfs, Path::new(DIR))?, storage(vfs).engine);
+        let (folder, engine) = (DataDir::lock(vfs, Path::new(DIR))?, storage(vfs).engine);
         folder.claim(self.config.cluster, self.name, self.hash_secret)?;
         let recovery =
             Recovery { folder: &folder, config: &self.config, segment_bytes: SEGMENT_BYTES };

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use abreast_engine::ALL_HASHES;
 use abreast_log::{Position, Write};
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_during_recovery};
 use abreast_view::{HEADER, View};
@@ -84,10 +84,12 @@ impl Watched {
         let service = eventually(|| self.node().service().filter(|it| it.may_write().is_ok()));
         let mut last = Position::ZERO;
         for _ in 0..count {
-            let (key, mut scope) = (written.len().to_string().into_bytes(), service.store.scope());
+            let (key, mut scope) =
+                (written.len().to_string().into_bytes(), service.store.lock_set());
             scope.add(&key);
             let sequencer = service.sequencer.as_ref().expect("it is the primary");
-            let mut transaction = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+            let mut transaction =
+                service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
             transaction.put(&key, HEADER, b"value");
             last = transaction.commit().unwrap();
             written.insert(last, key);

@@ -14,7 +14,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::data_dir::format;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::recovery::log_repair::{Loss, WayBack};
 use crate::space::ballast;
@@ -125,7 +124,7 @@ fn checksum_of(value: &impl Serialize) -> u64 {
 
 /// A data folder that no other process is using.
 #[derive(Debug)]
-pub(crate) struct Folder {
+pub(crate) struct DataDir {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
     lock: Box<dyn File>,
@@ -133,7 +132,7 @@ pub(crate) struct Folder {
     label: OnceLock<u64>,
 }
 
-impl Folder {
+impl DataDir {
     pub(crate) fn lock(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, Error> {
         // A folder of another format, or of somebody else, is refused before anything is touched.
         if Label::read(vfs, &dir.join(OWNER))?.is_none()

@@ -20,7 +20,7 @@ use abreast_store::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::report::{ANNOUNCED, Entry};
-use super::{Bulletin, Digests, Jury};
+use super::{DigestReport, Digests, Jury};
 
 /// Further ones wait until some of these are settled.
 const MAX_DISPUTES: usize = 4 * ANNOUNCED;
@@ -152,7 +152,7 @@ impl Digests {
     }
 
     /// The last of its digests that differ from another node's, and that no audit has upheld.
-    fn differences<'a>(&self, others: impl Iterator<Item = &'a Bulletin>) -> Vec<Entry> {
+    fn differences<'a>(&self, others: impl Iterator<Item = &'a DigestReport>) -> Vec<Entry> {
         let lists = others.flat_map(|other| [&other.changes, &other.audits]);
         let differing = lists.flat_map(|list| self.own.changes.differences(list).take(ANNOUNCED));
         differing.filter(|it| self.own.audits.find(it.at) != Some(it.digest)).collect()
@@ -162,7 +162,7 @@ impl Digests {
     fn audit_at<'a>(
         &'a self,
         at: LogId,
-        others: impl Iterator<Item = &'a Bulletin> + Clone,
+        others: impl Iterator<Item = &'a DigestReport> + Clone,
     ) -> Option<Digest> {
         let all = || [&self.own].into_iter().chain(others.clone());
         let found = || all().flat_map(|it| [it.audits.find(at), it.changes.find(at)]).flatten();

@@ -10,7 +10,7 @@ use abreast_log::{Position, Slice};
 use abreast_replication::Name;
 
 use super::report::Entry;
-use super::{Bulletin, Digests};
+use super::{DigestReport, Digests};
 
 impl Digests {
     /// Whether `name` has shown that it is like `trusted`, on the node `me`. The digests that some of
@@ -36,7 +36,7 @@ impl Digests {
                     .differences(&b.changes)
                     .all(|it| has_same_changes(it) || is_covered(it))
         });
-        let may_share_unknown_fault = |other: &Bulletin| {
+        let may_share_unknown_fault = |other: &DigestReport| {
             state_differences(other, right).next().is_none()
                 && own.lineage.shared_until(&other.lineage)
                     > right.lineage.shared_until(&other.lineage)
@@ -70,12 +70,12 @@ fn covers(matched: &[Position], entry: Entry) -> bool {
     matched[buckets(entry.slice)].iter().all(|at| *at >= entry.at.position)
 }
 
-fn state_differences<'a>(a: &'a Bulletin, b: &'a Bulletin) -> impl Iterator<Item = Entry> {
+fn state_differences<'a>(a: &'a DigestReport, b: &'a DigestReport) -> impl Iterator<Item = Entry> {
     a.states.differences(&b.states).chain(a.wholes.differences(&b.wholes))
 }
 
 /// For each bucket, the last position at which the two had the same state.
-fn last_matches(a: &Bulletin, b: &Bulletin) -> Vec<Position> {
+fn last_matches(a: &DigestReport, b: &DigestReport) -> Vec<Position> {
     let mut matched = vec![Position::ZERO; Slice::BUCKETS.into()];
     for entry in a.states.matches(&b.states).chain(a.wholes.matches(&b.wholes)) {
         matched[buckets(entry.slice)].iter_mut().for_each(|at| *at = entry.at.position.max(*at));

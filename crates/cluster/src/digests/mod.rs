@@ -36,7 +36,7 @@ pub(crate) use self::case::Case;
 pub(crate) use self::coverage::Coverage;
 pub use self::coverage::{Pass, ScrubProgress};
 pub(crate) use self::lineage::Lineage;
-pub(crate) use self::report::Bulletin;
+pub(crate) use self::report::DigestReport;
 use self::report::{Entry, List};
 pub(crate) use self::ruling::Ruling;
 pub(crate) use self::verdict::Verdict;
@@ -66,9 +66,9 @@ pub(crate) struct Jury {
 
 #[derive(Debug, Default)]
 pub(crate) struct Digests {
-    pub(crate) own: Bulletin,
+    pub(crate) own: DigestReport,
     /// One for each member that has been heard from.
-    others: HashMap<Name, Bulletin>,
+    others: HashMap<Name, DigestReport>,
     case: Case,
     /// The case as it was last saved, or None if that failed.
     saved: Option<Case>,
@@ -100,7 +100,7 @@ impl Digests {
         earlier: &[Checkpoint],
     ) {
         let void = case.overruled;
-        let mut own = Bulletin::new(lineage, coverage.progress());
+        let mut own = DigestReport::new(lineage, coverage.progress());
         for &Checkpoint { after, epoch, end, digest } in earlier.iter().filter(|it| it.end > void) {
             own.changes.remember(Entry::of_changes(after, LogId { epoch, position: end }, digest));
         }
@@ -131,7 +131,7 @@ impl Digests {
     pub(crate) fn overrule(&mut self) {
         let overruled = self.case.overruled.max(self.own.changes.end());
         self.case = Case { overruled, ..self.case_of_copy() };
-        let own = Bulletin::new(self.own.lineage.clone(), self.own.scrub);
+        let own = DigestReport::new(self.own.lineage.clone(), self.own.scrub);
         self.own.has_wrong_cache = std::mem::replace(&mut self.own, own).has_wrong_cache;
     }
 
@@ -175,7 +175,7 @@ impl Digests {
     }
 
     /// What the others are told. A node that was away for long can still compare what is disputed.
-    pub(crate) fn announcement(&self) -> Bulletin {
+    pub(crate) fn announcement(&self) -> DigestReport {
         let mut bulletin = self.own.latest();
         bulletin.ruling = self.case.ruling.clone();
         self.case.disputes.iter().for_each(|dispute| bulletin.changes.remember(dispute.entry));
@@ -199,13 +199,13 @@ impl Digests {
         self.own.states.remember(Entry::of_state(at, slice, digest));
     }
 
-    pub(crate) fn heard(&mut self, from: Name, bulletin: Bulletin, me: Name) {
+    pub(crate) fn heard(&mut self, from: Name, bulletin: DigestReport, me: Name) {
         self.others.entry(from).or_default().update(bulletin);
         self.take_up_ruling(me);
     }
 
     /// The last bulletin of `name`, on the node `me`.
-    pub(crate) fn of(&self, name: Name, me: Name) -> Option<&Bulletin> {
+    pub(crate) fn of(&self, name: Name, me: Name) -> Option<&DigestReport> {
         if name == me { Some(&self.own) } else { self.others.get(&name) }
     }
 
@@ -281,7 +281,7 @@ impl Digests {
         }
     }
 
-    fn replays_alike(&self, other: &Bulletin) -> bool {
+    fn replays_alike(&self, other: &DigestReport) -> bool {
         self.own.changes.compare(&other.changes).all(|(_, agree)| agree)
     }
 
@@ -311,9 +311,9 @@ impl Digests {
     }
 
     /// Whether the primary has `entry` in the same `list`, or on the primary whether any backup has.
-    fn is_matched(&self, entry: Entry, jury: &Jury, list: fn(&Bulletin) -> &List) -> bool {
+    fn is_matched(&self, entry: Entry, jury: &Jury, list: fn(&DigestReport) -> &List) -> bool {
         let is_primary = jury.primary.is_some_and(|name| !jury.others.contains(&name));
-        let agrees = |other: &Bulletin| {
+        let agrees = |other: &DigestReport| {
             other.is_original_at(entry.at) && list(other).find(entry.at) == Some(entry.digest)
         };
         self.primary(jury).is_some_and(agrees) || is_primary && self.bulletins(jury).any(agrees)
@@ -331,11 +331,11 @@ impl Digests {
     }
 
     /// None on the primary itself.
-    fn primary(&self, jury: &Jury) -> Option<&Bulletin> {
+    fn primary(&self, jury: &Jury) -> Option<&DigestReport> {
         self.others.get(&jury.primary?)
     }
 
-    fn bulletins(&self, jury: &Jury) -> impl Iterator<Item = &Bulletin> + Clone {
+    fn bulletins(&self, jury: &Jury) -> impl Iterator<Item = &DigestReport> + Clone {
         jury.others.iter().filter_map(|name| self.others.get(name))
     }
 }
@@ -343,7 +343,7 @@ impl Digests {
 /// A state digest, and where the store that gave it came from.
 type Vote<'a> = (Digest, &'a Lineage);
 
-fn vote(voter: &Bulletin, at: LogId) -> Option<Vote<'_>> {
+fn vote(voter: &DigestReport, at: LogId) -> Option<Vote<'_>> {
     Some((voter.states.find(at)?, &voter.lineage))
 }
 

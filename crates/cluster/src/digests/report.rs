@@ -27,7 +27,7 @@ impl Default for Series {
 
 /// A node's last digests, and what they are worth as evidence.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Bulletin {
+pub(crate) struct DigestReport {
     series: Series,
     /// Of what changed before each checkpoint.
     pub(super) changes: List,
@@ -46,7 +46,7 @@ pub(crate) struct Bulletin {
     pub(crate) scrub: ScrubProgress,
 }
 
-impl Bulletin {
+impl DigestReport {
     /// Begins a new series, with no digests.
     pub(super) fn new(lineage: Lineage, scrub: ScrubProgress) -> Self {
         Self { lineage, scrub, ..Self::default() }
@@ -217,7 +217,7 @@ mod tests {
 
     #[test]
     fn a_whole_digest_is_announced_however_many_slices_have_overtaken_it() {
-        let (mut digests, mut heard) = (Digests::default(), Bulletin::default());
+        let (mut digests, mut heard) = (Digests::default(), DigestReport::default());
         (8..1000).for_each(|position| digests.scanned(id(1, position), Slice::ALL, Digest(2)));
         digests.verified(id(1, 7), Digest(1));
         heard.update(digests.own.latest());

@@ -330,8 +330,8 @@ mod tests {
     use serde::de::DeserializeOwned;
 
     use super::VERSION;
-    use crate::peers::Remarks;
-    use crate::space::accounting::Room;
+    use crate::peers::Gossip;
+    use crate::space::accounting::DiskSpace;
 
     fn fields<T: DeserializeOwned>() -> usize {
         let error = serde_json::from_str::<T>("[]").err().unwrap().to_string();
@@ -342,7 +342,7 @@ mod tests {
     /// Nodes that pass the handshake and cannot read each other's heartbeats take each other for gone.
     #[test]
     fn the_version_rises_when_heartbeats_gain_a_field() {
-        let counts = [fields::<Report>(), fields::<Remarks>(), fields::<Room>()];
+        let counts = [fields::<Report>(), fields::<Gossip>(), fields::<DiskSpace>()];
         assert_eq!((VERSION, counts), (10, [29, 12, 13]));
     }
 }

@@ -10,7 +10,7 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use abreast_log::{Batch, Blocks};
+use abreast_log::{Batch, BufferPool};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -49,7 +49,7 @@ impl Link {
             receiver: Receiver {
                 stream: reading,
                 buffer: BytesMut::new(),
-                blocks: Blocks::default(),
+                blocks: BufferPool::default(),
             },
             sender: Sender {
                 stream: writing,
@@ -142,7 +142,7 @@ pub(crate) struct Receiver {
     stream: Reading,
     buffer: BytesMut,
     /// Data is read into these, which the batches then share.
-    blocks: Blocks,
+    blocks: BufferPool,
 }
 
 impl Receiver {

@@ -22,7 +22,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// checksums are checked, and not the batches that are still in memory.
 pub(crate) async fn keep_auditing(shared: &Arc<Shared>) {
     while shared.is_running() {
-        let Some(audit) = shared.outlets.digests.lock().next_audit() else {
+        let Some(audit) = shared.events.digests.lock().next_audit() else {
             tokio::time::sleep(INTERVAL).await;
             continue;
         };
@@ -32,7 +32,7 @@ pub(crate) async fn keep_auditing(shared: &Arc<Shared>) {
         let memory = shared.options.memory / MEMORY_SHARE;
         let digest = abreast_store::audit(&shared.hash_secret, span, memory, read);
         if shared.is_running() {
-            shared.outlets.digests.lock().audited(audit, digest);
+            shared.events.digests.lock().audited(audit, digest);
         }
     }
 }
@@ -46,7 +46,7 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
         tokio::time::sleep(INTERVAL).await;
         let doubt = shared.driver.lock().machine.doubt();
         let Some(doubt) = doubt else {
-            if shared.outlets.digests.lock().is_passed_over(shared.name) {
+            if shared.events.digests.lock().is_passed_over(shared.name) {
                 _ = requests::command(shared, Command::Doubt { names: vec![shared.name] }).await;
             }
             continue;
@@ -57,7 +57,7 @@ pub(crate) async fn keep_clearing_doubts(shared: &Arc<Shared>) {
         if clock::now() < tried + pause || !is_following(shared) {
             continue;
         }
-        let ruling = shared.outlets.digests.lock().last_ruling().clone();
+        let ruling = shared.events.digests.lock().last_ruling().clone();
         if let Ok(point) = requests::mark_verify_point(shared).await {
             clear_doubt(shared, doubt, ruling, point).await;
             (tried, pause) = (clock::now(), LONGEST_PAUSE.min(2 * pause + Duration::from_secs(1)));
@@ -96,16 +96,16 @@ fn record(
     ruling: Ruling,
     point: LogId,
 ) -> io::Result<bool> {
-    if shared.outlets.digests.lock().own.whole_at(point).is_none() {
+    if shared.events.digests.lock().own.whole_at(point).is_none() {
         return Ok(false);
     }
-    shared.outlets.digests.lock().abide_by(ruling);
+    shared.events.digests.lock().abide_by(ruling);
     let own = requests::healths(&shared.driver.lock().machine.status().members)
         .find(|it| it.0 == shared.name);
     if health == StoreHealth::Wrong {
         requests::overrule(shared, health, None)?;
     } else if own.is_some_and(|(_, health)| health != StoreHealth::Wrong) {
-        shared.outlets.digests.lock().vindicate(point.position);
+        shared.events.digests.lock().vindicate(point.position);
         maintenance::set_health(shared, StoreHealth::Suspect)?;
     }
     Ok(true)

@@ -56,7 +56,7 @@ fn successors(driver: &Driver) -> Option<impl Iterator<Item = Name>> {
     let mut members = status.members;
     members.retain(|member| {
         let is_sound = member.report.is_some_and(|report| report.store == StoreHealth::Sound);
-        let has_room = driver.peers.remarks(member.name).room.is_ample();
+        let has_room = driver.peers.gossip(member.name).room.is_ample();
         is_sound && has_room && member.reachable && member.in_sync_set && member.name != status.name
     });
     members.sort_by_key(|member| {
@@ -73,7 +73,7 @@ fn any_successor(shared: &Shared) -> Option<Name> {
 fn roomier_primary(shared: &Shared) -> Option<Name> {
     let own = *shared.room.lock();
     let driver = shared.driver.lock();
-    let is_roomier = |name: &Name| own.is_tighter_than(driver.peers.remarks(*name).room);
+    let is_roomier = |name: &Name| own.is_tighter_than(driver.peers.gossip(*name).room);
     let roomy: Vec<_> = successors(&driver)?.filter(is_roomier).collect();
     (roomy.len() >= 2).then(|| roomy[0])
 }
@@ -90,7 +90,7 @@ impl Syncs {
     fn gather(shared: &Shared) -> Option<Self> {
         let own = shared.disk.syncs.lock().latency(clock::now())?;
         let driver = shared.driver.lock();
-        let timed = |name| Some((name, driver.peers.remarks(name).sync_latency?));
+        let timed = |name| Some((name, driver.peers.gossip(name).sync_latency?));
         Some(Self { own, backups: successors(&driver)?.filter_map(timed).collect() })
     }
 
@@ -119,8 +119,8 @@ fn quicker_stores(shared: &Shared) -> Vec<Name> {
     let driver = shared.driver.lock();
     let own = driver.store.write_times().map(|times| Some(times?.median));
     let is_quicker = |name: &Name| {
-        let remarks = driver.peers.remarks(*name);
-        !remarks.congested && is_quicker_store(own, remarks.store_times)
+        let gossip = driver.peers.gossip(*name);
+        !gossip.congested && is_quicker_store(own, gossip.store_times)
     };
     let backups: Vec<_> = successors(&driver).into_iter().flatten().collect();
     let quicker: Vec<_> = backups.iter().copied().filter(is_quicker).collect();

@@ -11,9 +11,9 @@ use abreast_vfs::Vfs;
 
 use crate::backup::log_receiver;
 use crate::digests::Jury;
-use crate::peers::{Note, Remarks};
+use crate::peers::{Gossip, Note};
 use crate::runtime::shared::Shared;
-use crate::space::accounting::Room;
+use crate::space::accounting::DiskSpace;
 use crate::{clock, transfer};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -49,7 +49,7 @@ fn do_all(shared: &Arc<Shared>, held: &mut Held) -> io::Result<()> {
 }
 
 fn watch_room(shared: &Arc<Shared>) -> io::Result<()> {
-    Room::measure(shared)?;
+    DiskSpace::measure(shared)?;
     // Deletions cannot reach a node that takes no log, except in a copy.
     if log_receiver::should_leave_log_to_others(shared) && transfer::receive::would_fit(shared) {
         shared.handle(Input::CopyWouldFit);
@@ -75,13 +75,13 @@ pub(crate) async fn keep_announcing(shared: &Arc<Shared>) {
 }
 
 fn announce(shared: &Shared) {
-    let digests = shared.outlets.digests.lock().announcement();
-    let remarks = Box::new(Remarks::own(shared));
+    let digests = shared.events.digests.lock().announcement();
+    let gossip = Box::new(Gossip::own(shared));
     shared
         .driver
         .lock()
         .peers
-        .broadcast(|| Note::Bulletin { remarks: remarks.clone(), digests: digests.clone() });
+        .broadcast(|| Note::DigestReport { gossip: gossip.clone(), digests: digests.clone() });
 }
 
 fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
@@ -93,7 +93,7 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
         others: members.filter(|name| *name != shared.name).collect(),
         primary: status.primary.filter(|name| health_of(*name) == Some(StoreHealth::Sound)),
     };
-    let mut verdict = shared.outlets.digests.lock().judge(health, &jury);
+    let mut verdict = shared.events.digests.lock().judge(health, &jury);
     // A node that keeps going wrong would be rebuilt for ever, and fill its disk.
     if verdict == StoreHealth::Wrong && health != verdict && shared.folder.has_kept_store()? {
         verdict = StoreHealth::Suspect;
@@ -105,7 +105,7 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
         }
         set_health(shared, verdict)?;
     }
-    let coverage = shared.outlets.digests.lock().update_coverage(&jury, clock::wall_ms());
+    let coverage = shared.events.digests.lock().update_coverage(&jury, clock::wall_ms());
     // This thread also makes room, so it must not wait for any.
     let save = |coverage| shared.folder.set_coverage(&shared.options.storage.vfs, &coverage);
     if let Some(Err(error)) = coverage.map(save) {
@@ -113,13 +113,13 @@ fn compare_digests(shared: &Arc<Shared>, status: &Status) -> io::Result<()> {
     }
     if let Err(error) = save_case(shared, &shared.options.storage.vfs, false) {
         tracing::debug!("this node's digests could not be saved, and will be tried again: {error}");
-        shared.outlets.digests.lock().return_case();
+        shared.events.digests.lock().return_case();
     }
     Ok(())
 }
 
 pub(crate) fn save_case(shared: &Shared, vfs: &Arc<dyn Vfs>, anyway: bool) -> io::Result<()> {
-    let case = shared.outlets.digests.lock().take_case(anyway);
+    let case = shared.events.digests.lock().take_case(anyway);
     case.map_or(Ok(()), |case| shared.folder.set_case(vfs, &shared.folder.store(), &case))
 }
 
@@ -145,7 +145,7 @@ fn trim(shared: &Arc<Shared>, status: &Status, held: &mut Held) -> io::Result<()
         (driver.machine.trim_limit(), driver.store.checkpointed().position)
     };
     let needed_after = held.values().copied().min().unwrap_or_default();
-    let needed_after = needed_after.min(shared.outlets.digests.lock().audits_after());
+    let needed_after = needed_after.min(shared.events.digests.lock().audits_after());
     let (log, max_bytes) = (&shared.tail.log, shared.options.tuning.max_log_bytes);
     log.trim(needed_after, followed.min(checkpointed), max_bytes)?;
     log.trim(Position::ZERO, checkpointed, shared.room_for_log())?;

@@ -14,30 +14,26 @@ use abreast_replication::{Command, Halt, History, Input, LogId, Name, Stamp, Sta
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use crate::admin::archive::{self, Backup, BackupError};
+use crate::admin::archive::{self, Archive, BackupError};
 use crate::admin::requests::{self, Request};
 use crate::backup::replayer::Replayer;
 use crate::balancer::Balancers;
 use crate::clock;
 use crate::coordinator;
 use crate::coordinator::watermark;
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::driver::{self, Driver};
 use crate::link::Identity;
-use crate::node::audit;
-use crate::node::handover;
-use crate::node::listener;
-use crate::node::maintenance;
 use crate::primary::group_commit;
 use crate::recovery::log_repair;
 use crate::recovery::log_repair::Loss;
 use crate::recovery::store_retry;
 use crate::recovery::{Recovered, Recovery, judge_of};
-use crate::runtime::events::Outlets;
+use crate::runtime::events::Events;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::{Launcher, Worker, block_on};
-use crate::space::accounting::Room;
-use crate::space::ballast::Reserve;
+use crate::space::accounting::DiskSpace;
+use crate::space::ballast::Ballast;
 use crate::wal::flush;
 use crate::wal::queue::Disk;
 use crate::wal::tail::Tail;
@@ -67,8 +63,8 @@ impl Node {
     /// not be called from a runtime's thread.
     pub fn start(options: Options) -> Result<Arc<Self>, Error> {
         let name: Name = options.name.parse()?;
-        let reserve = Reserve::new(&options.storage.vfs, &options.dir);
-        let folder = Folder::lock(&reserve.retrying_vfs(), &options.dir)?;
+        let reserve = Ballast::new(&options.storage.vfs, &options.dir);
+        let folder = DataDir::lock(&reserve.retrying_vfs(), &options.dir)?;
         reserve.discard_if_hollow();
         let listener = listener::bind(&options.peer_listen)
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
@@ -79,17 +75,17 @@ impl Node {
         folder.claim(config.cluster, name, hash_secret)?;
         let balancers = Balancers::new(&options.dir);
 
-        let outlets = Arc::<Outlets>::default();
+        let events = Arc::<Events>::default();
         let seen = folder.seen(config.cluster);
         let (judge, is_judged) = judge_of(&config, &seen, name);
         let segment_bytes = options.tuning.segment_bytes;
         let recovery = Recovery { folder: &folder, config: &judge, segment_bytes };
         let Recovered { store, writer, proven } = recovery.run(|dir| {
-            let store = outlets.open_store(dir, &options, &reserve, hash_secret)?;
+            let store = events.open_store(dir, &options, &reserve, hash_secret)?;
             let checkpoint = store.checkpointed();
             Ok((store, checkpoint))
         })?;
-        outlets.begin_digests(&folder, name, &store)?;
+        events.begin_digests(&folder, name, &store)?;
         let loss = folder.loss()?;
         let start = Start {
             name,
@@ -111,7 +107,7 @@ impl Node {
         let (coordinator, calls) = mpsc::unbounded_channel();
         let secret = options.peer_secret.clone().unwrap_or_else(|| Secret::new([]));
         let tail = Arc::new(Tail::new(Arc::clone(writer.log()), options.memory));
-        outlets.services.reserve.get_or_init(|| Arc::clone(&reserve));
+        events.services.reserve.get_or_init(|| Arc::clone(&reserve));
         let shared = Arc::new(Shared {
             name,
             identity: Identity {
@@ -124,13 +120,9 @@ impl Node {
             hash_secret,
             folder,
             clock: Arc::new(ClusterClock::new(writer.end())),
-            launcher: Launcher::start(Arc::clone(&outlets)),
-            replayer: Replayer::new(
-                Arc::clone(&tail),
-                Arc::clone(&outlets),
-                options.replay.clone(),
-            ),
-            outlets,
+            launcher: Launcher::start(Arc::clone(&events)),
+            replayer: Replayer::new(Arc::clone(&tail), Arc::clone(&events), options.replay.clone()),
+            events,
             tail,
             driver: Driver::new(machine, Arc::clone(&store), writer.end(), coordinator).into(),
             sealing: Default::default(),
@@ -145,7 +137,7 @@ impl Node {
             stopping: false.into(),
             options,
         });
-        Room::measure(&shared)?;
+        DiskSpace::measure(&shared)?;
         shared.replayer.start(&shared.launcher, &store);
         drop(doorman);
         let workers = vec![
@@ -171,7 +163,7 @@ impl Node {
 
     /// What clients can use now. None while the node is loading, is rebuilt or has diverged.
     pub fn service(&self) -> Option<Arc<Service>> {
-        self.shared.outlets.services.current.load_full()
+        self.shared.events.services.current.load_full()
     }
 
     /// As [`Store::note_memory_pressure`](abreast_store::Store::note_memory_pressure), for the
@@ -190,7 +182,7 @@ impl Node {
 
     /// Fires when [`Self::service`] changes.
     pub fn changes(&self) -> watch::Receiver<()> {
-        self.shared.outlets.services.changes.subscribe()
+        self.shared.events.services.changes.subscribe()
     }
 
     /// The time that keys expire by.
@@ -230,7 +222,7 @@ impl Node {
     }
 
     /// Holds a checkpoint with every write acknowledged so far, whose digest the primary shares.
-    pub async fn backup(&self) -> Result<Backup, BackupError> {
+    pub async fn backup(&self) -> Result<Archive, BackupError> {
         archive::take(&self.shared).await
     }
 
@@ -281,7 +273,7 @@ impl Node {
 
     /// Resolves on a fatal error. The node no longer serves, and the process should exit.
     pub async fn failed(&self) -> Error {
-        let mut failure = self.shared.outlets.failure.subscribe();
+        let mut failure = self.shared.events.failure.subscribe();
         let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         let error = error.expect("the node outlives this call");
         self.shared.reserve.stop_waiting();

@@ -18,13 +18,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::clock::{self, Moment, Reading, Stamp};
-use crate::digests::Bulletin;
+use crate::digests::DigestReport;
 use crate::link::{Link, Purpose, is_incompatible, was_put_off};
-use crate::peers::reverse_dial::{self, Callbacks, Flow};
+use crate::peers::reverse_dial::{Callbacks, Flow};
 use crate::runtime::shared::Shared;
 use crate::runtime::worker::Worker;
-use crate::space::accounting::Room;
-use crate::transfer::Snag;
+use crate::space::accounting::DiskSpace;
+use crate::transfer::RebuildBlocker;
 
 /// Messages that may wait for one peer. Later ones are dropped, as a network might.
 const OUTBOX_SIZE: usize = 1024;
@@ -37,13 +37,13 @@ pub(crate) type Stamped = ((Reading, Stamp), Note);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     Protocol(Envelope),
-    Bulletin {
-        remarks: Box<Remarks>,
-        digests: Bulletin,
+    DigestReport {
+        gossip: Box<Gossip>,
+        digests: DigestReport,
     },
     /// The first on a connection. It may keep the peer from serving, so no lease or freshness
     /// must come before it.
-    Digests(Bulletin),
+    Digests(DigestReport),
     /// The sender has a stream for this node, and cannot call it.
     CallBack(Flow),
     /// A request waits for the sender's clock to be [checked](crate::ClusterClock::check).
@@ -54,7 +54,7 @@ pub(crate) enum Note {
 
 /// What a node tells the others that no rule of replication depends on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Remarks {
+pub(crate) struct Gossip {
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,
@@ -64,10 +64,10 @@ pub(crate) struct Remarks {
     pub(crate) sync_latency: Option<Duration>,
     /// The means of [`abreast_store::Store::write_times`].
     pub(crate) store_times: [Option<Duration>; 3],
-    pub(crate) room: Room,
+    pub(crate) room: DiskSpace,
     /// See [`crate::backup::log_receiver::should_leave_log_to_others`].
     pub(crate) leaves_log: bool,
-    pub(crate) snag: Option<Snag>,
+    pub(crate) snag: Option<RebuildBlocker>,
     /// See [`abreast_store::Store::disk_bytes`].
     pub(crate) store_bytes: Option<u64>,
     /// See [`abreast_store::Store::digests_underway`].
@@ -117,7 +117,7 @@ impl Contact {
 #[derive(Debug)]
 struct Peer {
     contact: Contact,
-    remarks: Remarks,
+    gossip: Gossip,
     /// When those came.
     heard: Time,
     /// Since when calls to it have failed.
@@ -147,10 +147,10 @@ impl Peers {
                 let to = contact.clone();
                 let worker =
                     shared.spawn("control-out", async |s| keep_sending(s, to, notes).await);
-                let (remarks, heard, failing_since, called, callbacks) = Default::default();
+                let (gossip, heard, failing_since, called, callbacks) = Default::default();
                 Peer {
                     contact,
-                    remarks,
+                    gossip,
                     heard,
                     failing_since,
                     is_incompatible: false,
@@ -172,8 +172,8 @@ impl Peers {
         self.0.values().map(|peer| peer.contact.clone()).collect()
     }
 
-    pub(crate) fn remarks(&self, name: Name) -> Remarks {
-        self.0.get(&name).map(|peer| peer.remarks.clone()).unwrap_or_default()
+    pub(crate) fn gossip(&self, name: Name) -> Gossip {
+        self.0.get(&name).map(|peer| peer.gossip.clone()).unwrap_or_default()
     }
 
     /// The members at whose addresses a node runs with another protocol, secret or TLS setup.
@@ -186,7 +186,7 @@ impl Peers {
 
     /// One that is away counts too, since it will have to replay what is logged meanwhile.
     pub(crate) fn least_memory(&self) -> Option<u64> {
-        self.0.values().filter_map(|peer| peer.remarks.memory).min()
+        self.0.values().filter_map(|peer| peer.gossip.memory).min()
     }
 
     pub(crate) fn callbacks(&mut self, name: Name) -> Option<&mut Callbacks> {
@@ -262,7 +262,7 @@ async fn send_notes(
     mut link: Link,
     notes: &mut mpsc::Receiver<Note>,
 ) -> io::Error {
-    let first = Note::Digests(shared.outlets.digests.lock().announcement());
+    let first = Note::Digests(shared.events.digests.lock().announcement());
     let mut asked = Moment::now();
     if let Err(error) = link.sender.send(&first.stamped(shared, to)).await {
         return error;
@@ -300,11 +300,11 @@ pub(crate) async fn receive_notes(
             Note::Answer(asked) => shared.clock.hear_answer(from, asked, reading.0),
             Note::Protocol(envelope) => shared.handle(Input::Message(envelope)),
             Note::CallBack(flow) => reverse_dial::call(shared, from, flow),
-            Note::Bulletin { remarks, digests } => {
+            Note::DigestReport { gossip, digests } => {
                 let mut driver = shared.driver.lock();
                 if let Some(peer) = driver.peers.0.get_mut(&from) {
-                    (peer.remarks, peer.heard) = (*remarks, clock::now());
-                    shared.outlets.digests.lock().heard(from, digests, shared.name);
+                    (peer.gossip, peer.heard) = (*gossip, clock::now());
+                    shared.events.digests.lock().heard(from, digests, shared.name);
                     driver.heed_digests(shared);
                 }
             }
@@ -312,7 +312,7 @@ pub(crate) async fn receive_notes(
                 // A node that has just started does not know the members yet.
                 let peers = &shared.driver.lock().peers.0;
                 if peers.is_empty() || peers.contains_key(&from) {
-                    shared.outlets.digests.lock().heard(from, digests, shared.name);
+                    shared.events.digests.lock().heard(from, digests, shared.name);
                 }
             }
         }

@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::link::Link;
 use crate::peers::reverse_dial::{self, Flow};
 use crate::runtime::shared::Shared;
@@ -97,7 +97,7 @@ pub(crate) struct WayBack {
 
 impl WayBack {
     /// Has the next start go back, and says whether there is a way.
-    pub(crate) fn choose(folder: &Folder) -> Result<bool, Error> {
+    pub(crate) fn choose(folder: &DataDir) -> Result<bool, Error> {
         let Some(way) = folder.way_back()? else { return Ok(false) };
         folder.set_way_back(Some(&Self { is_due: true, ..way }))?;
         Ok(true)
@@ -105,7 +105,7 @@ impl WayBack {
 
     /// Goes back if that is due. The log is set aside as if damage had struck it at the `checkpoint`, so
     /// a restoration brings back what follows that, and a later search can find the rest again.
-    pub(crate) fn take(folder: &Folder, config: &Config, checkpoint: Mark) -> Result<(), Error> {
+    pub(crate) fn take(folder: &DataDir, config: &Config, checkpoint: Mark) -> Result<(), Error> {
         let Some(way) = folder.way_back()?.filter(|way| way.is_due) else { return Ok(()) };
         let mut loss = Loss::survey(folder, config, checkpoint.position, None)?;
         loss.outline.learn(&way.outline);
@@ -119,7 +119,7 @@ impl WayBack {
 impl Loss {
     /// Reads the log, which is about to be ended at its damage. It is known to have `synced` a record.
     pub(crate) fn survey(
-        folder: &Folder,
+        folder: &DataDir,
         config: &Config,
         checkpoint: Position,
         synced: Option<Mark>,
@@ -151,7 +151,7 @@ impl Loss {
 
     /// Puts on record that `segment` has a bad last group after `end`, if that may have been confirmed.
     pub(crate) fn note_torn(
-        folder: &Folder,
+        folder: &DataDir,
         config: &Config,
         segment: &Path,
         end: Mark,
@@ -179,7 +179,7 @@ impl Loss {
     }
 
     /// Adds what the files that were set aside show now.
-    fn look_again(&mut self, folder: &Folder, after: Position) -> io::Result<()> {
+    fn look_again(&mut self, folder: &DataDir, after: Position) -> io::Result<()> {
         if self.extent == Extent::Unread && folder.vfs().exists(&folder.damaged_log())? {
             let (mut outline, ending) =
                 Outline::read(&**folder.vfs(), &folder.damaged_log(), after)?;
@@ -230,7 +230,7 @@ impl Loss {
     /// Does what is due at a start. A crash leaves some of the records appended, and the rest due.
     pub(crate) fn restore(
         mut self,
-        folder: &Folder,
+        folder: &DataDir,
         config: &Config,
         mut writer: Writer,
         open: impl Fn() -> Result<Writer, DiskError>,
@@ -283,7 +283,7 @@ fn open_epoch(config: &Config) -> Option<Epoch> {
 /// What was set aside of the log, and may have the records that a search wants. A node that has
 /// caught up since its last damage has what it confirmed in its log, or in that log's torn end. So a
 /// search for a torn write leaves its older files alone, which may have bad sectors.
-pub(crate) fn set_aside(folder: &Folder, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn set_aside(folder: &DataDir, is_for_torn: bool) -> io::Result<Vec<PathBuf>> {
     if is_for_torn && !folder.has_loss()? && !folder.is_restored()? {
         Ok(vec![folder.damaged_log()])
     } else {

@@ -20,12 +20,12 @@ use abreast_log::{DiskError, Mark, Position, Writer};
 use abreast_replication::{Config, LogId, Name, Seen};
 
 use crate::Error;
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::recovery::log_repair::{Loss, WayBack};
 
 /// The start of a node on a folder that it has claimed.
 pub(crate) struct Recovery<'a> {
-    pub(crate) folder: &'a Folder,
+    pub(crate) folder: &'a DataDir,
     pub(crate) config: &'a Config,
     pub(crate) segment_bytes: u64,
 }

@@ -9,37 +9,37 @@ use abreast_view::HashSecret;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::digests::Digests;
 use crate::service::Services;
-use crate::space::ballast::Reserve;
+use crate::space::ballast::Ballast;
 use crate::{Error, Options};
 
 /// Where a store's events go. They can come while the driver's lock is held, so none needs it.
 #[derive(Debug, Default)]
-pub(crate) struct Outlets {
+pub(crate) struct Events {
     pub(crate) services: Services,
     pub(crate) digests: Mutex<Digests>,
     /// The first fatal error.
     pub(crate) failure: watch::Sender<Option<Error>>,
 }
 
-impl Outlets {
+impl Events {
     /// Opens the store in `dir`, with its events coming here. On a full disk it waits for room.
     pub(crate) fn open_store(
         self: &Arc<Self>,
         dir: &Path,
         options: &Options,
-        reserve: &Reserve,
+        reserve: &Ballast,
         hash_secret: HashSecret,
     ) -> Result<Arc<Store>, abreast_store::Error> {
         let store_options = abreast_store::Options { memory: options.memory, hash_secret };
         reserve.retry(abreast_store::Error::is_no_space, || {
             // The service holds the store, which must not hold the service.
-            let outlets = Arc::downgrade(self);
+            let events = Arc::downgrade(self);
             let on_event = move |event| {
-                if let Some(outlets) = outlets.upgrade() {
-                    outlets.take(event);
+                if let Some(events) = events.upgrade() {
+                    events.take(event);
                 }
             };
             Store::open_with(&*options.storage.engine, dir, store_options, on_event)
@@ -49,7 +49,7 @@ impl Outlets {
     /// Forgets the digests of any earlier store, and takes up the records of the one just opened.
     pub(crate) fn begin_digests(
         &self,
-        folder: &Folder,
+        folder: &DataDir,
         name: Name,
         store: &Store,
     ) -> Result<(), Error> {

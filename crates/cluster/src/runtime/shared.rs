@@ -11,15 +11,15 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::backup::replayer::Replayer;
 use crate::coordinator::watermark::Evidence;
-use crate::data_dir::Folder;
+use crate::data_dir::DataDir;
 use crate::driver::Driver;
 use crate::link::{Frame, Identity, Receiver};
 use crate::primary::group_commit::Sealing;
-use crate::runtime::events::Outlets;
+use crate::runtime::events::Events;
 use crate::runtime::worker::{Launcher, Worker};
-use crate::space::accounting::Room;
-use crate::space::ballast::Reserve;
-use crate::transfer::Snag;
+use crate::space::accounting::DiskSpace;
+use crate::space::ballast::Ballast;
+use crate::transfer::RebuildBlocker;
 use crate::wal::queue::Disk;
 use crate::wal::tail::Tail;
 use crate::{ClusterClock, Error, Options, clock};
@@ -29,9 +29,9 @@ pub(crate) struct Shared {
     pub(crate) options: Options,
     pub(crate) identity: Identity,
     pub(crate) hash_secret: HashSecret,
-    pub(crate) folder: Folder,
+    pub(crate) folder: DataDir,
     pub(crate) clock: Arc<ClusterClock>,
-    pub(crate) outlets: Arc<Outlets>,
+    pub(crate) events: Arc<Events>,
     pub(crate) launcher: Launcher,
     pub(crate) disk: Disk,
     pub(crate) tail: Arc<Tail>,
@@ -40,14 +40,14 @@ pub(crate) struct Shared {
     pub(crate) sealing: Sealing,
     /// Held while the store is replaced, and by whatever must not meet that halfway.
     pub(crate) swapping: Mutex<()>,
-    pub(crate) reserve: Arc<Reserve>,
+    pub(crate) reserve: Arc<Ballast>,
     /// As it was last measured.
-    pub(crate) room: Mutex<Room>,
+    pub(crate) room: Mutex<DiskSpace>,
     /// What has yet to arrive of a copy whose room the log must not take. It counts as used.
     pub(crate) claimed_bytes: AtomicU64,
     /// That, and what has arrived of the same copy.
     pub(crate) copy_bytes: AtomicU64,
-    pub(crate) snag: Mutex<Option<Snag>>,
+    pub(crate) snag: Mutex<Option<RebuildBlocker>>,
     pub(crate) evidence: Evidence,
     pub(crate) stopping: AtomicBool,
 }
@@ -97,11 +97,11 @@ impl Shared {
 
     /// Records a fatal error. The next tick makes the state machine step down and halt.
     pub(crate) fn fail(&self, error: Error) {
-        self.outlets.fail(error);
+        self.events.fail(error);
     }
 
     pub(crate) fn has_failed(&self) -> bool {
-        self.outlets.failure.borrow().is_some()
+        self.events.failure.borrow().is_some()
     }
 
     pub(crate) fn is_running(&self) -> bool {

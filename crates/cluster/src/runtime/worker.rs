@@ -10,7 +10,7 @@ use std::thread;
 use tokio::sync::oneshot;
 
 use crate::Error;
-use crate::runtime::events::Outlets;
+use crate::runtime::events::Events;
 
 type Launch = (thread::Builder, Box<dyn FnOnce() + Send>);
 
@@ -19,11 +19,11 @@ type Launch = (thread::Builder, Box<dyn FnOnce() + Send>);
 #[derive(Clone, Debug)]
 pub(crate) struct Launcher {
     queue: mpsc::Sender<Launch>,
-    outlets: Arc<Outlets>,
+    events: Arc<Events>,
 }
 
 /// Makes its thread's panic fatal: a node with a thread missing would look alive.
-struct PanicGuard(Arc<Outlets>, &'static str);
+struct PanicGuard(Arc<Events>, &'static str);
 
 impl Drop for PanicGuard {
     fn drop(&mut self) {
@@ -34,16 +34,16 @@ impl Drop for PanicGuard {
 }
 
 impl Launcher {
-    pub(crate) fn start(outlets: Arc<Outlets>) -> Self {
+    pub(crate) fn start(events: Arc<Events>) -> Self {
         let (queue, launches) = mpsc::channel::<Launch>();
-        let guard = PanicGuard(Arc::clone(&outlets), "launcher");
+        let guard = PanicGuard(Arc::clone(&events), "launcher");
         thread::spawn(move || {
             let _guard = guard;
             for (builder, run) in launches {
                 builder.spawn(run).expect("the system has room for a thread");
             }
         });
-        Self { queue, outlets }
+        Self { queue, events }
     }
 
     /// Returns at once.
@@ -54,7 +54,7 @@ impl Launcher {
     ) -> Worker {
         let (cancel, cancelled) = oneshot::channel();
         let (alive, running) = mpsc::channel();
-        let guard = PanicGuard(Arc::clone(&self.outlets), name);
+        let guard = PanicGuard(Arc::clone(&self.events), name);
         let run = move || {
             let _alive = alive;
             let _guard = guard;

@@ -16,16 +16,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::runtime::shared::Shared;
 use crate::space::ballast::{Plan, SLICE};
-use crate::transfer::{Snag, receive};
+use crate::transfer::{RebuildBlocker, receive};
 
 /// The most log that is kept for a member that is following, or is being rebuilt.
 const MAX_FOLLOWED_BYTES: u64 = 64 << 30;
-/// The [allowance](Room::allowance) of a disk that has room for every write.
+/// The [allowance](DiskSpace::allowance) of a disk that has room for every write.
 pub(crate) const UNLIMITED: u64 = u64::MAX;
 
 /// How a node's disk stands, in bytes. One that has not been measured is not short.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Room {
+pub(crate) struct DiskSpace {
     /// What is free and not [claimed](Shared::claimed_bytes), or in this node's own reserve.
     available: u64,
     /// The part of that which is in the reserve, where nothing else can take it.
@@ -55,7 +55,7 @@ pub(crate) struct Room {
     awaits_merges: bool,
 }
 
-impl Room {
+impl DiskSpace {
     /// Also has the reserve, the log and the store act on what it finds.
     pub(crate) fn measure(shared: &Shared) -> io::Result<Self> {
         let (options, log) = (&shared.options, &shared.tail.log);
@@ -288,15 +288,15 @@ impl Room {
 /// may be interrupted at any time, so room is kept for one that starts afresh: for all that the
 /// primary's store has or is owed. None is kept for one that has been turned down, and does not fit
 /// anyway. A measurement alone does not show that, since half of the last copy may still be there.
-fn keep_for_copy(shared: &Shared, room: Room) -> Option<u64> {
+fn keep_for_copy(shared: &Shared, room: DiskSpace) -> Option<u64> {
     let primary = {
         let driver = shared.driver.lock();
         let Footing::LogOnly(_) = driver.machine.footing() else { return None };
         // It may have no lease until this node follows it, and takes writes at once then.
-        driver.peers.remarks(driver.machine.status().config?.leader?)
+        driver.peers.gossip(driver.machine.status().config?.leader?)
     };
     let (store, has) = (primary.store_bytes?, shared.copy_bytes.load(Ordering::Relaxed));
-    let was_turned_down = matches!(*shared.snag.lock(), Some(Snag::NoRoom(_)));
+    let was_turned_down = matches!(*shared.snag.lock(), Some(RebuildBlocker::NoRoom(_)));
     let is_in_vain = was_turned_down && !receive::fits_in(shared, room, store.saturating_sub(has));
     Some(if is_in_vain { 0 } else { primary.room.copy_bytes(store).saturating_sub(has) })
 }
@@ -306,8 +306,9 @@ fn look_for_quota(shared: &Shared, store: &Store) -> io::Result<()> {
     if store.take_refusal() {
         shared.reserve.note_refusal();
     }
-    let room = Room { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
-    let copy = if let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
+    let room = DiskSpace { segment: shared.options.tuning.segment_bytes, ..*shared.room.lock() };
+    let copy =
+        if let Some(RebuildBlocker::NoRoom(bytes)) = *shared.snag.lock() { bytes } else { 0 };
     let is_waiting = room.lacks_for_copy(copy) > 0 && store.passing_bytes() == 0;
     shared.reserve.look_for_quota(room.owed + copy + 4 * room.margin(), is_waiting)
 }
@@ -322,13 +323,13 @@ mod tests {
     use abreast_vfs::sim::SimDisk;
 
     use super::*;
-    use crate::space::ballast::Reserve;
+    use crate::space::ballast::Ballast;
 
     /// It owes 10,000 for checkpoints and 50,000 for a compaction. Its margin is 4096, and 512 are
     /// reserved for deletions. Its reserve holds what it should, if there is so much.
-    fn room(available: u64) -> Room {
+    fn room(available: u64) -> DiskSpace {
         let held = available.min(60_512);
-        Room { available, held, owed: 60_000, segment: 1024, ..Room::default() }
+        DiskSpace { available, held, owed: 60_000, segment: 1024, ..DiskSpace::default() }
     }
 
     #[test]
@@ -353,7 +354,7 @@ mod tests {
 
     #[test]
     fn the_longest_key_can_expire_while_small_deletions_go_on() {
-        let room = Room { available: 8 << 20, segment: 64 << 20, ..Room::default() };
+        let room = DiskSpace { available: 8 << 20, segment: 64 << 20, ..DiskSpace::default() };
         assert_eq!(room.allowance() >> 10, 136);
     }
 
@@ -361,33 +362,35 @@ mod tests {
     fn deletions_that_are_let_in_fit_every_reserve_if_the_free_bytes_are_taken() {
         for (held, owed) in [(128, 0), (256, 0), (512, 0), (256, 1000), (1512, 1000)] {
             for free in 0..=4096 {
-                let room = Room { held, owed, ..room(held + free) };
+                let room = DiskSpace { held, owed, ..room(held + free) };
                 assert!((2..=held / 4).contains(&room.allowance()), "{room:?}");
             }
         }
-        let with = |held| Room { held, disk: Some(1), ..room(68_000) };
+        let with = |held| DiskSpace { held, disk: Some(1), ..room(68_000) };
         assert_eq!(with(60_512).among([with(256), with(1000)].into_iter()).allowance(), 64);
     }
 
     #[test]
     fn room_kept_for_a_copy_stops_writes_but_neither_deletions_nor_the_copy() {
-        let room = |available| Room { for_copy: Some(30_000), ..room(available) };
+        let room = |available| DiskSpace { for_copy: Some(30_000), ..room(available) };
         assert_eq!([98_192, 98_191].map(|left| room(left).allowance()), [UNLIMITED, 9483]);
         assert!(room(98_191).lacks_for_copy(29_999) == 0 && !room(70_000).is_out());
     }
 
     #[test]
     fn a_node_with_no_store_keeps_room_for_its_copy_before_it_has_said_so() {
-        let is_short = |room: Room| room.awaiting_copy(30_000).allowance() != UNLIMITED;
-        assert!(is_short(Room::default()) && is_short(room(98_191)) && !is_short(room(98_192)));
-        assert!(!is_short(Room { for_copy: Some(0), ..room(98_191) }));
+        let is_short = |room: DiskSpace| room.awaiting_copy(30_000).allowance() != UNLIMITED;
+        assert!(
+            is_short(DiskSpace::default()) && is_short(room(98_191)) && !is_short(room(98_192))
+        );
+        assert!(!is_short(DiskSpace { for_copy: Some(0), ..room(98_191) }));
     }
 
     #[test]
     fn log_kept_for_others_never_leaves_a_node_out_of_room() {
         for free_without_log in 64_096..80_000 {
             let kept = room(free_without_log).for_log(0);
-            let room = Room { kept, ..room(free_without_log - kept) };
+            let room = DiskSpace { kept, ..room(free_without_log - kept) };
             let context = format!("{kept} of {free_without_log}");
             assert!(room.available >= room.owed + room.margin() / 2, "{context}");
             assert!(room.allowance() > 1, "{context}");
@@ -400,7 +403,8 @@ mod tests {
             let mut kept = vec![0; nodes];
             for turn in (0..nodes).cycle().take(1000) {
                 let available = free_without_log - kept.iter().sum::<u64>();
-                let of = |node: usize| Room { kept: kept[node], disk: Some(1), ..room(available) };
+                let of =
+                    |node: usize| DiskSpace { kept: kept[node], disk: Some(1), ..room(available) };
                 let room = of(turn).among((0..nodes).filter(|node| *node != turn).map(of));
                 assert!(!room.is_short() && available >= 60_000 + room.margin(), "{kept:?}");
                 kept[turn] = room.for_log(kept[turn]).min(kept[turn] + 100);
@@ -411,17 +415,17 @@ mod tests {
 
     #[test]
     fn a_member_on_the_same_disk_is_no_way_out_of_a_shortage_but_for_a_quota() {
-        let on = |disk, available| Room { disk: Some(disk), ..room(available) };
+        let on = |disk, available| DiskSpace { disk: Some(disk), ..room(available) };
         assert!(on(1, 1000).is_tighter_than(on(2, 100_000)));
         assert!(!on(1, 1000).is_tighter_than(on(1, 100_000)));
-        assert!(Room { has_quota: true, ..on(1, 1000) }.is_tighter_than(on(1, 100_000)));
+        assert!(DiskSpace { has_quota: true, ..on(1, 1000) }.is_tighter_than(on(1, 100_000)));
     }
 
     #[test]
     fn log_kept_on_another_disk_makes_no_room() {
         for (own, other) in [(None, None), (Some(1), None), (Some(1), Some(2))] {
-            let other = Room { kept: 5000, disk: other, ..room(0) };
-            assert!(Room { disk: own, ..room(68_191) }.among([other].into_iter()).is_short());
+            let other = DiskSpace { kept: 5000, disk: other, ..room(0) };
+            assert!(DiskSpace { disk: own, ..room(68_191) }.among([other].into_iter()).is_short());
         }
     }
 
@@ -436,7 +440,7 @@ mod tests {
         let disk = SimDisk::new(1);
         let (vfs, dir) = (disk.vfs(), Path::new("/node"));
         vfs.ensure_dir(dir).unwrap();
-        let (reserve, room) = (Reserve::new(&vfs, dir), Room { segment: 8 << 20, ..room(0) });
+        let (reserve, room) = (Ballast::new(&vfs, dir), DiskSpace { segment: 8 << 20, ..room(0) });
         reserve.follow(room.plan(false, false)).unwrap();
         // Another program takes whatever is released.
         disk.set_capacity(0);

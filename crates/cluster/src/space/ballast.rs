@@ -70,7 +70,7 @@ struct Quota {
 }
 
 #[derive(Debug)]
-pub(crate) struct Reserve {
+pub(crate) struct Ballast {
     vfs: Arc<dyn Vfs>,
     dir: PathBuf,
     /// Held while the file changes its size.
@@ -82,7 +82,7 @@ pub(crate) struct Reserve {
     is_asked: AtomicBool,
 }
 
-impl Reserve {
+impl Ballast {
     /// The reserve in the data folder `dir`, which outlives a restart. It does no I/O.
     pub(crate) fn new(vfs: &Arc<dyn Vfs>, dir: &Path) -> Arc<Self> {
         let (quota, was_refused, is_stopping, is_asked) = Default::default();
@@ -267,7 +267,7 @@ impl Reserve {
 /// A file system or a file.
 #[derive(Debug)]
 struct Retrying<T> {
-    reserve: Arc<Reserve>,
+    reserve: Arc<Ballast>,
     may_wait: bool,
     inner: T,
 }
@@ -403,7 +403,7 @@ mod tests {
     #[test]
     fn a_quota_is_measured_once_it_has_refused_a_write_and_forgotten_once_it_is_lifted() {
         let disk = SimDisk::new(1);
-        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        let reserve = Ballast::new(&disk.vfs(), Path::new("/"));
         reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
         disk.set_quota(4 * SLICE);
         let file = reserve.retrying_vfs().open(Path::new("/log"), Open::Write).unwrap();
@@ -422,7 +422,7 @@ mod tests {
     #[test]
     fn one_hole_does_not_cost_a_full_disk_its_reserve() {
         let disk = SimDisk::new(1);
-        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        let reserve = Ballast::new(&disk.vfs(), Path::new("/"));
         reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
         disk.open(&reserve.dir.join(FILE), Open::Write).unwrap().punch_hole(0, 4096).unwrap();
         disk.set_capacity(3 * SLICE - 4096);
@@ -433,7 +433,7 @@ mod tests {
     #[test]
     fn a_write_that_may_not_wait_draws_on_the_reserve_and_then_fails() {
         let disk = SimDisk::new(1);
-        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        let reserve = Ballast::new(&disk.vfs(), Path::new("/"));
         reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
         let file = reserve.drawing_vfs().open(Path::new("/found"), Open::Write).unwrap();
         let write = |slices: u64| file.write_all_at(&vec![7; (slices * SLICE) as usize], 0);
@@ -445,7 +445,7 @@ mod tests {
     #[test]
     fn a_write_on_a_full_disk_draws_on_the_reserve_and_then_waits() {
         let disk = SimDisk::new(1);
-        let reserve = Reserve::new(&disk.vfs(), Path::new("/"));
+        let reserve = Ballast::new(&disk.vfs(), Path::new("/"));
         reserve.follow(Plan { target: 3 * SLICE, step: SLICE, ..PLAN }).unwrap();
         let file = reserve.retrying_vfs().open(Path::new("/log"), Open::Write).unwrap();
         let write = |slices: u64| file.write_all_at(&vec![7; (slices * SLICE) as usize], 0);

@@ -53,7 +53,7 @@ enum Receipt {
 
 /// What keeps a node's rebuild from ending.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Snag {
+pub(crate) enum RebuildBlocker {
     /// For a copy of so many bytes.
     NoRoom(u64),
     /// So many rounds have not been enough.
@@ -62,7 +62,7 @@ pub(crate) enum Snag {
     UntrustedSource,
 }
 
-impl Snag {
+impl RebuildBlocker {
     pub(crate) fn trouble(self, name: Name, lacks_store: bool) -> String {
         match self {
             // Its log may have the only second copy of some writes.

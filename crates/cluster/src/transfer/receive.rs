@@ -12,11 +12,11 @@ use abreast_log::{Mark, Position};
 use abreast_replication::{Footing, Input, Install, StoreHealth, StreamId};
 use abreast_vfs::Open;
 
-use super::{CHUNK_SIZE, Part, RETRY_PAUSE, Receipt, Snag, USUAL_ROUNDS};
+use super::{CHUNK_SIZE, Part, RETRY_PAUSE, RebuildBlocker, Receipt, USUAL_ROUNDS};
 use crate::digests::{Case, Lineage, Verdict};
 use crate::link::Link;
 use crate::runtime::shared::Shared;
-use crate::space::accounting::Room;
+use crate::space::accounting::DiskSpace;
 use crate::wal::flush;
 use crate::{Error, clock};
 
@@ -71,14 +71,14 @@ async fn until_given_up(shared: &Shared, stream: StreamId) {
 fn check_source(shared: &Shared, source: &Lineage) -> io::Result<Option<Verdict>> {
     let verdict = shared.folder.verdict().map_err(io::Error::other)?;
     if verdict.as_ref().is_some_and(|verdict| !verdict.admits(source)) {
-        *shared.snag.lock() = Some(Snag::UntrustedSource);
+        *shared.snag.lock() = Some(RebuildBlocker::UntrustedSource);
         return Err(io::Error::other("its source is not among the trusted stores"));
     }
     Ok(verdict)
 }
 
 async fn wait_for_room(shared: &Shared) {
-    let Some(Snag::NoRoom(bytes)) = *shared.snag.lock() else { return };
+    let Some(RebuildBlocker::NoRoom(bytes)) = *shared.snag.lock() else { return };
     wait_until(|| has_room(shared, bytes) || would_fit(shared)).await;
 }
 
@@ -115,14 +115,14 @@ async fn take_rounds(
             }
             (Part::Wait, _) => {}
             (Part::Begin(bytes), _) => {
-                Room::measure(shared)?;
+                DiskSpace::measure(shared)?;
                 let fits = has_room(shared, bytes);
                 // The writes that it has taken meanwhile may be what has used up the room.
                 is_outrun |= rounds >= USUAL_ROUNDS || rounds > 0 && !fits;
-                *shared.snag.lock() = is_outrun.then_some(Snag::Outrun(rounds));
+                *shared.snag.lock() = is_outrun.then_some(RebuildBlocker::Outrun(rounds));
                 let room = wait_until(|| has_room(shared, bytes));
                 if !(fits || is_outrun && keep_alive(shared, stream, room).await) {
-                    *shared.snag.lock() = Some(Snag::NoRoom(held + bytes));
+                    *shared.snag.lock() = Some(RebuildBlocker::NoRoom(held + bytes));
                     return Err(io::Error::other("there is no room for it"));
                 }
                 if matches!(shared.driver.lock().machine.footing(), Footing::LogOnly(_)) {
@@ -137,7 +137,7 @@ async fn take_rounds(
                 // A quota shows only while this half of a copy is still there.
                 if saved.as_ref().is_err_and(abreast_vfs::is_no_room) {
                     shared.reserve.note_refusal();
-                    Room::measure(shared)?;
+                    DiskSpace::measure(shared)?;
                 }
                 held += saved?;
                 new.insert(name);
@@ -191,7 +191,7 @@ fn has_room(shared: &Shared, bytes: u64) -> bool {
 /// Whether `room` will do for `bytes` of a copy. A sound store is deleted once it has been replaced,
 /// so the copy may borrow the margins until then. Any other is kept. A node with no store serves
 /// nobody, and the deletions that would make room may need it, so it takes a copy that leaves it short.
-pub(crate) fn fits_in(shared: &Shared, room: Room, bytes: u64) -> bool {
+pub(crate) fn fits_in(shared: &Shared, room: DiskSpace, bytes: u64) -> bool {
     let (store, status) = {
         let driver = shared.driver.lock();
         (Arc::clone(&driver.store), driver.machine.status())
@@ -208,7 +208,7 @@ pub(crate) fn fits_in(shared: &Shared, room: Room, bytes: u64) -> bool {
 pub(crate) fn would_fit(shared: &Shared) -> bool {
     let bytes = {
         let driver = shared.driver.lock();
-        driver.machine.primary().and_then(|name| driver.peers.remarks(name).store_bytes)
+        driver.machine.primary().and_then(|name| driver.peers.gossip(name).store_bytes)
     };
     bytes.is_some_and(|bytes| has_room(shared, bytes))
 }
@@ -306,13 +306,13 @@ fn install(
     if footing != Footing::Whole && old.checkpointed().position > Position::ZERO {
         shared.folder.keep_replaced(&waste)?;
     }
-    let store = shared.outlets.open_store(
+    let store = shared.events.open_store(
         &shared.folder.store(),
         &shared.options,
         &shared.reserve,
         shared.hash_secret,
     )?;
-    shared.outlets.begin_digests(&shared.folder, shared.name, &store)?;
+    shared.events.begin_digests(&shared.folder, shared.name, &store)?;
     assert_eq!(store.checkpointed(), mark, "a checkpoint is what its sender said");
 
     flush::flush(shared, None);

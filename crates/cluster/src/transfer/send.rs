@@ -52,9 +52,9 @@ pub(crate) fn start(
     store: &Arc<Store>,
 ) -> Worker {
     let store = Arc::clone(store);
-    let is_outvoted = shared.outlets.services.is_outvoted();
+    let is_outvoted = shared.events.services.is_outvoted();
     let origin = {
-        let digests = shared.outlets.digests.lock();
+        let digests = shared.events.digests.lock();
         (digests.own.lineage.clone(), digests.case_of_copy())
     };
     shared.spawn("transfer", async move |shared| {

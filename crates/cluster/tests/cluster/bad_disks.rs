@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 
 use abreast_cluster::{Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Totals};
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use abreast_vfs::{File, Open, Vfs};
 use parking_lot::{Mutex, RwLock};
 
@@ -217,9 +217,9 @@ fn a_primary_whose_checkpoints_stand_still_gives_way() {
     let mut cluster = Cluster::start_with(small(), None);
     let (primary, service) = cluster.primary();
     // No checkpoint gets past the shard that this holds, and time records make more of them.
-    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.lock_set());
     scope.add(b"held");
-    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let holder = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     _ = sequencer.append(Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) });
     let other = cluster.node((primary + 1) % 4);
     eventually(|| other.status().primary.filter(|successor| *successor != name(primary)));

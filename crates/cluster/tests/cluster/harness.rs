@@ -10,7 +10,7 @@ use abreast_cluster::{Error, Node, Options, Secret, Service, Timing, Tuning, Url
 use abreast_coordinator::Coordinator;
 use abreast_log::Position;
 use abreast_replay::Hook;
-use abreast_store::{ExportedFile, Pace};
+use abreast_store::{ExportedFile, IoMode};
 use abreast_view::{HEADER, View};
 use parking_lot::{Condvar, Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -113,17 +113,17 @@ pub(crate) fn name(index: usize) -> String {
 
 /// Appends a write, without waiting for it.
 pub(crate) fn put(service: &Service, key: &[u8], value: &[u8]) -> Option<Position> {
-    let mut scope = service.store.scope();
+    let mut scope = service.store.lock_set();
     scope.add(key);
     let sequencer = service.sequencer.as_ref()?;
-    let mut transaction = service.store.begin(sequencer, scope, 0, Pace::Patient).ok()?;
+    let mut transaction = service.store.begin(sequencer, scope, 0, IoMode::Blocking).ok()?;
     transaction.put(key, HEADER, value);
     transaction.commit().ok()
 }
 
 pub(crate) fn get(service: &Service, key: &[u8]) -> Option<Vec<u8>> {
     let mut value = Vec::new();
-    let found = service.store.snapshot(Pace::Patient).get(key, HEADER, &mut value).ok()?;
+    let found = service.store.snapshot(IoMode::Blocking).get(key, HEADER, &mut value).ok()?;
     found.then_some(value)
 }
 

@@ -18,7 +18,7 @@ use abreast_cluster::{
 };
 use abreast_coordinator::{Coordinator, Swap};
 use abreast_log::{Batch, Draft, Mark, Point, Position, RecordBuilder, Totals, Write};
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use harness::{Cluster, eventually, get, name, noise, put, small, unsuspecting};
 
 #[test]
@@ -153,7 +153,7 @@ fn a_primary_whose_log_fails_stops_and_gives_way() {
     fs::rename(cluster.dir(primary).join("log"), cluster.dir(primary).join("away")).unwrap();
     cluster.write(2000);
     let error = cluster.failure(primary);
-    assert!(matches!(error, Error::Log(_) | Error::Folder(_)), "{error}");
+    assert!(matches!(error, Error::Log(_) | Error::DataDir(_)), "{error}");
     assert!(service.has_ended());
     cluster.kill(primary);
     cluster.check();
@@ -341,9 +341,9 @@ fn a_digest_that_nobody_could_compare_yet_outlasts_a_restart() {
     let ((primary, service), backup) = (cluster.primary(), cluster.backup());
     (0..4).filter(|index| ![primary, backup].contains(index)).for_each(|it| cluster.kill(it));
     // None of the primary's checkpoints gets past the shard that this holds.
-    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.lock_set());
     scope.add(b"held");
-    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let holder = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     plant(&cluster, backup);
     let end = pass_planted(&cluster);
     eventually(|| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use abreast_cluster::{Options, Service, Storage, Timing, Tuning, Unavailable};
 use abreast_engine::Lsm;
-use abreast_store::{ExportedFile, Pace, Transaction};
+use abreast_store::{ExportedFile, IoMode, Transaction};
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::SimDisk;
 use abreast_view::View;
@@ -26,8 +26,8 @@ fn wait_for_trouble(cluster: &Cluster, asked: usize, words: &str) {
 }
 
 /// Takes the shard of `key`.
-fn lock<'a>(service: &'a Service, key: &[u8], pace: Pace) -> Option<Transaction<'a>> {
-    let mut scope = service.store.scope();
+fn lock<'a>(service: &'a Service, key: &[u8], pace: IoMode) -> Option<Transaction<'a>> {
+    let mut scope = service.store.lock_set();
     scope.add(key);
     service.store.begin(service.sequencer.as_ref().unwrap(), scope, 0, pace).ok()
 }
@@ -57,9 +57,9 @@ fn the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed() {
     let (service, value) = (cluster.primary().1, noise(1, 4000));
     eventually(|| (service.store.stats().checkpoints_due == 0).then_some(()));
     // No checkpoint gets past the shard that this holds, not even one that the writes bring about.
-    let holder = lock(&service, b"held", Pace::Patient).unwrap();
+    let holder = lock(&service, b"held", IoMode::Blocking).unwrap();
     let keys = (0_u32..).map(u32::to_be_bytes);
-    let keys = keys.filter(|key| lock(&service, key, Pace::Quick).is_some()).take(2000);
+    let keys = keys.filter(|key| lock(&service, key, IoMode::NonBlocking).is_some()).take(2000);
     let written = keys.filter_map(|key| put(&service, &key, &value)).max();
     assert!(cluster.is_saved(&service, written.unwrap()));
     (0..4).for_each(|index| cluster.set_free_bytes(index, 7 << 20));
@@ -192,8 +192,8 @@ fn an_outdated_copy_is_kept_while_the_primarys_next_checkpoint_is_late() {
     cluster.check();
     let ((primary, service), backup) = (cluster.primary(), cluster.backup());
     // No checkpoint gets past the shard that this holds. The backup's go on, and it trims its log.
-    let holder = lock(&service, b"held", Pace::Patient).unwrap();
-    let is_free = |key: &&[u8; 4]| lock(&service, *key, Pace::Quick).is_some();
+    let holder = lock(&service, b"held", IoMode::Blocking).unwrap();
+    let is_free = |key: &&[u8; 4]| lock(&service, *key, IoMode::NonBlocking).is_some();
     let key = eventually(|| [b"tick", b"tock"].into_iter().find(is_free));
     let store = Arc::clone(&cluster.node(backup).service().unwrap().store);
     let written = (0..100).filter_map(|seed| put(&service, key, &noise(seed, 64 << 10))).max();
@@ -332,9 +332,9 @@ fn a_full_backup_takes_a_copy_once_the_data_has_shrunk() {
         (cluster.node(full).status().members[full].durable.0 + 100 < position.0).then_some(())
     });
 
-    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.lock_set());
     scope.add_everything();
-    let mut wipe = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let mut wipe = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     wipe.clear_all();
     let wiped = wipe.commit().unwrap();
     eventually(|| {
@@ -409,10 +409,10 @@ fn a_quota_that_is_used_up_is_a_full_disk() {
     let (service, wiped) = eventually(|| {
         let mut services = (0..4).filter_map(|index| cluster.node(index).service());
         let service = services.find(|service| service.may_delete().is_ok())?;
-        let mut scope = service.store.scope();
+        let mut scope = service.store.lock_set();
         scope.add_everything();
         let sequencer = Arc::clone(service.sequencer.as_ref()?);
-        let mut wipe = service.store.begin(&sequencer, scope, 0, Pace::Patient).ok()?;
+        let mut wipe = service.store.begin(&sequencer, scope, 0, IoMode::Blocking).ok()?;
         wipe.clear_all();
         let wiped = wipe.commit().ok()?;
         cluster.is_saved(&service, wiped).then(|| (Arc::clone(&service), wiped))
@@ -447,8 +447,8 @@ fn a_backup_whose_checkpoints_are_ahead_of_the_primarys_is_sent_one_copy() {
         let ((primary, service), backup) = (cluster.primary(), cluster.backup());
         // Checkpoints wait some seconds for these readers.
         let held_up = cluster.node(backup).service().unwrap();
-        let reader = service.store.snapshot(Pace::Patient);
-        let backups_reader = (!is_ahead_at_once).then(|| held_up.store.snapshot(Pace::Patient));
+        let reader = service.store.snapshot(IoMode::Blocking);
+        let backups_reader = (!is_ahead_at_once).then(|| held_up.store.snapshot(IoMode::Blocking));
         cluster.write(3000);
         std::thread::sleep(Duration::from_secs(1));
         cluster.runtime.block_on(cluster.node(primary).rebuild(name(backup))).unwrap();
@@ -563,7 +563,7 @@ fn damage_that_a_later_round_brings_is_not_installed() {
 /// Gives a collection 16 MiB of members, or deletes every other one. A checkpoint then has that.
 fn change_members(cluster: &Cluster, deletes: bool) {
     let service = cluster.primary().1;
-    let mut transaction = lock(&service, b"members", Pace::Patient).unwrap();
+    let mut transaction = lock(&service, b"members", IoMode::Blocking).unwrap();
     for number in 0..4096_u64 {
         match deletes {
             false => transaction.put(b"members", &number.to_be_bytes(), &noise(number, 4096)),

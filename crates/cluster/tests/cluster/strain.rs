@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use abreast_cluster::{BackupError, Service, Timing, Tuning, Unavailable};
 use abreast_log::{Draft, Position, Totals};
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use abreast_vfs::BLOCK;
 
 use crate::harness::{Cluster, eventually, noise, put, small, unsuspecting};
@@ -84,9 +84,9 @@ fn time_records_pile_no_checkpoints_on_a_store_that_is_behind_with_them() {
     let mut cluster = Cluster::start_with(unsuspecting(), None);
     let service = cluster.primary().1;
     // No checkpoint gets past the shard that this holds, however long the test takes.
-    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.scope());
+    let (sequencer, mut scope) = (service.sequencer.as_ref().unwrap(), service.store.lock_set());
     scope.add(b"held");
-    let holder = service.store.begin(sequencer, scope, 0, Pace::Patient).unwrap();
+    let holder = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
     let draft = Draft { change: Totals { keys: 1, expiring: 1 }, ..Draft::tick(0) };
     sequencer.append(draft).unwrap();
     // Writes are refused for other reasons too, on a busy machine.

@@ -5,7 +5,7 @@ use std::sync::{OnceLock, Weak};
 use abreast_commands::Command;
 use abreast_log::{Epoch, Sequencer};
 use abreast_resp::{Protocol, Reply};
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use parking_lot::Mutex;
 
 use super::*;
@@ -24,12 +24,12 @@ fn log_of(traffic: Traffic, batches: usize, rounds: usize) -> (Vec<Batch>, Diges
     let (store, sequencer) = (&primary.store, Sequencer::new(Mark::default(), Epoch(1)));
     let run = |line: &str| {
         let args: Vec<_> = line.split_whitespace().map(str::as_bytes).collect();
-        let (command, mut scope) = (Command::find(args[0]).unwrap(), store.scope());
+        let (command, mut scope) = (Command::find(args[0]).unwrap(), store.lock_set());
         command.stored_keys(&args, |key| scope.add(key));
         if command.needs_whole_keyspace() {
             scope.add_everything();
         }
-        let mut transaction = store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+        let mut transaction = store.begin(&sequencer, scope, 0, IoMode::Blocking).unwrap();
         let mut reply = Vec::new();
         command.run(&mut transaction, &args, &mut Reply::new(&mut reply, Protocol::Resp2)).unwrap();
         assert_ne!(reply[0], b'-', "{line}");
@@ -223,7 +223,8 @@ fn writes_that_find_their_shard_taken_are_installed_oldest_first() {
     const BATCHES: u64 = 100;
     let dir = tempfile::tempdir().unwrap();
     let backup = Backup::open(dir.path(), MEMORY, || {});
-    let (sequencer, mut scope) = (Sequencer::new(Mark::default(), Epoch(1)), backup.store.scope());
+    let (sequencer, mut scope) =
+        (Sequencer::new(Mark::default(), Epoch(1)), backup.store.lock_set());
     scope.add(b"hot");
     let ((begins, begun), gates) = (channel(), Arc::new([(); 2].map(Mutex::new)));
     let hook: Hook = Arc::new({
@@ -236,7 +237,7 @@ fn writes_that_find_their_shard_taken_are_installed_oldest_first() {
     });
     let replay = backup.replay(Strategy::Sharded, 3, Some(hook));
     let [second, last_two] = gates.each_ref().map(Mutex::lock);
-    let holder = backup.store.begin(&sequencer, scope, 0, Pace::Patient).unwrap();
+    let holder = backup.store.begin(&sequencer, scope, 0, IoMode::Blocking).unwrap();
     for index in 0..BATCHES {
         let write = record([put(b"hot", b"field", &index.to_be_bytes())]);
         replay.submit(batch(Position(index), &[write], Point::Plain));

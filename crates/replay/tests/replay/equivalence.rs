@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::{OnceLock, Weak};
 
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use parking_lot::Mutex;
 use proptest::prelude::{ProptestConfig, any};
 use rand::prelude::*;
@@ -80,7 +80,7 @@ fn delays(rng: &mut StdRng, end: Position) -> Hook {
 fn read_everything(store: &Store) -> (Position, MapView) {
     // A snapshot is interrupted only if it has held up a checkpoint for seconds.
     loop {
-        let mut snapshot = store.snapshot(Pace::Patient);
+        let mut snapshot = store.snapshot(IoMode::Blocking);
         let keys = (0..KEYS).map(key).map(|key| Ok((objects(&mut snapshot, &key)?, key)));
         if let Ok(keys) = keys.collect::<Result<Vec<_>, Interrupted>>() {
             let live = keys.into_iter().filter(|(objects, _)| !objects.is_empty());

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use parking_lot::Mutex;
 
 use super::*;
@@ -32,7 +32,7 @@ fn log() -> impl Iterator<Item = Batch> {
 }
 
 fn assert_shows_exactly(store: &Store, end: Position) {
-    let (mut snapshot, mut value) = (store.snapshot(Pace::Patient), Vec::new());
+    let (mut snapshot, mut value) = (store.snapshot(IoMode::Blocking), Vec::new());
     assert_eq!(snapshot.end().position, end);
     assert!(snapshot.get(b"last", HEADER, &mut value).unwrap());
     assert_eq!(value, end.0.to_be_bytes());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use rand::prelude::*;
 
 use super::*;
@@ -52,7 +52,7 @@ fn they_leave_the_same_state_as_a_plain_map() {
                 end = end + records.len() as u64;
             }
             assert_eq!(backup.full_digest(), digest_of(&model), "seed {seed}");
-            let found = objects(&mut backup.store.snapshot(Pace::Patient), KEY).unwrap();
+            let found = objects(&mut backup.store.snapshot(IoMode::Blocking), KEY).unwrap();
             assert!(found == objects(&mut model, KEY).unwrap(), "seed {seed}");
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::{OnceLock, Weak};
 
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use rand::prelude::*;
 
 use super::*;
@@ -37,7 +37,7 @@ fn writes_that_are_left_to_another_worker_are_installed_before_they_are_shown() 
         let store = store.clone();
         move || {
             let store = store.wait().upgrade().unwrap();
-            shown.send(state(&mut store.snapshot(Pace::Patient))).unwrap();
+            shown.send(state(&mut store.snapshot(IoMode::Blocking))).unwrap();
         }
     });
     store.set(Arc::downgrade(&backup.store)).unwrap();

@@ -17,8 +17,8 @@ use abreast_log::{Epoch, Position};
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Want;
-use crate::mutation::Weakening;
-use crate::{Ailment, Footing, LogId, Name, Reach, Report, Role, StoreHealth, Time, Trouble};
+use crate::mutation::Mutation;
+use crate::{Degradation, Footing, LogId, Name, Reach, Report, Role, StoreHealth, Time, Trouble};
 
 /// So many failed elections in a row are worth an operator's attention.
 const MANY_FAILURES: u32 = 5;
@@ -59,7 +59,7 @@ pub(super) fn is_fit(report: &Report) -> bool {
 }
 
 fn can_ship(report: &Report) -> bool {
-    !matches!(report.ailment, Some(Ailment::Streams | Ailment::Packets))
+    !matches!(report.ailment, Some(Degradation::Streams | Degradation::Packets))
         && report.reach != Reach::Far
 }
 
@@ -73,7 +73,7 @@ impl Node {
 
     pub(super) fn is_bound(&self) -> bool {
         self.watch.bound.is_some_and(|(_, until)| self.now < until)
-            && !self.is_weakened(Weakening::IgnoreLease)
+            && !self.is_weakened(Mutation::IgnoreLease)
     }
 
     pub(super) fn watch_report(&mut self, from: Name, report: &Report) {
@@ -161,7 +161,7 @@ impl Node {
     /// The least time from one election to the next. Each takes room in the coordinator, so it grows
     /// with every failure, to about a quarter of the time that they have taken so far.
     fn pause(&self) -> Time {
-        if self.watch.failures == 0 || self.is_weakened(Weakening::ElectWithoutPause) {
+        if self.watch.failures == 0 || self.is_weakened(Mutation::ElectWithoutPause) {
             return Time::ZERO;
         }
         let longer = |pause: Time, _| (pause * 5 / 4).min(self.timing.poll * 5);
@@ -200,7 +200,7 @@ impl Node {
             Footing::Unproven => (holder, end) == (self.name, self.log.end()),
             _ => self.merit(self.log.end()) >= self.merit(end),
         };
-        if holds_best || self.is_weakened(Weakening::LeadWithoutBestLog) {
+        if holds_best || self.is_weakened(Mutation::LeadWithoutBestLog) {
             self.begin_leading();
         } else if holder == self.name {
             self.step_down();
@@ -221,7 +221,7 @@ impl Node {
             let rest: Vec<_> = voices.iter().copied().filter(|(name, _)| *name != holder).collect();
             match self.quorum(&rest) {
                 Ok(best) => return Some(best),
-                Err(_) if self.is_weakened(Weakening::PassOverAnyLog) => {
+                Err(_) if self.is_weakened(Mutation::PassOverAnyLog) => {
                     return Some(self.best(rest.iter()));
                 }
                 Err(_) if voices.len() < answering && self.is_early_in_campaign() => return None,
@@ -255,7 +255,7 @@ impl Node {
     /// but only a new cluster has a sync set of one, and any other has had a first record.
     pub(super) fn floor(&self) -> LogId {
         let has_run =
-            self.config.sync_set.len() > 1 && !self.is_weakened(Weakening::BelieveZeroFloor);
+            self.config.sync_set.len() > 1 && !self.is_weakened(Mutation::BelieveZeroFloor);
         let first = LogId { epoch: Epoch(1), position: Position(1) };
         if has_run { self.config.floor.max(first) } else { self.config.floor }
     }
@@ -270,9 +270,9 @@ impl Node {
         }
         let sync_set = &self.config.sync_set;
         let present = || voices.iter().filter(|(name, _)| sync_set.contains(name));
-        let trust_all = self.is_weakened(Weakening::TrustRestarted);
+        let trust_all = self.is_weakened(Mutation::TrustRestarted);
         let trusted = || present().filter(|(_, report)| report.trusted || trust_all);
-        let may_miss = if self.is_weakened(Weakening::ElectWithTwoMissing) { 2 } else { 1 };
+        let may_miss = if self.is_weakened(Mutation::ElectWithTwoMissing) { 2 } else { 1 };
         let best = self.best(trusted());
         let matched = stuck.iter().filter(|voice| self.adds_promise(voice, best.1));
         if trusted().next().is_some()
@@ -296,7 +296,7 @@ impl Node {
         let lost: Vec<Name> = lost.map(|(name, _)| *name).collect();
         // A second disk may have lost its last write unnoticed, since that looks like a torn one.
         let may_grow = |(_, report): &&Voice| {
-            report.searching > Some(best.1) && !self.is_weakened(Weakening::ElectBeforeSearch)
+            report.searching > Some(best.1) && !self.is_weakened(Mutation::ElectBeforeSearch)
         };
         let growing: Vec<_> = present().filter(may_grow).collect();
         if lost.len() >= 2 || best.1 < self.floor() || !(lost.is_empty() || growing.is_empty()) {
@@ -326,8 +326,8 @@ impl Node {
         self.config.sync_set.contains(name)
             && report.trusted
             && report.dissent.is_none()
-            && (report.durable <= best || self.is_weakened(Weakening::CountAnyStuckLog))
-            && !self.is_weakened(Weakening::IgnoreStuckPromise)
+            && (report.durable <= best || self.is_weakened(Mutation::CountAnyStuckLog))
+            && !self.is_weakened(Mutation::IgnoreStuckPromise)
     }
 
     pub(super) fn best<'a>(&self, voices: impl Iterator<Item = &'a Voice>) -> (Name, LogId) {
@@ -338,7 +338,7 @@ impl Node {
     /// What logs are compared by. A longer one of an older epoch ends in records that never
     /// committed, and may lack some that did.
     fn merit(&self, end: LogId) -> LogId {
-        if self.is_weakened(Weakening::ElectLongest) {
+        if self.is_weakened(Mutation::ElectLongest) {
             LogId { epoch: Epoch(0), ..end }
         } else {
             end

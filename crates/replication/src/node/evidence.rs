@@ -20,7 +20,7 @@ use abreast_log::Position;
 use super::elect::Voice;
 use super::{Node, State};
 use crate::message::Descent;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Config, Edition, LogId, Name, Output, Report, Seen, Time, Trouble};
 
 const REMEMBERED_STARTS: usize = 64;
@@ -76,7 +76,7 @@ impl Node {
         let committed = self.evidence.seen.committed;
         if self.proven_history().is_some_and(|history| history.end() >= committed)
             && !self.evidence.seen.is_of_a_fork_of(&self.config)
-            && !self.is_weakened(Weakening::ForgetHoldings)
+            && !self.is_weakened(Mutation::ForgetHoldings)
         {
             let holdings = self.evidence.seen.holdings.clone();
             holdings.into_iter().for_each(|(name, held)| self.note_holding(name, held));
@@ -84,7 +84,7 @@ impl Node {
     }
 
     pub(super) fn note_watermark(&mut self, watermark: LogId) {
-        if watermark > self.evidence.watermark && !self.is_weakened(Weakening::IgnoreWatermark) {
+        if watermark > self.evidence.watermark && !self.is_weakened(Mutation::IgnoreWatermark) {
             (self.evidence.watermark, self.evidence.behind_since) = (watermark, None);
         }
     }
@@ -113,7 +113,7 @@ impl Node {
         let held = self.held();
         let is_guarded = self.config.epoch_ids.contains_key(&held.epoch)
             && self.config.loss_since(held.epoch).is_none()
-            && !self.is_weakened(Weakening::YieldCommitted);
+            && !self.is_weakened(Mutation::YieldCommitted);
         if is_guarded { held } else { LogId::default() }
     }
 
@@ -131,12 +131,12 @@ impl Node {
     pub(super) fn descent(&self) -> Option<Descent> {
         let mut history = self.proven_history().filter(|_| self.config.is_blank())?.clone();
         // What damage has cost the log may be all that shows another history.
-        for &end in self.had.iter().filter(|_| !self.is_weakened(Weakening::ForgetDamagedEnd)) {
+        for &end in self.had.iter().filter(|_| !self.is_weakened(Mutation::ForgetDamagedEnd)) {
             if history.may_go_on_to(end) {
                 history.push(end);
             }
         }
-        let floors = match self.is_weakened(Weakening::ForgetFloors) {
+        let floors = match self.is_weakened(Mutation::ForgetFloors) {
             false => self.evidence.seen.floors.as_slice(),
             true => &[],
         };
@@ -144,7 +144,7 @@ impl Node {
         // What another node wrote has been on two disks, though the other may be lost. In a new
         // cluster, whose sync set has only one, nothing has been acknowledged.
         let received = history.end_without(self.evidence.seen.led);
-        let counts = self.config.sync_set.len() > 1 && !self.is_weakened(Weakening::CutReceived);
+        let counts = self.config.sync_set.len() > 1 && !self.is_weakened(Mutation::CutReceived);
         let committed = if counts { committed.max(received) } else { committed };
         Some(Descent { history: history.untrimmed(floors), committed })
     }
@@ -152,7 +152,7 @@ impl Node {
     /// On a blank value: the `voices` with saved records in whose place a log that could be elected
     /// has others, or is not known to have the same. Each with the last position that they share.
     pub(super) fn partings(&self, voices: &[Voice]) -> Vec<(Name, Position)> {
-        if !self.config.is_blank() || self.is_weakened(Weakening::ElectAmongHistories) {
+        if !self.config.is_blank() || self.is_weakened(Mutation::ElectAmongHistories) {
             return Vec::new();
         }
         let (own, counts) = (self.descent(), |name: &Name| self.config.sync_set.contains(name));
@@ -188,7 +188,7 @@ impl Node {
     pub(super) fn later_edition_than(&self, config: &Config) -> Option<Edition> {
         let seen = &self.evidence.seen;
         let written = Edition { epoch: self.log.end().epoch, version: 0 };
-        if seen.outdates(config, self.name) && !self.is_weakened(Weakening::CompareOnlyEpochs) {
+        if seen.outdates(config, self.name) && !self.is_weakened(Mutation::CompareOnlyEpochs) {
             return Some(seen.edition.max(written));
         }
         let has_said_so = config.outdated_by.get(&self.name) == Some(&written);
@@ -197,7 +197,7 @@ impl Node {
 
     /// Whether a member has said that the config is old. Then nobody leads, trusted or not.
     pub(super) fn is_outdated(&self) -> bool {
-        !self.config.outdated_by.is_empty() && !self.is_weakened(Weakening::ServeOnOldValue)
+        !self.config.outdated_by.is_empty() && !self.is_weakened(Mutation::ServeOnOldValue)
     }
 
     pub(super) fn coordinator_is_old(&self, after: Option<Position>) -> Option<Trouble> {

@@ -10,7 +10,7 @@ use super::Node;
 use super::log::Work;
 use super::peers::Peer;
 use crate::message::{Message, Plan, Pong, Request, Want};
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Name, Output, StoreHealth, StreamId, Time};
 
 /// A new one starts from nothing, which voids what the follower confirmed before.
@@ -71,7 +71,7 @@ impl Node {
                 return self.send(name, Message::Refuse(stream));
             };
             // Not the committed position: a new leader does not know yet how much of its log is.
-            let end = match self.is_weakened(Weakening::TrustAtCommitted) {
+            let end = match self.is_weakened(Mutation::TrustAtCommitted) {
                 false => self.log.end().position,
                 true => self.log.committed,
             };
@@ -127,7 +127,7 @@ impl Node {
         }
         peer.pinged = self.now;
         let vouches = self.has_lease()
-            || (self.leader().is_some() && self.is_weakened(Weakening::VouchWithoutLease));
+            || (self.leader().is_some() && self.is_weakened(Mutation::VouchWithoutLease));
         let vouched = vouches.then_some(self.log.committed);
         let pong = Pong { pinged, clock: self.now, end: self.log.end().position, vouched };
         self.send(name, Message::Pong(stream, pong));

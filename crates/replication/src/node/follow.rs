@@ -13,7 +13,7 @@ use abreast_log::Position;
 use super::log::Work;
 use super::{Node, Phase, State};
 use crate::message::{Message, Plan, Pong, Request, Want};
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{
     Footing, History, Install, LogId, Name, Output, Role, Stamp, StoreHealth, StreamId, Time,
 };
@@ -325,7 +325,7 @@ impl Node {
             follow.committed = follow.committed.max(through);
             // Only a primary says this, and of its own records. Its reports come far less often.
             let (source, epoch) = (follow.source, self.config.epoch);
-            if !self.is_weakened(Weakening::IgnoreCommits) {
+            if !self.is_weakened(Mutation::IgnoreCommits) {
                 self.note_holding(source, LogId { epoch, position: through });
             }
             self.advance_commit();

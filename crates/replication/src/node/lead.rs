@@ -12,7 +12,7 @@ use abreast_log::{EpochId, Position};
 use super::log::Work;
 use super::{Node, State};
 use crate::message::Message;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{CommandError, Footing, LogId, Name, Output, StoreHealth, Time};
 
 #[derive(Debug)]
@@ -102,7 +102,7 @@ impl Node {
     fn open(&mut self) {
         let (epoch, after) = (self.config.epoch, self.log.end());
         let id = *self.config.epoch_ids.get(&epoch).expect("an epoch is raised with its id");
-        let id = if self.is_weakened(Weakening::MatchByNumbers) { EpochId::default() } else { id };
+        let id = if self.is_weakened(Mutation::MatchByNumbers) { EpochId::default() } else { id };
         self.log.open(id);
         self.outbox.push_back(Output::Lead { epoch, id, after });
     }
@@ -239,7 +239,7 @@ impl Node {
             _ if self.log.committed < end => (Drain::Backup, self.timing.disk),
             _ => (Drain::Done, Time::ZERO),
         };
-        let restarts = !self.is_weakened(Weakening::DrainInOneLimit);
+        let restarts = !self.is_weakened(Mutation::DrainInOneLimit);
         let drain = &mut self.leader_mut().drain;
         if restarts && step > drain.0 {
             *drain = (step, now);
@@ -271,7 +271,7 @@ impl Node {
     /// It has not resigned, so the backups are still bound. If a swap that timed out lands after
     /// all, it fences this node as any election would.
     fn resume(&mut self) {
-        if self.is_weakened(Weakening::ResumeResigned) {
+        if self.is_weakened(Mutation::ResumeResigned) {
             self.resigned = self.config.epoch;
         }
         let opened = self.log.end().position.next();

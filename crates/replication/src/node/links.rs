@@ -14,7 +14,7 @@ use super::peers::Peer;
 use super::progress::FORGIVENESS;
 use super::reception::faded;
 use crate::message::Echo;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Name, Reach, Time, Timing};
 
 #[derive(Debug, Default)]
@@ -133,7 +133,7 @@ impl Node {
 
     fn live_links(&self) -> impl Iterator<Item = (Name, &Link)> {
         let counts = |peer: &&Peer| {
-            self.live_report(peer).is_some() && !self.is_weakened(Weakening::IgnoreDelays)
+            self.live_report(peer).is_some() && !self.is_weakened(Mutation::IgnoreDelays)
         };
         self.peers.iter().filter(counts).map(|peer| (peer.name, &peer.link))
     }

@@ -13,7 +13,7 @@ use abreast_log::Position;
 use super::Node;
 use super::elect::Voice;
 use super::peers::Peer;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{CommandError, Footing, LogId, Name, Reach, Report, StoreHealth};
 
 /// A loss that an operator has accepted in the present epoch, and that is not on record yet.
@@ -35,7 +35,7 @@ impl Node {
             return Position::ZERO;
         }
         let whole_through = |&Report { durable, committed, .. }: &Report| {
-            if self.is_weakened(Weakening::NameLogEnd) {
+            if self.is_weakened(Mutation::NameLogEnd) {
                 return durable.position;
             }
             // What it knows to be committed may have been given up since.
@@ -49,7 +49,7 @@ impl Node {
             .config
             .accepted_loss
             .filter(|loss| (self.config.floor.epoch < loss.epoch) && (loss.epoch <= best.epoch));
-        let spared = match self.is_weakened(Weakening::ForgetLosses) {
+        let spared = match self.is_weakened(Mutation::ForgetLosses) {
             false => {
                 self.config.spared_since(best.epoch).min(self.config.spared_before_record(best))
             }
@@ -67,7 +67,7 @@ impl Node {
         let is_hidden = |name: &Name| voices.iter().all(|(it, report)| it != name || report.lost);
         (!self.config.outdated_by.is_empty()
             || (self.config.is_blank() && self.config.sync_set.iter().any(is_hidden)))
-            && !self.is_weakened(Weakening::NameVisibleLoss)
+            && !self.is_weakened(Mutation::NameVisibleLoss)
     }
 
     /// Takes an operator's word that any write after `shown` may be lost.
@@ -87,7 +87,7 @@ impl Node {
     /// a damaged log have had, to be restored.
     pub(super) fn has_heard_all_there_are(&self) -> bool {
         (self.usable_reports().len() >= 2 && self.has_waited_for_all() && !self.is_search_awaited())
-            || self.is_weakened(Weakening::ForceAtOnce)
+            || self.is_weakened(Mutation::ForceAtOnce)
     }
 
     pub(super) fn has_waited_for_all(&self) -> bool {
@@ -134,7 +134,7 @@ impl Node {
         let (_, best) = self.best(voices.iter());
         // A member that has started since may have shown another history.
         let after = self.loss_after(&voices);
-        if best >= kept && (after >= shown || self.is_weakened(Weakening::ForceGreaterLoss)) {
+        if best >= kept && (after >= shown || self.is_weakened(Mutation::ForceGreaterLoss)) {
             let (leader, id) = (self.forced_leader(&voices), self.epoch_id);
             self.swap(|config| {
                 config.overtake_witnesses(leader, id);

@@ -58,7 +58,7 @@ use self::peers::Peer;
 use self::progress::Progress;
 use self::search::Searched;
 use crate::message::{Holdings, Message};
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{
     Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
     StoreHealth, Time, Timing,
@@ -134,7 +134,7 @@ pub struct Node {
     /// Bounded by what one input causes, since the driver empties it after each.
     outbox: VecDeque<Output>,
     #[cfg(feature = "weakenings")]
-    weakening: Option<Weakening>,
+    weakening: Option<Mutation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -303,7 +303,7 @@ impl Node {
 
     /// Bonds are left alone: a pause only makes them last longer.
     fn on_paused(&mut self) {
-        if !self.is_weakened(Weakening::IgnorePause) {
+        if !self.is_weakened(Mutation::IgnorePause) {
             self.woke = self.now;
         }
     }
@@ -322,7 +322,7 @@ impl Node {
 
     /// A store that is otherwise sound is suspect for as long as it is in doubt.
     fn heed_doubt(&mut self) {
-        let is_in_doubt = self.doubt().is_some() && !self.is_weakened(Weakening::IgnoreDoubt);
+        let is_in_doubt = self.doubt().is_some() && !self.is_weakened(Mutation::IgnoreDoubt);
         if is_in_doubt && self.store == StoreHealth::Sound {
             self.on_store_judged(StoreHealth::Suspect);
             self.is_only_doubted = true;
@@ -357,7 +357,7 @@ impl Node {
     }
 
     #[cfg(not(feature = "weakenings"))]
-    fn is_weakened(&self, _: Weakening) -> bool {
+    fn is_weakened(&self, _: Mutation) -> bool {
         false
     }
 }
@@ -365,12 +365,12 @@ impl Node {
 #[cfg(feature = "weakenings")]
 impl Node {
     /// Makes a new node break one rule. `on_disk` is the config that an earlier process left there.
-    pub fn weaken(&mut self, weakening: Weakening, on_disk: Option<Config>) {
+    pub fn weaken(&mut self, weakening: Mutation, on_disk: Option<Config>) {
         self.weakening = Some(weakening);
-        if (weakening, self.footing) == (Weakening::BelieveUnproven, Footing::Unproven) {
+        if (weakening, self.footing) == (Mutation::BelieveUnproven, Footing::Unproven) {
             self.footing = Footing::Whole;
         }
-        if let (Weakening::PromiseFromDisk, Some(mut config)) = (weakening, on_disk) {
+        if let (Mutation::PromiseFromDisk, Some(mut config)) = (weakening, on_disk) {
             self.outbox.clear();
             self.coordinator = Coordinator::resting_until(self.now + self.timing.poll);
             self.numbered = self.now.as_micros() as u64;
@@ -379,7 +379,7 @@ impl Node {
         }
     }
 
-    fn is_weakened(&self, weakening: Weakening) -> bool {
+    fn is_weakened(&self, weakening: Mutation) -> bool {
         self.weakening == Some(weakening)
     }
 }

@@ -6,7 +6,7 @@ use super::elect::is_fit;
 use super::log::Work;
 use super::peers::Peer;
 use super::{Node, Phase, State};
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{
     Command, CommandError, Config, Footing, Member, MemberStatus, Name, Output, Reach, Report,
     Role, Status, StoreHealth, Time, Trouble,
@@ -176,7 +176,7 @@ impl Node {
             let has_swapped = |it: &Operation| self.coordinator.swapped > it.version;
             if self.operation.as_ref().is_some_and(has_swapped)
                 || is_left_to_successor
-                || self.is_weakened(Weakening::SkipTrialSwap)
+                || self.is_weakened(Mutation::SkipTrialSwap)
             {
                 self.begin_handover(to);
             } else {

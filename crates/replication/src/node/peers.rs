@@ -10,7 +10,7 @@ use super::search::Searched;
 use super::sync_set::Pace;
 use super::{Node, Phase, State};
 use crate::message::{Descent, Message};
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Envelope, Footing, Incarnation, LogId, Name, Output, Report, Role, StreamId, Time};
 
 /// One process of another member. All of it is forgotten when the config names a later one.
@@ -87,8 +87,8 @@ impl Node {
         for (_, report) in &mut reports {
             let is_of_use = match report.footing {
                 Footing::Whole => true,
-                Footing::LogOnly(_) if self.is_weakened(Weakening::CountStrandedLog) => true,
-                Footing::LogOnly(_) if self.is_weakened(Weakening::DropLogWithStore) => false,
+                Footing::LogOnly(_) if self.is_weakened(Mutation::CountStrandedLog) => true,
+                Footing::LogOnly(_) if self.is_weakened(Mutation::DropLogWithStore) => false,
                 Footing::LogOnly(start) => {
                     ends.iter().any(|end| *end >= start && end.position >= start.position)
                 }
@@ -144,7 +144,7 @@ impl Node {
 
     /// It has no report yet, but is not gone either.
     pub(super) fn on_opening(&mut self, name: Name) {
-        let counts = !self.is_weakened(Weakening::IgnoreOpening);
+        let counts = !self.is_weakened(Mutation::IgnoreOpening);
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.name == name) {
             peer.unreachable = true;
             peer.heard = if counts { self.now } else { peer.heard };

@@ -1,6 +1,6 @@
 //! A leader is judged by its progress, and not by its heartbeats.
 //!
-//! Each node watches itself for an [`Ailment`], and reports it. A leader that has one, while two
+//! Each node watches itself for an [`Degradation`], and reports it. A leader that has one, while two
 //! others could go on without it, names a successor in its reports. Whichever of the two reaches the
 //! coordinator raises the epoch. The leader keeps its lease until that fences it, so that it can go
 //! on if it recovers before the coordinator does. A new leader that turns out to be far behind
@@ -17,8 +17,8 @@ use super::log::Work;
 use super::peers::Peer;
 use super::reception::Losses;
 use super::{Node, State};
-use crate::mutation::Weakening;
-use crate::{Ailment, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
+use crate::mutation::Mutation;
+use crate::{Degradation, Incarnation, LogId, Name, Output, Reach, Report, Role, StorePace, Time};
 
 /// Lost time is forgiven at this fraction of the rate at which it is lost.
 pub(super) const FORGIVENESS: u32 = 4;
@@ -67,15 +67,15 @@ impl Node {
         self.timing.disk * (2 << self.progress.yields.min(MAX_DOUBLINGS))
     }
 
-    pub(super) fn ailment(&self) -> Option<Ailment> {
+    pub(super) fn ailment(&self) -> Option<Degradation> {
         if self.progress.muted.is_some_and(|(at, _)| self.is_within(STREAM_MEMORY, at)) {
-            Some(Ailment::Streams)
+            Some(Degradation::Streams)
         } else if self.progress.lost < self.lost_time_limit() || !self.is_held_up() {
-            self.loses_packets().then_some(Ailment::Packets)
+            self.loses_packets().then_some(Degradation::Packets)
         } else if self.progress.store == StorePace::Blocking {
-            Some(Ailment::Store)
+            Some(Degradation::Store)
         } else {
-            Some(Ailment::Log)
+            Some(Degradation::Log)
         }
     }
 
@@ -184,7 +184,7 @@ impl Node {
         };
         // That record is all that tells a forced leader's log from the ones that were given up.
         if self.config.loss_since(self.config.floor.epoch).is_none()
-            && !self.is_weakened(Weakening::KeepRole)
+            && !self.is_weakened(Mutation::KeepRole)
         {
             self.step_down();
             self.progress.retracting = Some(first);
@@ -205,14 +205,14 @@ impl Node {
     /// The node that should have the next epoch, because this one gets nowhere with its own.
     fn better_leader(&mut self) -> Option<Name> {
         let outdone = self.progress.outdone.take();
-        if matches!(self.state, State::Backup) || self.is_weakened(Weakening::KeepRole) {
+        if matches!(self.state, State::Backup) || self.is_weakened(Mutation::KeepRole) {
             return None;
         }
         if let Some(better) = self.nearer_node().or_else(|| self.node_far_ahead()) {
             return Some(better);
         }
-        let is_stopped = self.is_stalled() || self.ailment() == Some(Ailment::Streams);
-        let is_curable = |it| it != Ailment::Packets || !self.has_moved_for_losses();
+        let is_stopped = self.is_stalled() || self.ailment() == Some(Degradation::Streams);
+        let is_curable = |it| it != Degradation::Packets || !self.has_moved_for_losses();
         if !self.is_in_office() || !is_stopped && !self.ailment().is_some_and(is_curable) {
             return None;
         }

@@ -8,7 +8,7 @@
 //! - It is *neglected* if it has been going stale with nothing to do, while another backup was fresh.
 //!   That clears the leader's process, whose stalls would hold up all backups alike.
 //!
-//! If most are patchy and one of them is neglected, the leader has an [`Ailment`], unless its own pauses
+//! If most are patchy and one of them is neglected, the leader has an [`Degradation`], unless its own pauses
 //! explain the former. None of this bears on which writes are safe.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::Node;
 use super::log::Work;
 use super::peers::Peer;
-use crate::{Ailment, Reception, Time};
+use crate::{Degradation, Reception, Time};
 
 /// Stalls are summed over about this long.
 const WINDOW: Duration = Duration::from_secs(20);
@@ -95,7 +95,7 @@ impl Node {
             && self.progress.losses.pauses < self.timing.lease
             && count(Reception::Neglected) > 0
             && count(Reception::Patchy) > (reports().count() / 2).max(1);
-        let has_moved = reports().any(|it| it.ailment == Some(Ailment::Packets));
+        let has_moved = reports().any(|it| it.ailment == Some(Degradation::Packets));
         let (now, limit) = (self.now, if is_leader { self.timing.disk } else { MEMORY });
         let losses = &mut self.progress.losses;
         losses.neglect = faded(losses.neglect, step) + added;

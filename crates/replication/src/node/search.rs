@@ -13,7 +13,7 @@
 
 use super::Node;
 use super::peers::Peer;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Footing, Incarnation, LogId, Search};
 
 /// Whether the driver has looked on a peer for what damage has cost the log. It only rises.
@@ -81,8 +81,7 @@ impl Node {
             })
             .and_then(|peer| self.config.member(peer.name)?.incarnation);
         self.search_failed = least == Searched::Failed;
-        let has_given_up =
-            self.search_failed && self.is_weakened(Weakening::ElectAfterFailedSearch);
+        let has_given_up = self.search_failed && self.is_weakened(Mutation::ElectAfterFailedSearch);
         let may_find = least != Searched::Yes && !has_given_up;
         self.searching = self.sought.filter(|_| may_find);
         self.search_held_up_by = self.search_held_up_by.or(unheard);
@@ -93,7 +92,7 @@ impl Node {
         if self.searching.is_some() && self.is_leaderless() && self.search().is_none() {
             self.searching = None;
         }
-        if self.is_stranded_in_vain() && !self.is_weakened(Weakening::ForceBeforeGoingBack) {
+        if self.is_stranded_in_vain() && !self.is_weakened(Mutation::ForceBeforeGoingBack) {
             // It will have no better log than now, so only a forced election waits.
             self.searching.get_or_insert_default();
             self.search_failed = false;
@@ -105,6 +104,6 @@ impl Node {
         self.usable_reports()
             .iter()
             .any(|(_, report)| report.searching.is_some() && !report.search_failed)
-            && !self.is_weakened(Weakening::ForceBeforeSearch)
+            && !self.is_weakened(Mutation::ForceBeforeSearch)
     }
 }

@@ -11,7 +11,7 @@ use abreast_log::Position;
 
 use super::Node;
 use super::peers::Peer;
-use crate::mutation::Weakening;
+use crate::mutation::Mutation;
 use crate::{Name, Report, Time};
 
 /// How a backup keeps up with those whose links are not quick.
@@ -55,11 +55,11 @@ impl Node {
     /// Whether another sound backup has a quick link, and saves the log no later.
     fn is_outrun(&self, peer: &Peer) -> bool {
         let keeps_pace = |other: &Peer| {
-            self.now >= other.pace.trails_until || self.is_weakened(Weakening::PreferTrailing)
+            self.now >= other.pace.trails_until || self.is_weakened(Mutation::PreferTrailing)
         };
         let is_fed = |other: &Peer| {
             other.report.is_some_and(|it| !it.starved) && keeps_pace(other)
-                || self.is_weakened(Weakening::PreferStarved)
+                || self.is_weakened(Mutation::PreferStarved)
         };
         let does_better = |other: &Peer| {
             other.name != peer.name
@@ -67,7 +67,7 @@ impl Node {
                 && self.is_sound(other)
                 && is_fed(other)
         };
-        self.peers.iter().any(does_better) && !self.is_weakened(Weakening::KeepSlowBackup)
+        self.peers.iter().any(does_better) && !self.is_weakened(Mutation::KeepSlowBackup)
     }
 
     /// Whether the peer could be relied on in an election, and is following.
@@ -96,8 +96,8 @@ impl Node {
             let in_set = self.config.sync_set.contains(&peer.name);
             self.peers[index].counts = self.is_staying(peer)
                 || (self.is_surely_in(peer) && !any_stays)
-                || (in_set && self.is_weakened(Weakening::CountLeaving))
-                || (!in_set && self.is_weakened(Weakening::CountOutsiders));
+                || (in_set && self.is_weakened(Mutation::CountLeaving))
+                || (!in_set && self.is_weakened(Mutation::CountOutsiders));
         }
     }
 
@@ -105,7 +105,7 @@ impl Node {
         let Some(leader) = self.leader() else { return };
         let needed = self.log.committed.max(leader.first.position);
         let backs_everything = |peer: &Peer| {
-            (peer.confirmed() >= needed || self.is_weakened(Weakening::ShrinkEarly))
+            (peer.confirmed() >= needed || self.is_weakened(Mutation::ShrinkEarly))
                 && (peer.backs_lease_until() >= leader.lease || !self.has_lease())
         };
         let may_drop =

@@ -23,12 +23,12 @@ pub(crate) fn unread_bytes(entry: &Entry) -> usize {
 }
 
 #[derive(Default)]
-pub(crate) struct Lookout {
+pub(crate) struct HangupDetector {
     next_look: Option<Instant>,
     has_seen_end: bool,
 }
 
-impl Lookout {
+impl HangupDetector {
     /// Whether the client has closed its sending side, behind what has been read.
     pub(crate) fn has_seen_end(&self) -> bool {
         self.has_seen_end

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 
-use abreast_cluster::{Backup, Node, Status};
+use abreast_cluster::{Archive, Node, Status};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::Stats;
@@ -39,13 +39,13 @@ impl Report {
 }
 
 /// A request that may take a while, and its answer or its error.
-pub(crate) type Errand = Pin<Box<dyn Future<Output = Answer> + Send>>;
+pub(crate) type AdminTask = Pin<Box<dyn Future<Output = Answer> + Send>>;
 pub(crate) type Answer = Result<Vec<u8>, String>;
 
 /// The backup that a connection has asked for. The node keeps its files until the connection ends.
-pub(crate) type HeldBackup = Arc<OnceLock<Backup>>;
+pub(crate) type HeldBackup = Arc<OnceLock<Archive>>;
 
-pub(crate) fn errand(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> Errand {
+pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminTask {
     let (node, held) = (server.node.clone(), held.clone());
     if args.len() > MAX_WORDS || args.iter().any(|arg| arg.len() > MAX_WORD_BYTES) {
         return Box::pin(async { Err(USAGE.to_owned()) });

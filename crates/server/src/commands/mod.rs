@@ -16,10 +16,6 @@ use abreast_commands::{Command, describe, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
-use crate::commands::auth;
-use crate::commands::client;
-use crate::commands::info;
-use crate::commands::sentinel;
 use crate::commands::sentinel::Port;
 use crate::commands::subcommands::keyword;
 use crate::commands::wait::Question;

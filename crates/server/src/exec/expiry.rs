@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use abreast_cluster::{Node, Service, Unavailable};
-use abreast_store::{IndexShard, Pace};
+use abreast_store::{IndexShard, IoMode};
 use abreast_view::Interrupted;
 
 /// The pause between laps, unless keys are waiting.
@@ -41,7 +41,7 @@ fn lap(service: &Service) -> Duration {
     let due = service.store.shards_due(service.clock.now_ms());
     let (mut blocked, mut has_more) = (Vec::new(), false);
     for &shard in &due {
-        match sweep(service, shard, Pace::Quick) {
+        match sweep(service, shard, IoMode::NonBlocking) {
             Ok(more) => has_more |= more,
             Err(_) => blocked.push(shard),
         }
@@ -49,7 +49,7 @@ fn lap(service: &Service) -> Duration {
     std::thread::scope(|scope| {
         // A shard that is interrupted again is still due in the next lap.
         let sweep_all = |shards: &[IndexShard]| {
-            let outcomes = shards.iter().map(|shard| sweep(service, *shard, Pace::Patient));
+            let outcomes = shards.iter().map(|shard| sweep(service, *shard, IoMode::Blocking));
             outcomes.fold(false, |has_more, outcome| has_more | (outcome == Ok(true)))
         };
         let shares = blocked.chunks(blocked.len().div_ceil(BLOCKING_THREADS).max(1));
@@ -62,20 +62,20 @@ fn lap(service: &Service) -> Duration {
 }
 
 /// Deletes some of a shard's expired keys, and says whether more can be deleted at once.
-fn sweep(service: &Service, shard: IndexShard, pace: Pace) -> Result<bool, Interrupted> {
+fn sweep(service: &Service, shard: IndexShard, io_mode: IoMode) -> Result<bool, Interrupted> {
     let Service { store, clock, sequencer: Some(sequencer), .. } = service else {
         return Ok(false);
     };
     if !wait_for_admission(service) {
         return Ok(false);
     }
-    if pace == Pace::Patient {
+    if io_mode == IoMode::Blocking {
         // A dry run, so that it does not wait for the disk with the shard locked.
-        store.rehearse(sequencer, clock.now_ms(), pace)?.delete_expired(shard)?;
+        store.dry_run(sequencer, clock.now_ms(), io_mode)?.delete_expired(shard)?;
     }
-    let mut scope = store.scope();
-    scope.add(&shard.key());
-    let mut transaction = store.begin(sequencer, scope, clock.now_ms(), pace)?;
+    let mut lock_set = store.lock_set();
+    lock_set.add(&shard.key());
+    let mut transaction = store.begin(sequencer, lock_set, clock.now_ms(), io_mode)?;
     let swept = transaction.delete_expired(shard)?;
     if transaction.check_reservations().is_err() {
         return Ok(false);

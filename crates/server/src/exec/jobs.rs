@@ -9,7 +9,7 @@ use std::ops::Range;
 use abreast_commands::{Access, Command, stored_key};
 use abreast_log::{Position, varint};
 use abreast_resp::Reply;
-use abreast_store::{Scope, Store, Transaction, Versioned};
+use abreast_store::{LockSet, Store, Transaction, Versioned};
 use abreast_view::{HEADER, Interrupted};
 
 use crate::client::input::{ARG_BYTES, Request};
@@ -18,11 +18,11 @@ use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
 
-fn declare(scope: &mut Scope, command: &Command, args: &[&[u8]]) {
+fn declare(lock_set: &mut LockSet, command: &Command, args: &[&[u8]]) {
     if command.needs_whole_keyspace() {
-        scope.add_everything();
+        lock_set.add_everything();
     }
-    command.stored_keys(args, |key| scope.add(key));
+    command.stored_keys(args, |key| lock_set.add(key));
 }
 
 fn wipes(command: &Command) -> bool {
@@ -50,10 +50,10 @@ impl Job for Single<'_> {
         wipes(self.command)
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        let mut scope = store.scope();
-        declare(&mut scope, self.command, self.args);
-        scope
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        declare(&mut lock_set, self.command, self.args);
+        lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -82,10 +82,10 @@ impl Job for Streamed<'_> {
         self.command.only_deletes
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        let mut scope = store.scope();
-        self.keys(&mut |key| scope.add(key));
-        scope
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.keys(&mut |key| lock_set.add(key));
+        lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -208,10 +208,10 @@ impl Job for Watch<'_> {
         false
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        let mut scope = store.scope();
-        self.keys(&mut |key| scope.add(key));
-        scope
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.keys(&mut |key| lock_set.add(key));
+        lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -487,16 +487,16 @@ impl Job for Block<'_> {
         self.queue.all(|command| wipes(command) || command.access != Access::Write)
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        let mut scope = store.scope();
-        self.watched.keys.keys().for_each(|key| scope.add(&stored_key(key)));
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key)));
         self.queue.each(|command, request| {
             if command.needs_whole_keyspace() {
-                scope.add_everything();
+                lock_set.add_everything();
             }
-            command.stored_keys_streamed(request.args(), |key| scope.add(key));
+            command.stored_keys_streamed(request.args(), |key| lock_set.add(key));
         });
-        scope
+        lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {

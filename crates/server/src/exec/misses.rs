@@ -10,7 +10,7 @@ use abreast_commands::limits::MAX_KEY_BYTES;
 use abreast_commands::{Access, Command, stored_key};
 use abreast_log::Sequencer;
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{Misses, Pace, Snapshot, Store, Versioned};
+use abreast_store::{IoMode, Misses, Snapshot, Store, Versioned};
 use abreast_view::{HEADER, Interrupted, View};
 use tokio::sync::oneshot;
 
@@ -71,14 +71,14 @@ impl DryRuns<'_> {
             return Some(snapshot.into_misses());
         }
         let mut transaction =
-            self.store.rehearse(self.sequencer?, self.now_ms, Pace::Quick).ok()?;
+            self.store.dry_run(self.sequencer?, self.now_ms, IoMode::NonBlocking).ok()?;
         _ = command.run(&mut transaction, args, reply);
         Some(transaction.into_misses())
     }
 }
 
 fn reading_ahead(store: &Store) -> Snapshot<'_> {
-    let mut snapshot = store.snapshot(Pace::Quick);
+    let mut snapshot = store.snapshot(IoMode::NonBlocking);
     snapshot.read_ahead();
     snapshot
 }

@@ -1,8 +1,8 @@
 //! Runs one command, or one block, on the store.
 //!
-//! Nearly everything runs at once on the connection's own thread, at [`Pace::Quick`]. What would
+//! Nearly everything runs at once on the connection's own thread, at [`IoMode::NonBlocking`]. What would
 //! have to wait for the disk is interrupted instead, and [parked](crate::exec::misses). What would work
-//! for long is run again at [`Pace::Patient`] on a thread of its own, where it holds up no other
+//! for long is run again at [`IoMode::Blocking`] on a thread of its own, where it holds up no other
 //! client. What meets the locks of such a request [backs off](crate::exec::backoff).
 
 pub(crate) mod backoff;
@@ -19,7 +19,7 @@ use abreast_budget::OverBudget;
 use abreast_cluster::{ClockTrust, Moment, Service, Unavailable};
 use abreast_log::{Draft, Position, Refusal, Sequencer};
 use abreast_resp::Reply;
-use abreast_store::{Misses, Pace, Scope, Store, Transaction, Versioned};
+use abreast_store::{IoMode, LockSet, Misses, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
 use crate::errors;
@@ -62,8 +62,8 @@ pub(crate) trait Job {
         false
     }
     /// The keys that it may touch.
-    fn scope(&self, store: &Store) -> Scope;
-    /// Shows `visit` each key of its scope. A slow write is validated by these alone.
+    fn lock_set(&self, store: &Store) -> LockSet;
+    /// Shows `visit` each key of its lock set. A slow write is validated by these alone.
     fn keys(&self, visit: &mut dyn FnMut(&[u8]));
     /// Does the work and writes one reply.
     fn run(
@@ -142,11 +142,11 @@ pub(crate) fn execute<J: Job>(
     service: &Service,
     arrival: Moment,
     after_own_writes: bool,
-    pace: Pace,
+    io_mode: IoMode,
     reply: &mut Reply<'_>,
 ) -> Outcome<J::Effect> {
     let (start, now_ms) = (reply.mark(), || service.now_ms());
-    for _ in 0..if pace == Pace::Quick { 1 } else { PATIENT_ATTEMPTS } {
+    for _ in 0..if io_mode == IoMode::NonBlocking { 1 } else { PATIENT_ATTEMPTS } {
         // This is after the request arrived and before its snapshot, as freshness needs.
         match admit(job, service) {
             Ok(()) => {}
@@ -158,9 +158,9 @@ pub(crate) fn execute<J: Job>(
         let attempt = match &service.sequencer {
             Some(sequencer) if job.writes() || after_own_writes => {
                 let limits = Limits { disks: job.writes().then_some(service), clock };
-                transact(job, store, sequencer, now_ms, pace, limits, reply)
+                transact(job, store, sequencer, now_ms, io_mode, limits, reply)
             }
-            sequencer => read(job, store, sequencer.as_deref(), now_ms, pace, clock, reply),
+            sequencer => read(job, store, sequencer.as_deref(), now_ms, io_mode, clock, reply),
         };
         let attempt = match (attempt, abreast_budget::check()) {
             // A transaction checks the budget before it commits, and asks for nothing afterwards.
@@ -175,13 +175,17 @@ pub(crate) fn execute<J: Job>(
             Ok(outcome) => return outcome,
             Err(Interrupted::Locked) => {
                 // Otherwise each of its attempts would get only one shard further.
-                store.ask_for(&job.scope(store));
+                store.ask_for(&job.lock_set(store));
                 return Outcome::Locked;
             }
             Err(_) => {}
         }
     }
-    if pace == Pace::Quick { Outcome::TooSlow } else { Outcome::Refused(errors::INTERRUPTED) }
+    if io_mode == IoMode::NonBlocking {
+        Outcome::TooSlow
+    } else {
+        Outcome::Refused(errors::INTERRUPTED)
+    }
 }
 
 fn admit(job: &impl Job, service: &Service) -> Result<(), Unavailable> {
@@ -201,29 +205,29 @@ pub(crate) fn read<J: Job>(
     store: &Store,
     sequencer: Option<&Sequencer>,
     now_ms: impl Fn() -> u64 + Copy,
-    pace: Pace,
+    io_mode: IoMode,
     clock: ClockTrust,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     let count_from_ms = || now_ms().max(clock.count_from_ms());
-    let (start, mut snapshot) = (reply.mark(), store.snapshot(pace).with_clock(&count_from_ms));
+    let (start, mut snapshot) = (reply.mark(), store.snapshot(io_mode).with_clock(&count_from_ms));
     // A slow read is judged by when it began.
-    let began_ms = (pace == Pace::Patient).then(now_ms);
+    let began_ms = (io_mode == IoMode::Blocking).then(now_ms);
     let mut effect = match job.run(&mut snapshot, reply) {
         Err(Interrupted::WouldBlock) => return Ok(Outcome::WouldBlock(snapshot.into_misses())),
         ran => ran?,
     };
     if let Some(sequencer) = sequencer
         && snapshot.valid_before_ms().is_some_and(|ms| ms <= began_ms.unwrap_or_else(now_ms))
-        && !job.scope(store).is_everything()
+        && !job.lock_set(store).is_everything()
     {
         drop((snapshot, effect));
         reply.rewind(start);
         if !began_ms.is_some_and(|began_ms| move_time_on(store, sequencer, began_ms)) {
             let limits = Limits { disks: None, clock };
-            return transact(job, store, sequencer, now_ms, pace, limits, reply);
+            return transact(job, store, sequencer, now_ms, io_mode, limits, reply);
         }
-        snapshot = store.snapshot(pace).with_clock(&count_from_ms);
+        snapshot = store.snapshot(io_mode).with_clock(&count_from_ms);
         effect = job.run(&mut snapshot, reply)?;
     }
     if !clock.permits(snapshot.required_clock(), snapshot.valid_before_ms()) {
@@ -308,21 +312,22 @@ pub(crate) fn transact<J: Job>(
     store: &Store,
     sequencer: &Sequencer,
     now_ms: impl Fn() -> u64,
-    pace: Pace,
+    io_mode: IoMode,
     limits: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
     if sequencer.is_closed() {
         return Ok(closed(job));
     }
-    if pace == Pace::Patient {
+    if io_mode == IoMode::Blocking {
         return optimistic::transact(job, store, sequencer, now_ms, limits, reply);
     }
     let start = reply.mark();
     let mut attempt = |in_stages: bool| {
         reply.rewind(start);
-        let scope = if in_stages { job.scope(store).in_stages() } else { job.scope(store) };
-        let mut transaction = store.begin(sequencer, scope, now_ms(), pace)?;
+        let lock_set =
+            if in_stages { job.lock_set(store).in_stages() } else { job.lock_set(store) };
+        let mut transaction = store.begin(sequencer, lock_set, now_ms(), io_mode)?;
         transaction.count_from(limits.clock.count_from_ms());
         let effect = match job.run_in_stages(&mut transaction, reply) {
             Err(Interrupted::WouldBlock) => {
@@ -367,7 +372,7 @@ mod tests {
         // The fault tests allow a key to be seen for 3 s after its deadline.
         let (set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
         let mut transaction =
-            store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
+            store.begin(&sequencer, set.lock_set(&store), then, IoMode::Blocking).unwrap();
         set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
         transaction.commit().unwrap();
         sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
@@ -376,7 +381,7 @@ mod tests {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
             let (now_ms, clock) = (|| then + 3001, ClockTrust::default());
-            match read(&single(&args), &store, sequencer, now_ms, Pace::Patient, clock, reply)
+            match read(&single(&args), &store, sequencer, now_ms, IoMode::Blocking, clock, reply)
                 .unwrap()
             {
                 Outcome::Refused(error) => error.to_owned(),
@@ -400,7 +405,7 @@ mod tests {
             let args = [b"SET", key, b"v", b"PX", ms];
             let set = single(&args);
             let mut transaction =
-                store.begin(&sequencer, set.scope(&store), then, Pace::Patient).unwrap();
+                store.begin(&sequencer, set.lock_set(&store), then, IoMode::Blocking).unwrap();
             set.run(&mut transaction, reply).unwrap();
             transaction.commit().unwrap();
         }
@@ -409,13 +414,13 @@ mod tests {
         let (mget, clock) =
             (single(&[b"MGET", b"expired", b"doubtful"]), ClockTrust::doubtful_until(then + 5000));
         let outcome =
-            read(&mget, &store, Some(&sequencer), || then + 2, Pace::Patient, clock, reply);
+            read(&mget, &store, Some(&sequencer), || then + 2, IoMode::Blocking, clock, reply);
         assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
     }
 
     #[test]
     fn times_to_live_count_from_the_time_that_a_slow_link_keeps_from_the_log() {
-        for pace in [Pace::Quick, Pace::Patient] {
+        for io_mode in [IoMode::NonBlocking, IoMode::Blocking] {
             let dir = tempfile::tempdir().unwrap();
             let store =
                 Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
@@ -430,11 +435,11 @@ mod tests {
                         &store,
                         &sequencer,
                         || now_ms,
-                        pace,
+                        io_mode,
                         Limits { disks: None, clock },
                         reply,
                     ),
-                    false => read(&job, &store, None, || now_ms, pace, clock, reply),
+                    false => read(&job, &store, None, || now_ms, io_mode, clock, reply),
                 };
                 sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
                 assert!(store.readable().time_ms <= now_ms);

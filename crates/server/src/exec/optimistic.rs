@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::Sequencer;
 use abreast_resp::Reply;
-use abreast_store::{Pace, Reservation, Store};
+use abreast_store::{IoMode, Reservation, Store};
 use abreast_view::{Interrupted, View};
 
 use super::{Job, Limits, Outcome, commit};
@@ -45,7 +45,7 @@ pub(super) fn transact<J: Job>(
     limits: Limits<'_>,
     reply: &mut Reply<'_>,
 ) -> Result<Outcome<J::Effect>, Interrupted> {
-    let (start, scope) = (reply.mark(), job.scope(store));
+    let (start, lock_set) = (reply.mark(), job.lock_set(store));
     let keys = |visit: &mut dyn FnMut(&[u8])| job.keys(visit);
     let (mut reservation, mut needs_everything, mut outdated) = (None::<Reservation>, false, 0);
     // How long the last run took, and the last that came so far took to lock and encode.
@@ -60,7 +60,7 @@ pub(super) fn transact<J: Job>(
             });
         }
         let late_reservation;
-        let mut transaction = store.rehearse(sequencer, now_ms(), Pace::Patient)?;
+        let mut transaction = store.dry_run(sequencer, now_ms(), IoMode::Blocking)?;
         transaction.count_from(limits.clock.count_from_ms());
         if let Some(reservation) = &reservation {
             transaction.rely_on(reservation);
@@ -96,7 +96,7 @@ pub(super) fn transact<J: Job>(
         wait_for(allow(committing));
         let is_outdated = transaction.valid_before_ms().is_some_and(|ms| ms <= now_ms());
         let locking = Instant::now();
-        if !transaction.lock_if_unchanged(scope.clone(), keys)? {
+        if !transaction.lock_if_unchanged(lock_set.clone(), keys)? {
             outdated += u32::from(is_outdated);
             continue;
         }

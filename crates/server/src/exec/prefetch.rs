@@ -3,7 +3,7 @@
 
 use abreast_cluster::Service;
 use abreast_commands::{Access, likely_deadline};
-use abreast_store::Upcoming;
+use abreast_store::GroupPrefetch;
 use abreast_view::HashSecret;
 
 use crate::client::Client;
@@ -23,11 +23,11 @@ pub(crate) fn parse_group(
     service: &Service,
     mut open_block: Option<&Queue>,
 ) {
-    let (mut upcoming, secret) = (service.store.upcoming(), service.store.hash_secret());
+    let (mut prefetch, secret) = (service.store.prefetch(), service.store.hash_secret());
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
         let Some(request) = input.parse_next() else { break };
-        match add(&mut upcoming, secret, client, request) {
+        match add(&mut prefetch, secret, client, request) {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
@@ -35,17 +35,17 @@ pub(crate) fn parse_group(
                     block
                         .requests()
                         .take(MAX_GROUP)
-                        .for_each(|request| _ = add(&mut upcoming, secret, client, request));
+                        .for_each(|request| _ = add(&mut prefetch, secret, client, request));
                 }
             }
             Some(Edge::ChangesUser) => break,
             None => {}
         }
-        if !in_block && upcoming.is_nearly_full() {
+        if !in_block && prefetch.is_nearly_full() {
             break;
         }
     }
-    upcoming.fetch();
+    prefetch.fetch();
 }
 
 /// Parses the next group of requests, which will not reach the store.
@@ -67,7 +67,7 @@ enum Edge {
 
 #[inline]
 fn add(
-    upcoming: &mut Upcoming<'_>,
+    prefetch: &mut GroupPrefetch<'_>,
     secret: &HashSecret,
     client: &Client,
     request: Request<'_>,
@@ -88,10 +88,10 @@ fn add(
     }
     request.with_args(|args| {
         command.stored_keys(args, |key| match command.likely_sets_deadline(count) {
-            true => upcoming.add_with_expiry(key, likely_deadline),
-            false => upcoming.add(key, command.access == Access::Write),
+            true => prefetch.add_with_expiry(key, likely_deadline),
+            false => prefetch.add(key, command.access == Access::Write),
         });
-        command.likely_members(secret, args, |key, field| upcoming.add_member(key, field));
+        command.likely_members(secret, args, |key, field| prefetch.add_member(key, field));
     });
     None
 }

@@ -6,11 +6,11 @@ use abreast_budget::{Account, OverBudget};
 use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
 use abreast_resp::{Protocol, Reply};
-use abreast_store::{Misses, Pace};
+use abreast_store::{IoMode, Misses};
 
 use crate::client::memory::{QUICK_LIMIT, must_drain_first};
 use crate::client::output::Output;
-use crate::commands::admin::Errand;
+use crate::commands::admin::AdminTask;
 use crate::errors;
 use crate::exec::backoff::{self, Backoff};
 use crate::exec::{Job, Outcome, execute};
@@ -51,7 +51,7 @@ pub(crate) enum Pause {
     /// The next request asks who is primary, which is being decided.
     Election,
     /// The last request's reply is the result of this.
-    Errand(Errand),
+    AdminTask(AdminTask),
     /// There will be no more requests.
     Close,
 }
@@ -61,7 +61,7 @@ impl Pause {
     pub(crate) fn may_be_long(&self) -> bool {
         matches!(
             self,
-            Self::Position(_, Some(_)) | Self::Backups(_) | Self::Election | Self::Errand(_)
+            Self::Position(_, Some(_)) | Self::Backups(_) | Self::Election | Self::AdminTask(_)
         )
     }
 
@@ -86,12 +86,12 @@ impl Pause {
 
 /// How a request is to be run.
 #[derive(Clone, Copy)]
-pub(crate) struct Manner {
-    /// [`Pace::Patient`] if this thread may block.
-    pub(crate) patience: Pace,
+pub(crate) struct RequestFlags {
+    /// [`IoMode::Blocking`] if this thread may block.
+    pub(crate) patience: IoMode,
     /// All of it had come by then.
     pub(crate) arrival: Moment,
-    /// It has just been found too slow for [`Pace::Quick`], which is not worth trying again.
+    /// It has just been found too slow for [`IoMode::NonBlocking`], which is not worth trying again.
     pub(crate) slow: bool,
     /// If it misses memory it may be parked, rather than given a thread.
     pub(crate) may_park: bool,
@@ -105,7 +105,7 @@ pub(crate) struct Manner {
     pub(crate) outlasts_service: bool,
 }
 
-impl Manner {
+impl RequestFlags {
     fn refusal(self, writes: bool) -> Option<&'static str> {
         let ended = || errors::unavailable(Unavailable::Ended, writes);
         self.misplaced.then(ended).or(self.late.then_some(errors::LATE))
@@ -184,25 +184,27 @@ pub(crate) struct Load {
     pub(crate) large: bool,
 }
 
-/// The memory and the CPU time that a job may use at `pace`.
+/// The memory and the CPU time that a job may use at `io_mode`.
 #[inline]
 fn limits(
-    pace: Pace,
+    io_mode: IoMode,
     account: &Account,
     load: Load,
     max_cpu: Option<Duration>,
 ) -> (usize, Option<Duration>) {
-    match pace {
-        Pace::Patient => (account.budget().request_limit().saturating_sub(load.bytes), max_cpu),
-        Pace::Quick => (QUICK_LIMIT, Some(QUICK_CPU)),
+    match io_mode {
+        IoMode::Blocking => (account.budget().request_limit().saturating_sub(load.bytes), max_cpu),
+        IoMode::NonBlocking => (QUICK_LIMIT, Some(QUICK_CPU)),
     }
 }
 
 /// An attempt that only lacked a thread of its own is too slow, whatever stopped it.
 #[inline]
-fn or_too_slow<E>(outcome: Outcome<E>, pace: Pace, how: Manner) -> Outcome<E> {
+fn or_too_slow<E>(outcome: Outcome<E>, io_mode: IoMode, how: RequestFlags) -> Outcome<E> {
     match outcome {
-        Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu) if pace == Pace::Quick => {
+        Outcome::OverBudget(OverBudget::Request | OverBudget::Cpu)
+            if io_mode == IoMode::NonBlocking =>
+        {
             Outcome::TooSlow
         }
         Outcome::WouldBlock(_) if !how.may_park => Outcome::TooSlow,
@@ -212,9 +214,9 @@ fn or_too_slow<E>(outcome: Outcome<E>, pace: Pace, how: Manner) -> Outcome<E> {
 
 /// Limits the CPU time of the request that has just begun.
 #[inline]
-pub(crate) fn limit_work(max_cpu: Option<Duration>, pace: Pace, writes: bool) {
+pub(crate) fn limit_work(max_cpu: Option<Duration>, io_mode: IoMode, writes: bool) {
     abreast_budget::limit_cpu(max_cpu);
-    if pace == Pace::Patient && !writes {
+    if io_mode == IoMode::Blocking && !writes {
         abreast_budget::give_way_if_slow();
     }
 }
@@ -236,7 +238,7 @@ impl Runner<'_> {
         self,
         job: &J,
         load: Load,
-        how: Manner,
+        how: RequestFlags,
     ) -> Result<Option<(Position, J::Effect)>, Pause> {
         let (offset, drawn) = (self.output.end(), self.account.drawn());
         let (writes, own_writes) = (job.writes(), self.output.last_held());
@@ -254,17 +256,17 @@ impl Runner<'_> {
         if awaits_check && lacks_check(self.service, how.arrival) {
             return Err(Pause::Check(how.arrival));
         }
-        let mut attempt = |pace| {
+        let mut attempt = |io_mode| {
             let Some(service) = self.service else { return Outcome::Refused(errors::LOADING) };
-            let (limit, max_cpu) = limits(pace, self.account, load, self.max_cpu);
+            let (limit, max_cpu) = limits(io_mode, self.account, load, self.max_cpu);
             let run = || {
-                limit_work(max_cpu, pace, writes);
-                execute(job, service, how.arrival, own_writes.is_some(), pace, &mut reply)
+                limit_work(max_cpu, io_mode, writes);
+                execute(job, service, how.arrival, own_writes.is_some(), io_mode, &mut reply)
             };
-            or_too_slow(self.account.track(limit, run), pace, how)
+            or_too_slow(self.account.track(limit, run), io_mode, how)
         };
         let mut outcome =
-            if load.large || how.slow { Outcome::TooSlow } else { attempt(Pace::Quick) };
+            if load.large || how.slow { Outcome::TooSlow } else { attempt(IoMode::NonBlocking) };
         match outcome {
             Outcome::Locked => {
                 match self.held_back.lock.get_or_insert_with(Backoff::start).next_attempt() {
@@ -282,9 +284,9 @@ impl Runner<'_> {
         let first_wait_for = own_writes.filter(|_| !writes);
         if matches!(outcome, Outcome::TooSlow)
             && first_wait_for.is_none()
-            && how.patience == Pace::Patient
+            && how.patience == IoMode::Blocking
         {
-            outcome = attempt(Pace::Patient);
+            outcome = attempt(IoMode::Blocking);
             self.held_back.lock = None;
             backoff::note_patient_attempt(writes);
         }
@@ -347,7 +349,7 @@ impl Runner<'_> {
         drawn: usize,
         writes: bool,
         tentative: bool,
-        how: Manner,
+        how: RequestFlags,
     ) {
         self.output.waits.add_lock_waits();
         if writes {

@@ -17,19 +17,19 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::time::{Duration, Instant};
 
-use abreast_budget::{FREE_BYTES, OverBudget, Tenure, ThreadWait, Verdict};
+use abreast_budget::{EvictionTimer, FREE_BYTES, OverBudget, ThreadWait, Verdict};
 use abreast_cluster::{Moment, Service, Unavailable};
 use abreast_log::Position;
-use abreast_store::Pace;
+use abreast_store::IoMode;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::broadcast;
 
 use crate::client::Client;
-use crate::client::hangups::Lookout;
+use crate::client::hangups::HangupDetector;
 use crate::client::input::Input;
 use crate::client::memory::{CROWDED_KEEP_BYTES, KEEP_BYTES, MANY_CONNECTIONS};
 use crate::commands::admin;
-use crate::commands::admin::Errand;
+use crate::commands::admin::AdminTask;
 use crate::commands::pubsub::{Message, next_message};
 use crate::exec::misses;
 use crate::exec::runner::{Pause, time_for_check, wait_or_refuse};
@@ -75,7 +75,7 @@ struct State {
 
 /// What a connection remembers from one wait to the next.
 #[derive(Default)]
-struct Course {
+struct ConnectionState {
     /// The client has closed its sending side.
     input_ended: bool,
     /// The primary that it was using has stepped down. What it has sent so far is answered.
@@ -89,10 +89,10 @@ struct Course {
     /// The readable position, and since when a reply has been held with it there.
     held_since: Option<(Position, Instant)>,
     /// The errand that the next reply is waiting for.
-    errand: Option<Errand>,
+    task: Option<AdminTask>,
     /// How the socket failed, while a request was waiting for a check of the clock.
     failure: Option<io::Error>,
-    lookout: Lookout,
+    hangups: HangupDetector,
     visitor: Visitor,
 }
 
@@ -114,22 +114,22 @@ pub(crate) async fn serve(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let mut tenure = Tenure::new(client.server.budget);
+    let mut tenure = EvictionTimer::new(client.server.budget);
     let mut announcements = client.server.primary_watch.subscribe();
     let mut state = Box::new(State { input, session: Session::new(client, is_plain) });
-    let (mut listener, mut course, mut unsent_turns) = (None, Course::default(), 0);
+    let (mut listener, mut course, mut unsent_turns) = (None, ConnectionState::default(), 0);
     loop {
         course.is_deposed = follow(worker, &mut listener, &mut state.session);
         course.give_up_if_stuck(listener.as_ref(), &mut state.session);
-        if course.takes_no_input() || course.lookout.has_seen_end() {
+        if course.takes_no_input() || course.hangups.has_seen_end() {
             state.session.wait_at_most(ABANDONED_WAIT);
         }
         let mut pause = Pause::Close;
-        if let Some(errand) = course.errand.take() {
-            pause = Pause::Errand(errand);
+        if let Some(task) = course.task.take() {
+            pause = Pause::AdminTask(task);
         } else if !course.closing {
             state.session.output.waits.end();
-            pause = state.session.work(&mut state.input, Pace::Quick);
+            pause = state.session.work(&mut state.input, IoMode::NonBlocking);
             if matches!(pause, Pause::Thread) {
                 send_at_once(&mut writer, &mut state.session).await?;
                 if review(&mut tenure, &mut state, &mut pause)? != Verdict::Evicted {
@@ -172,7 +172,7 @@ pub(crate) async fn serve(
             Pause::Overload => deadline = Some(Instant::now() + OVERLOAD_POLL),
             Pause::Check(arrival) => deadline = Some(next_look(arrival)),
             Pause::Lock(until) | Pause::Backups(until) => deadline = Some(until),
-            Pause::NextService | Pause::Errand(_) | Pause::Election => {}
+            Pause::NextService | Pause::AdminTask(_) | Pause::Election => {}
             Pause::Position(position, until) => (wanted, deadline) = (Some(position), until),
             Pause::Thread => unreachable!("it has just had one"),
         }
@@ -216,7 +216,7 @@ pub(crate) async fn serve(
     }
 }
 
-impl Course {
+impl ConnectionState {
     /// Whether no more requests will be read.
     fn takes_no_input(&self) -> bool {
         self.input_ended || self.is_deposed || self.closing
@@ -233,7 +233,7 @@ impl Course {
         // A request that waits still listens a little, so as to notice when the client goes.
         let listening = !self.takes_no_input() && (has_room || input.backlog() < FREE_BYTES);
         let skipping = self.takes_no_input() && !self.input_ended;
-        let look_at = self.lookout.keep_watch(&session.client.entry, listening || skipping)?;
+        let look_at = self.hangups.keep_watch(&session.client.entry, listening || skipping)?;
         let leave_by = self.is_deposed.then(|| time_to_leave(&mut self.deposed_since));
         let deadline = [deadline, look_at, leave_by.transpose()?].into_iter().flatten().min();
         // Even an idle connection has to let go of a service that has ended, and of its store.
@@ -278,8 +278,8 @@ impl Course {
                 session.client.subscriptions.deliver(&message, reply);
             }
         }
-        if let Pause::Errand(errand) = pause {
-            self.errand = Some(errand);
+        if let Pause::AdminTask(task) = pause {
+            self.task = Some(task);
         }
         Ok(traffic)
     }
@@ -329,7 +329,7 @@ async fn check_clock(service: Option<&Service>, arrival: Option<Moment>) {
 }
 
 async fn finish_errand(pause: &mut Pause) -> admin::Answer {
-    if let Pause::Errand(errand) = pause { errand.await } else { pending().await }
+    if let Pause::AdminTask(task) = pause { task.await } else { pending().await }
 }
 
 /// Some clients close their sending side without saying so in TLS. That is the end of the input like
@@ -414,7 +414,7 @@ fn account_for_input(
 /// Evicts the client if it must give way. It is told so, unless that would have to wait behind
 /// replies that it could read and does not: then the connection fails.
 #[inline]
-fn review(tenure: &mut Tenure, state: &mut State, pause: &mut Pause) -> io::Result<Verdict> {
+fn review(tenure: &mut EvictionTimer, state: &mut State, pause: &mut Pause) -> io::Result<Verdict> {
     let State { input, session } = state;
     let kept = session.kept(pause, input);
     let verdict = tenure.review(&session.account, kept, Instant::now);
@@ -425,7 +425,7 @@ fn review(tenure: &mut Tenure, state: &mut State, pause: &mut Pause) -> io::Resu
         tracing::warn!(%address, kept, "evicting a client, whose memory others are waiting for");
         // An errand's reply is still owed, and the error would be taken for it.
         let is_deaf = session.output.backlog() > FREE_BYTES && input.backlog() < FREE_BYTES;
-        if is_deaf || matches!(pause, Pause::Close | Pause::Errand(_)) {
+        if is_deaf || matches!(pause, Pause::Close | Pause::AdminTask(_)) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         abandon(input, session, pause, errors::EVICTED);
@@ -450,7 +450,7 @@ fn trim_if_crowded(worker: &Worker, input: &mut Input, session: &mut Session) {
 }
 
 /// Gives back all that a connection holds but its client.
-fn free_buffers(state: Box<State>, _tenure: Tenure) -> Client {
+fn free_buffers(state: Box<State>, _tenure: EvictionTimer) -> Client {
     state.session.client
 }
 
@@ -482,7 +482,7 @@ async fn work_patiently(mut state: Box<State>) -> (Box<State>, Pause) {
     let wait = ThreadWait::begin(state.session.account.budget(), patience);
     let work = tokio::task::spawn_blocking(move || {
         drop(wait);
-        let pause = state.session.work(&mut state.input, Pace::Patient);
+        let pause = state.session.work(&mut state.input, IoMode::Blocking);
         (state, pause)
     });
     work.await.expect("a request does not panic")

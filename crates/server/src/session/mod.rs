@@ -10,7 +10,7 @@ use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 use abreast_commands::{Access, Command, unknown_command, wrong_arity};
 use abreast_log::Position;
 use abreast_resp::{Reply, parse_integer};
-use abreast_store::{Misses, Pace};
+use abreast_store::{IoMode, Misses};
 
 use crate::client::Client;
 use crate::client::input::{Input, Request};
@@ -29,7 +29,7 @@ use crate::exec::jobs::{Block, Queue, Seen, Single, Streamed, Watch, Watched};
 use crate::exec::misses::{DryRuns, MAX_PARKS};
 use crate::exec::prefetch;
 use crate::exec::runner::{
-    HeldBack, Load, Manner, Pause, QUICK_CPU, Runner, limit_work, wait_or_refuse,
+    HeldBack, Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
 
 /// A request with more arguments or more bytes is too much work for a thread that
@@ -143,7 +143,7 @@ impl Session {
     }
 
     /// Answers requests from `input` until something is in the way.
-    pub(crate) fn work(&mut self, input: &mut Input, patience: Pace) -> Pause {
+    pub(crate) fn work(&mut self, input: &mut Input, patience: IoMode) -> Pause {
         let backlog = input.backlog();
         if backlog == 0 {
             return Pause::Input;
@@ -158,10 +158,10 @@ impl Session {
         let late =
             self.client.settings().max_delay.is_some_and(|limit| input.behind_for(now) > limit);
         // A thread is given only for a request that needs one.
-        let (slow, may_park) = (patience == Pace::Patient, self.parks < MAX_PARKS);
+        let (slow, may_park) = (patience == IoMode::Blocking, self.parks < MAX_PARKS);
         let (misplaced, wrapped, outlasts_service) = (self.is_misplaced(), false, false);
         let arrival = self.arrived.1;
-        let manner = Manner {
+        let flags = RequestFlags {
             patience,
             arrival,
             slow,
@@ -171,8 +171,8 @@ impl Session {
             wrapped,
             outlasts_service,
         };
-        let turn = if patience == Pace::Quick { QUICK_TURN } else { PATIENT_TURN };
-        let pause = self.take_turn(input, manner, now + turn);
+        let turn = if patience == IoMode::NonBlocking { QUICK_TURN } else { PATIENT_TURN };
+        let pause = self.take_turn(input, flags, now + turn);
         self.held_back.pause(&pause, Instant::now);
         self.check_began = matches!(pause, Pause::Check(_)).then(Instant::now);
         match pause {
@@ -182,7 +182,12 @@ impl Session {
         }
     }
 
-    fn take_turn(&mut self, input: &mut Input, mut manner: Manner, turn_ends: Instant) -> Pause {
+    fn take_turn(
+        &mut self,
+        input: &mut Input,
+        mut flags: RequestFlags,
+        turn_ends: Instant,
+    ) -> Pause {
         let enough_output = self.output.end() + TURN_BYTES;
         loop {
             // Otherwise it can wait for the end of the turn, which adds only `TURN_BYTES`.
@@ -198,7 +203,7 @@ impl Session {
                 return Pause::Output;
             }
             if input.needs_parsing() {
-                self.parse_group(input, manner.late);
+                self.parse_group(input, flags.late);
             }
             let Some(request) = input.peek() else {
                 let Some(error) = input.error() else { return Pause::Input };
@@ -206,21 +211,21 @@ impl Session {
                 return Pause::Close;
             };
             self.output.make_room();
-            manner.outlasts_service = !self.used_primary;
+            flags.outlasts_service = !self.used_primary;
             let len = request.bytes.len();
             if self.arrived.0 < len {
                 // Counted before the moment is taken, so that all of them had come by then.
-                let bytes = input.backlog() + self.known_in_socket(input, manner.patience);
-                manner.arrival = Moment::now();
-                self.arrived = (bytes, manner.arrival);
+                let bytes = input.backlog() + self.known_in_socket(input, flags.patience);
+                flags.arrival = Moment::now();
+                self.arrived = (bytes, flags.arrival);
             }
-            let handled = request.with_args(|args| self.handle(&request, args, manner));
-            manner.slow = false;
+            let handled = request.with_args(|args| self.handle(&request, args, flags));
+            flags.slow = false;
             if !handled.as_ref().is_err_and(Pause::repeats_request) {
                 input.pop();
                 self.arrived.0 -= len;
                 self.held_back.end_request();
-                (self.deadline, self.parks, manner.may_park) = (None, 0, true);
+                (self.deadline, self.parks, flags.may_park) = (None, 0, true);
                 self.waiting_since = None;
                 self.account.end_wait();
             }
@@ -233,7 +238,7 @@ impl Session {
                 return Pause::Input;
             }
             // Quick requests are timed by the group, which should run while its keys are warm.
-            let timed = manner.patience == Pace::Patient || input.needs_parsing();
+            let timed = flags.patience == IoMode::Blocking || input.needs_parsing();
             if self.output.end() > enough_output || timed && Instant::now() > turn_ends {
                 return Pause::Turn;
             }
@@ -243,9 +248,9 @@ impl Session {
     /// How many bytes of requests have surely come, and wait in the socket. Beneath TLS that is not
     /// known. It takes a system call, so only a long pipeline that needs checks of the clock asks.
     #[inline]
-    fn known_in_socket(&self, input: &Input, patience: Pace) -> usize {
+    fn known_in_socket(&self, input: &Input, patience: IoMode) -> usize {
         // A patient thread does not own the socket, which may be closed meanwhile.
-        let may_ask = self.is_plain && patience == Pace::Quick;
+        let may_ask = self.is_plain && patience == IoMode::NonBlocking;
         if may_ask && self.held_back.has_awaited_check() && input.read_much() {
             crate::client::hangups::unread_bytes(&self.client.entry)
         } else {
@@ -507,14 +512,14 @@ impl Session {
         Ok(())
     }
 
-    fn handle(&mut self, request: &Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+    fn handle(&mut self, request: &Request<'_>, args: &[&[u8]], flags: RequestFlags) -> Handled {
         let Some(command) = self.admit(request.command, args) else {
             return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
         };
         self.last_command = Some(command.name);
         if command.access != Access::Server {
             return match self.multi {
-                Multi::No => self.run_single(command, request, args, manner),
+                Multi::No => self.run_single(command, request, args, flags),
                 Multi::Open | Multi::Spoiled => self.enqueue(command, request),
             };
         }
@@ -526,8 +531,8 @@ impl Session {
                 self.output.no_hurry();
                 self.ok()
             }
-            ("exec", true) => self.exec(manner),
-            ("at", _) => self.at(request, args, manner),
+            ("exec", true) => self.exec(flags),
+            ("at", _) => self.at(request, args, flags),
             ("discard", true) => {
                 self.end_block();
                 self.ok()
@@ -553,7 +558,7 @@ impl Session {
             }
             (_, true) => self.enqueue(command, request),
             ("watch", false) => {
-                let succeeded = self.watch(request, &args[1..], manner)?;
+                let succeeded = self.watch(request, &args[1..], flags)?;
                 self.watched.note_answer(&args[1..], succeeded);
                 Ok(())
             }
@@ -563,17 +568,17 @@ impl Session {
             }
             ("wait" | "waitaof", false) => self.wait(&args[1..]),
             ("abreast", false) => {
-                Err(Pause::Errand(admin::errand(&self.client.server, &self.backup, &args[1..])))
+                Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
             }
             ("sentinel", false) if sentinel::should_wait(&self.client.server, args) => {
                 Err(Pause::Election)
             }
             ("client|info" | "client|list" | "client|kill", false) => {
                 self.publish_activity(0, false);
-                self.answer_locally(command, request, args, manner)?;
+                self.answer_locally(command, request, args, flags)?;
                 if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
             }
-            (_, false) => self.answer_locally(command, request, args, manner),
+            (_, false) => self.answer_locally(command, request, args, flags),
         }
     }
 
@@ -610,7 +615,7 @@ impl Session {
         command: &'static Command,
         request: &Request<'_>,
         args: &[&[u8]],
-        manner: Manner,
+        flags: RequestFlags,
     ) -> Handled {
         let load = load_of(request);
         if self.account.must_wait() {
@@ -619,17 +624,17 @@ impl Session {
         if load.large && memory::must_drain_first(&self.account, &self.output) {
             return Err(Pause::Output);
         }
-        if load.large && manner.patience == Pace::Quick {
+        if load.large && flags.patience == IoMode::NonBlocking {
             return Err(Pause::Thread);
         }
         let offset = self.output.end();
         let limit = self.account.budget().request_limit().saturating_sub(load.bytes);
         let mut reply = self.output.reply(self.client.protocol);
         let start = reply.mark();
-        let is_quick = manner.patience == Pace::Quick;
+        let is_quick = flags.patience == IoMode::NonBlocking;
         let max_cpu = if is_quick { Some(QUICK_CPU) } else { self.client.server.max_cpu };
         let answered = self.account.track(limit, || {
-            limit_work(max_cpu, manner.patience, false);
+            limit_work(max_cpu, flags.patience, false);
             self.client.answer(command, args, &mut reply);
             abreast_budget::check()
         });
@@ -709,7 +714,7 @@ impl Session {
     }
 
     /// `AT min timeout-ms command [arg…]`.
-    fn at(&mut self, outer: &Request<'_>, args: &[&[u8]], manner: Manner) -> Handled {
+    fn at(&mut self, outer: &Request<'_>, args: &[&[u8]], flags: RequestFlags) -> Handled {
         let (inner, request) = (&args[3..], outer.inside_at().expect("its arity was checked"));
         let ends_block = self.multi != Multi::No && inner[0].eq_ignore_ascii_case(b"exec");
         let writes = match request.command.map(|command| (command.name, command.access)) {
@@ -718,11 +723,11 @@ impl Session {
                 self.multi = Multi::Spoiled;
                 return self.error("ERR inside MULTI, AT is only for EXEC");
             }
-            Some(("exec", _)) | None => return self.handle(&request, inner, manner),
+            Some(("exec", _)) | None => return self.handle(&request, inner, flags),
             Some((_, Access::Server)) => return self.error("ERR AT is only for data commands"),
             // It is refused at once, rather than after the wait.
             _ if !self.client.may_touch_data(&request) => {
-                return self.handle(&request, inner, manner);
+                return self.handle(&request, inner, flags);
             }
             Some((_, access)) => access == Access::Write,
         };
@@ -737,7 +742,7 @@ impl Session {
                 errors::NOT_REACHED
             }
             (Some(_), Some(_)) => {
-                return self.handle(&request, inner, Manner { wrapped: true, ..manner });
+                return self.handle(&request, inner, RequestFlags { wrapped: true, ..flags });
             }
             _ => errors::NOT_AN_INTEGER,
         };
@@ -760,18 +765,18 @@ impl Session {
         command: &'static Command,
         request: &Request<'_>,
         args: &[&[u8]],
-        manner: Manner,
+        flags: RequestFlags,
     ) -> Handled {
         let (runner, load) = (self.runner(), load_of(request));
         let ran = match request.is_streamed() {
-            true => runner.run(&Streamed { command, request: *request }, load, manner)?,
-            false => runner.run(&Single { command, args }, load, manner)?,
+            true => runner.run(&Streamed { command, request: *request }, load, flags)?,
+            false => runner.run(&Single { command, args }, load, flags)?,
         };
         self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
         Ok(())
     }
 
-    fn exec(&mut self, manner: Manner) -> Handled {
+    fn exec(&mut self, flags: RequestFlags) -> Handled {
         if self.multi == Multi::Spoiled {
             self.end_block();
             return self.error("EXECABORT Transaction discarded because of previous errors.");
@@ -791,7 +796,7 @@ impl Session {
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
-        let (position, settings) = runner.run(&job, load, manner)?.unzip();
+        let (position, settings) = runner.run(&job, load, flags)?.unzip();
         if let Some(settings) = settings.flatten() {
             self.client.adopt(settings);
         }
@@ -805,7 +810,7 @@ impl Session {
         &mut self,
         request: &Request<'_>,
         keys: &[&[u8]],
-        manner: Manner,
+        flags: RequestFlags,
     ) -> Result<bool, Pause> {
         if let Err(why) = self.grow_block(keys.iter().copied().map(Watched::size_of).sum()) {
             return self.error(wait_or_refuse(&self.account, why)?).and(Ok(false));
@@ -813,7 +818,7 @@ impl Session {
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG).and(Ok(false));
         }
-        let ran = self.runner().run(&Watch { keys }, load_of(request), manner)?;
+        let ran = self.runner().run(&Watch { keys }, load_of(request), flags)?;
         self.note_data_command(None, false);
         let Some((position, lives)) = ran else { return Ok(false) };
         for (key, life) in keys.iter().zip(lives) {

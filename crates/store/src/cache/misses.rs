@@ -5,7 +5,7 @@ use abreast_engine::{Found, Lookup, Target};
 use abreast_log::Position;
 
 use crate::Shared;
-use crate::cache::reader::{Answer, Filled, Pace, QUICK_BYTES, Reader, memory_for};
+use crate::cache::reader::{Answer, Filled, IoMode, QUICK_BYTES, Reader, memory_for};
 use crate::mvcc::chunks::Kind;
 
 /// The most lookups in a batch. That is deep enough for a disk, and their answers are held together.
@@ -92,7 +92,7 @@ impl Answers {
         };
         store.fills.add(found.len() as u64);
         // Made after the read, so the engine that answered was not newer than this reader.
-        let mut reader = Reader::new(store, None, Pace::Quick);
+        let mut reader = Reader::new(store, None, IoMode::NonBlocking);
         let mut had_room = true;
         for ((lookup, checkpointed), found) in
             self.lookups.into_iter().zip(self.checkpointed).zip(found)

@@ -140,20 +140,20 @@ impl Changes {
         let pages = &mut collection.at_mut(span.to).pages;
         visit.resume = pages.sweep_untidy(&from, |page| self.copy_page(page, &from, span, prefix));
         if visit.resume.is_none() {
-            let untidy = pages.root.is_untidy();
+            let dirty = pages.root.is_untidy();
             if collection.at(span.to).since > span.from.max(span.wiped) {
                 self.begin_run(&collection.key, true);
             }
             visit.unread.extend(collection.take_unread(prefix));
             collection.listed =
-                untidy || collection.newest > span.to || collection.generations.len() > 1;
+                dirty || collection.newest > span.to || collection.generations.len() > 1;
         }
         collection.listed
     }
 
     /// Between two turns, the page may have come to start before `from`, in what has been copied.
     fn copy_page(&mut self, page: &mut Page, from: &[u8], span: Span, prefix: &Prefix) {
-        if !page.untidy {
+        if !page.dirty {
             return;
         }
         self.bytes_read += page.rows.len();
@@ -168,7 +168,7 @@ impl Changes {
             }
         }
         if plain {
-            page.untidy = page.newest > span.to;
+            page.dirty = page.newest > span.to;
             return;
         }
         // Once the engine has a deletion, no reader is older than it, and memory can forget it.
@@ -177,7 +177,7 @@ impl Changes {
             let unreadable = replaced.is_some_and(|at| at <= span.saved);
             !saved_deletion && !unreadable && prefix.may_read(row.position, replaced)
         });
-        page.untidy = page.newest > span.to
+        page.dirty = page.newest > span.to
             || page.rows.has_old_versions()
             || page.rows.iter().any(|row| row.value.is_none());
     }

@@ -16,7 +16,7 @@ use abreast_view::{Direction, HEADER};
 use crate::key::{Key, first_hash, shard_of};
 use crate::mvcc::pages::{Field, Window};
 use crate::mvcc::shard::Shard;
-use crate::{Error, Event, Pace, Shared};
+use crate::{Error, Event, IoMode, Shared};
 
 /// How many of one shard's matches are remembered. Any others are looked up one by one.
 const MAX_MATCHED: usize = 1 << 22;
@@ -179,7 +179,7 @@ impl<F: FnMut() -> Result<(), Error>> Comparison<'_, F> {
     }
 
     fn read<T>(&self, index: usize, read: impl FnOnce(&Shard) -> T) -> T {
-        read(&self.store.memory.read_at(index, Pace::Patient).expect("a patient caller waits"))
+        read(&self.store.memory.read_at(index, IoMode::Blocking).expect("a patient caller waits"))
     }
 
     /// Tells an object from the others.

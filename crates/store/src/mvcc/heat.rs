@@ -22,7 +22,7 @@ pub(crate) enum Heat {
 /// Threads that ranked two hot shards differently would keep waiting for each other. So only the
 /// hottest is ranked, for all threads, and it keeps its place until it is clearly beaten.
 #[derive(Debug, Default)]
-pub(crate) struct Thermometer {
+pub(crate) struct HotShards {
     hottest: AtomicUsize,
 }
 
@@ -35,7 +35,7 @@ thread_local! {
     static COUNTS: RefCell<Counts> = const { RefCell::new(Counts { of_shards: [0; SHARDS], uses: 0 }) };
 }
 
-impl Thermometer {
+impl HotShards {
     /// Notes a use of a shard.
     #[inline]
     pub(crate) fn note(&self, shard: usize) -> Heat {

@@ -25,7 +25,7 @@ const NAME_BYTES: usize = 64 * MOST_GOALS;
 struct Object {
     hash: u64,
     goal: Goal,
-    /// Where in [`Upcoming::names`] its key and its field lie, unless there was no room for them.
+    /// Where in [`GroupPrefetch::names`] its key and its field lie, unless there was no room for them.
     name: Option<[Range<u16>; 2]>,
     /// If it is a header whose deadline is about to be set, how to find the old one.
     deadline_of: Option<DeadlineOf>,
@@ -39,7 +39,7 @@ type Missing<'a> = ArrayVec<(abreast_engine::Key<'a>, &'a [u8]), MOST_GOALS>;
 
 /// Objects that are about to be read or written. Bringing them into the processor's cache all at
 /// once changes no result, and makes the commands that follow quicker and their locks shorter.
-pub struct Upcoming<'a> {
+pub struct GroupPrefetch<'a> {
     store: &'a Shared,
     objects: Objects,
     /// A key that comes up often is in a cache already, and its shard is wanted by others. Its
@@ -50,7 +50,7 @@ pub struct Upcoming<'a> {
     last_collection: (u64, bool),
 }
 
-impl<'a> Upcoming<'a> {
+impl<'a> GroupPrefetch<'a> {
     #[inline]
     pub(crate) fn new(store: &'a Shared) -> Self {
         let (objects, of_busy_keys, names) = (Objects::new(), Objects::new(), ArrayVec::new());

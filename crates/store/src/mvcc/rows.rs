@@ -68,11 +68,11 @@ impl<'a> Iter<'a> {
     #[inline]
     pub(crate) fn with_successors(self) -> impl Iterator<Item = (Row<'a>, Option<Position>)> {
         let mut rows = self;
-        let mut upcoming = rows.next();
+        let mut prefetch = rows.next();
         std::iter::from_fn(move || {
-            let row = upcoming?;
-            upcoming = rows.next();
-            let same_field = upcoming.filter(|next| compare(next.field, row.field).is_eq());
+            let row = prefetch?;
+            prefetch = rows.next();
+            let same_field = prefetch.filter(|next| compare(next.field, row.field).is_eq());
             Some((row, same_field.map(|next| next.position)))
         })
     }

@@ -3,7 +3,7 @@
 use abreast_view::{HashSecret, Interrupted};
 use smallvec::SmallVec;
 
-use crate::Pace;
+use crate::IoMode;
 use crate::key::{Key, SHARDS};
 use crate::mvcc::heat::Heat;
 use crate::mvcc::lock::Demand;
@@ -21,14 +21,14 @@ const UNDECLARED: &str = "a transaction touches only the keys that it has locked
 
 /// The keys that a transaction may touch.
 #[derive(Clone, Debug)]
-pub struct Scope {
+pub struct LockSet {
     secret: HashSecret,
     shards: SmallVec<[u16; 12]>,
     everything: bool,
     in_stages: bool,
 }
 
-impl Scope {
+impl LockSet {
     #[inline]
     pub(crate) fn new(secret: HashSecret) -> Self {
         Self { secret, shards: SmallVec::new(), everything: false, in_stages: false }
@@ -70,11 +70,15 @@ impl Scope {
     }
 
     #[inline]
-    pub(crate) fn lock(mut self, memory: &Memory, pace: Pace) -> Result<Locks<'_>, Interrupted> {
-        match (self.everything, pace) {
+    pub(crate) fn lock(
+        mut self,
+        memory: &Memory,
+        io_mode: IoMode,
+    ) -> Result<Locks<'_>, Interrupted> {
+        match (self.everything, io_mode) {
             (false, _) => self.shards.sort_unstable(),
-            (true, Pace::Patient) => self.shards = (0..SHARDS as u16).collect(),
-            (true, Pace::Quick) => return Err(Interrupted::TooMuchWork),
+            (true, IoMode::Blocking) => self.shards = (0..SHARDS as u16).collect(),
+            (true, IoMode::NonBlocking) => return Err(Interrupted::TooMuchWork),
         }
         self.shards.dedup();
         let mut locks = Locks(SmallVec::new());
@@ -87,8 +91,8 @@ impl Scope {
             }
             locks.0.push(Claim { index, heat, shard: None });
         }
-        locks.acquire(memory, pace)?;
-        if pace == Pace::Patient {
+        locks.acquire(memory, io_mode)?;
+        if io_mode == IoMode::Blocking {
             locks.shards().for_each(ShardGuard::warn_of_slowness);
         }
         Ok(locks)
@@ -110,26 +114,30 @@ impl<'a> Locks<'a> {
     /// Whoever waits with a shard in hand makes others wait too. So the first attempts wait for one
     /// shard with nothing held, and take the rest only if they are free.
     #[inline]
-    fn acquire(&mut self, memory: &'a Memory, pace: Pace) -> Result<(), Interrupted> {
+    fn acquire(&mut self, memory: &'a Memory, io_mode: IoMode) -> Result<(), Interrupted> {
         for attempt in 1..=POLITE_ATTEMPTS {
             let Some(taken) = self.try_the_cold(memory) else { return Ok(()) };
             self.0.iter_mut().for_each(|claim| claim.shard = None);
             if attempt < POLITE_ATTEMPTS {
                 let Claim { index, shard, .. } = &mut self.0[taken];
-                *shard = Some(memory.write_at((*index).into(), pace).ok_or(Interrupted::Locked)?);
+                *shard =
+                    Some(memory.write_at((*index).into(), io_mode).ok_or(Interrupted::Locked)?);
             }
         }
-        match pace {
-            Pace::Quick => self.take_in_order(memory, pace, pace).map_err(|_| Interrupted::Locked),
-            Pace::Patient => {
+        match io_mode {
+            IoMode::NonBlocking => {
+                self.take_in_order(memory, io_mode, io_mode).map_err(|_| Interrupted::Locked)
+            }
+            IoMode::Blocking => {
                 for _ in 0..RETREATS {
-                    let Err(taken) = self.take_in_order(memory, pace, Pace::Quick) else {
+                    let Err(taken) = self.take_in_order(memory, io_mode, IoMode::NonBlocking)
+                    else {
                         return Ok(());
                     };
                     self.0.iter_mut().for_each(|claim| claim.shard = None);
                     drop(memory.write(taken));
                 }
-                self.take_in_order(memory, pace, pace).map_err(|_| Interrupted::Locked)
+                self.take_in_order(memory, io_mode, io_mode).map_err(|_| Interrupted::Locked)
             }
         }
     }
@@ -139,13 +147,13 @@ impl<'a> Locks<'a> {
     fn take_in_order(
         &mut self,
         memory: &'a Memory,
-        pace: Pace,
-        waiting: Pace,
+        io_mode: IoMode,
+        waiting: IoMode,
     ) -> Result<(), usize> {
         for claim in self.0.iter_mut().filter(|claim| claim.heat == Heat::Cold) {
             let index = claim.index.into();
             let shard = claim.shard.insert(memory.write_at(index, waiting).ok_or(index)?);
-            if pace == Pace::Patient {
+            if io_mode == IoMode::Blocking {
                 shard.warn_of_slowness();
             }
         }
@@ -257,13 +265,14 @@ mod tests {
     #[test]
     fn a_long_install_keeps_no_shard_that_it_is_done_with_and_does_a_wanted_one_early() {
         let memory = Memory::new(Position::ZERO, Options::with_public_secret(64 << 20));
-        let mut everything = Scope::new(HashSecret::PUBLIC);
+        let mut everything = LockSet::new(HashSecret::PUBLIC);
         everything.add_everything();
-        let (mut locks, mut order) = (everything.lock(&memory, Pace::Patient).unwrap(), Vec::new());
+        let (mut locks, mut order) =
+            (everything.lock(&memory, IoMode::Blocking).unwrap(), Vec::new());
         locks.release_one_by_one(|index, _| {
             assert!(order.last().is_none_or(|last| memory.try_read(*last).is_some()));
             if index == 100 {
-                assert!(memory.read_at(4000, Pace::Quick).is_none());
+                assert!(memory.read_at(4000, IoMode::NonBlocking).is_none());
             }
             order.push(index);
             1
@@ -276,14 +285,15 @@ mod tests {
     #[test]
     fn a_long_install_does_the_shards_of_a_wide_request_early_and_a_wanted_one_before_those() {
         let memory = Memory::new(Position::ZERO, Options::with_public_secret(64 << 20));
-        let [mut everything, mut wide] = [(); 2].map(|()| Scope::new(HashSecret::PUBLIC));
+        let [mut everything, mut wide] = [(); 2].map(|()| LockSet::new(HashSecret::PUBLIC));
         everything.add_everything();
         wide.shards.extend(3000..3100);
-        let (mut locks, mut order) = (everything.lock(&memory, Pace::Patient).unwrap(), Vec::new());
+        let (mut locks, mut order) =
+            (everything.lock(&memory, IoMode::Blocking).unwrap(), Vec::new());
         locks.release_one_by_one(|index, _| {
             match index {
                 0 => wide.ask_for(&memory),
-                3009 => assert!(memory.read_at(4000, Pace::Quick).is_none()),
+                3009 => assert!(memory.read_at(4000, IoMode::NonBlocking).is_none()),
                 _ => {}
             }
             order.push(index);

@@ -18,7 +18,7 @@ use abreast_view::Interrupted;
 use arc_swap::ArcSwap;
 use parking_lot::{Condvar, Mutex};
 
-use crate::Pace;
+use crate::IoMode;
 use crate::key::{SHARDS, shard_of};
 use crate::mvcc::memory::Memory;
 
@@ -110,7 +110,7 @@ impl Reservations {
             }
         }
         reservation.claim.is_granted.store(true, Relaxed);
-        let pass = |shard| drop(memory.read_at(shard, Pace::Patient));
+        let pass = |shard| drop(memory.read_at(shard, IoMode::Blocking));
         match &reservation.claim.hashes {
             Some(hashes) => (hashes.chunk_by(|a, b| shard_of(*a) == shard_of(*b)))
                 .for_each(|run| pass(shard_of(run[0]))),

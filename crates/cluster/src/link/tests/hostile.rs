@@ -113,8 +113,11 @@ async fn no_frame_with_a_good_checksum_can_crash_a_decoder() {
     for _ in 0..200_000 {
         let data_size = if rng.random_bool(0.2) { rng.random_range(0..200) } else { 0 };
         let buffer = frame(&noise(&mut rng, 120), data_size)[..].into();
-        let mut receiver =
-            Receiver { stream: Box::new(tokio::io::empty()), buffer, blocks: Blocks::default() };
+        let mut receiver = Receiver {
+            stream: Box::new(tokio::io::empty()),
+            buffer,
+            blocks: BufferPool::default(),
+        };
         understood += u32::from(match rng.random_range(0..5) {
             0 => receiver.receive::<Stamped>().await.is_ok(),
             1 => receiver.receive::<Envelope>().await.is_ok(),

@@ -1,4 +1,4 @@
-//! The real engine under the real [allowance](Room::allowance), on a disk that has only the reserve left.
+//! The real engine under the real [allowance](DiskSpace::allowance), on a disk that has only the reserve left.
 //!
 //! All sizes are a thirty-second of a node's, so the store stands for one of 2 GB. Time is counted in
 //! measurements of the disk, and passes as merges read.
@@ -12,7 +12,7 @@ use abreast_vfs::sim::SimDisk;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-use super::Room;
+use super::DiskSpace;
 
 const SCALE: u64 = 32;
 const SEGMENT: u64 = (64 << 20) / SCALE;
@@ -65,11 +65,17 @@ impl Node {
         self.disk.free_bytes("/".as_ref()).unwrap()
     }
 
-    fn room(&self) -> Room {
+    fn room(&self) -> DiskSpace {
         let stats = self.engine.stats();
         let available = (self.free_bytes() + FOR_LOG).saturating_sub(self.unsaved);
         let owed = self.unsaved + stats.working_bytes;
-        let room = Room { available, held: available, owed, segment: SEGMENT, ..Room::default() };
+        let room = DiskSpace {
+            available,
+            held: available,
+            owed,
+            segment: SEGMENT,
+            ..DiskSpace::default()
+        };
         if !room.is_short() {
             return room;
         }

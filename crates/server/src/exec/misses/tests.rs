@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use abreast_cluster::ClockTrust;
 use abreast_engine::InMemory;
 use abreast_log::{Epoch, Point};
-use abreast_store::{Answers, Options, Scope};
+use abreast_store::{Answers, LockSet, Options};
 use abreast_vfs::sim::SimDisk;
 
 use super::*;
@@ -25,8 +25,8 @@ impl Job for Counted<'_> {
         self.0.writes()
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        self.0.scope(store)
+    fn lock_set(&self, store: &Store) -> LockSet {
+        self.0.lock_set(store)
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -100,13 +100,19 @@ impl Primary {
                     store,
                     sequencer,
                     || 0,
-                    Pace::Quick,
+                    IoMode::NonBlocking,
                     Default::default(),
                     reply,
                 ),
-                false => {
-                    exec::read(job, store, None, || 0, Pace::Quick, ClockTrust::default(), reply)
-                }
+                false => exec::read(
+                    job,
+                    store,
+                    None,
+                    || 0,
+                    IoMode::NonBlocking,
+                    ClockTrust::default(),
+                    reply,
+                ),
             }
         });
         match outcome.expect("it needs no thread") {
@@ -200,7 +206,7 @@ fn a_watched_key_is_cached_at_once_so_that_a_checkpoint_does_not_count_as_a_chan
     let mut primary = Primary::cold(&["SET k v".to_owned()]);
     let (watch, mut out) = (Watch { keys: &[b"k"] }, Vec::new());
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-    exec::read(&watch, &primary.store, None, || 0, Pace::Patient, ClockTrust::default(), reply)
+    exec::read(&watch, &primary.store, None, || 0, IoMode::Blocking, ClockTrust::default(), reply)
         .unwrap();
     assert_eq!(primary.pipeline(&["GET k".to_owned()]), ["$1\r\nv\r\n"]);
     assert_eq!(primary.store.stats().fills, 1);

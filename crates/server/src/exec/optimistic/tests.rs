@@ -7,7 +7,7 @@ use abreast_cluster::ClockTrust;
 use abreast_commands::Command;
 use abreast_log::{Draft, Epoch, Point, Refusal};
 use abreast_resp::Protocol;
-use abreast_store::{Options, Scope, Versioned};
+use abreast_store::{LockSet, Options, Versioned};
 
 use super::*;
 use crate::exec;
@@ -27,8 +27,8 @@ impl Job for Staged<'_> {
         self.command.writes()
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        self.command.scope(store)
+    fn lock_set(&self, store: &Store) -> LockSet {
+        self.command.lock_set(store)
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -64,16 +64,16 @@ impl Primary {
     }
 
     /// The reply, or why there is none.
-    fn run(&self, line: &str, pace: Pace, meanwhile: &dyn Fn(usize)) -> String {
+    fn run(&self, line: &str, io_mode: IoMode, meanwhile: &dyn Fn(usize)) -> String {
         let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
         let command = Single { command: Command::find(args[0]).unwrap(), args: &args };
         let (job, mut out) = (Staged { command, runs: 0.into(), meanwhile }, Vec::new());
         let (store, sequencer, now_ms) = (&*self.store, &self.sequencer, || self.now_ms());
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
         let outcome = if job.writes() {
-            exec::transact(&job, store, sequencer, now_ms, pace, Limits::default(), reply)
+            exec::transact(&job, store, sequencer, now_ms, io_mode, Limits::default(), reply)
         } else {
-            exec::read(&job, store, Some(sequencer), now_ms, pace, ClockTrust::default(), reply)
+            exec::read(&job, store, Some(sequencer), now_ms, io_mode, ClockTrust::default(), reply)
         };
         match outcome {
             Ok(Outcome::Refused(error)) => error.to_owned(),
@@ -83,11 +83,11 @@ impl Primary {
     }
 
     fn slow(&self, line: &str, meanwhile: &dyn Fn(usize)) -> String {
-        self.run(line, Pace::Patient, meanwhile)
+        self.run(line, IoMode::Blocking, meanwhile)
     }
 
     fn quick(&self, line: &str) -> String {
-        self.run(line, Pace::Quick, &|_| {})
+        self.run(line, IoMode::NonBlocking, &|_| {})
     }
 
     fn publish(&self) {
@@ -124,8 +124,9 @@ impl Primary {
             let ms = ms.to_string();
             let args = [b"SET", key.as_bytes(), b"1", b"PX", ms.as_bytes()];
             let set = Single { command: Command::find(b"SET").unwrap(), args: &args };
-            let mut transaction =
-                store.begin(&self.sequencer, set.scope(store), now_ms, Pace::Patient).unwrap();
+            let mut transaction = store
+                .begin(&self.sequencer, set.lock_set(store), now_ms, IoMode::Blocking)
+                .unwrap();
             set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
             transaction.commit().unwrap();
         }
@@ -212,9 +213,9 @@ fn a_write_that_was_short_only_on_its_snapshot_does_not_run_long_under_its_locks
 #[test]
 fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
     let Primary { store, sequencer, .. } = &Primary::new();
-    let mut scope = store.scope();
-    scope.add(b"k");
-    let mut slow = store.rehearse(sequencer, 0, Pace::Patient).unwrap();
+    let mut lock_set = store.lock_set();
+    lock_set.add(b"k");
+    let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     let args: [&[u8]; 5] = [b"SET", b"k", b"v", b"PX", b"1000"];
     let set = Single { command: Command::find(b"SET").unwrap(), args: &args };
     set.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
@@ -223,12 +224,16 @@ fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
     sequencer.append(Draft { change: expiring, ..Draft::tick(0) }).unwrap();
     publish(store, sequencer);
     for shard in store.shards_due(2000) {
-        let mut scope = store.scope();
-        scope.add(&shard.key());
-        store.begin(sequencer, scope, 0, Pace::Patient).unwrap().delete_expired(shard).unwrap();
+        let mut lock_set = store.lock_set();
+        lock_set.add(&shard.key());
+        store
+            .begin(sequencer, lock_set, 0, IoMode::Blocking)
+            .unwrap()
+            .delete_expired(shard)
+            .unwrap();
     }
     assert!(store.shards_due(2000).is_empty());
-    assert_eq!(slow.lock_if_unchanged(scope, |visit| set.keys(visit)), Ok(true));
+    assert_eq!(slow.lock_if_unchanged(lock_set, |visit| set.keys(visit)), Ok(true));
     slow.commit().unwrap();
     assert_eq!(store.shards_due(2000).len(), 1);
 }
@@ -296,7 +301,7 @@ fn force(primary: &Primary, line: &str) -> Result<(), Refusal> {
     let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
     let job = Single { command: Command::find(args[0]).unwrap(), args: &args };
     let Primary { store, sequencer, .. } = primary;
-    let mut transaction = store.begin(sequencer, job.scope(store), 0, Pace::Patient).unwrap();
+    let mut transaction = store.begin(sequencer, job.lock_set(store), 0, IoMode::Blocking).unwrap();
     job.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
     transaction.commit().map(drop)
 }
@@ -361,7 +366,7 @@ fn a_write_that_lists_keys_holds_back_writers_and_no_readers() {
 fn a_reserved_run_reads_nothing_once_the_node_is_deposed() {
     let Primary { store, sequencer, .. } = &Primary::new();
     let reservation = store.reserve(sequencer, |visit| visit(b"n")).unwrap();
-    let mut slow = store.rehearse(sequencer, 0, Pace::Patient).unwrap();
+    let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     slow.rely_on(&reservation);
     sequencer.close();
     assert_eq!(slow.get(b"n", b"", &mut Vec::new()), Err(Interrupted::Closed));
@@ -379,8 +384,8 @@ fn a_write_that_is_slow_to_lock_among_keys_that_keep_expiring_is_answered() {
             true
         }
 
-        fn scope(&self, store: &Store) -> Scope {
-            self.0.scope(store)
+        fn lock_set(&self, store: &Store) -> LockSet {
+            self.0.lock_set(store)
         }
 
         /// As if it had a million.
@@ -414,8 +419,8 @@ impl Job for Before<'_> {
         true
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        self.0.scope(store)
+    fn lock_set(&self, store: &Store) -> LockSet {
+        self.0.lock_set(store)
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
@@ -454,8 +459,8 @@ impl Job for Listed<'_> {
         true
     }
 
-    fn scope(&self, store: &Store) -> Scope {
-        self.0.scope(store)
+    fn lock_set(&self, store: &Store) -> LockSet {
+        self.0.lock_set(store)
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {

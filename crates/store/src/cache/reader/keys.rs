@@ -19,7 +19,7 @@ use abreast_log::Position;
 use abreast_view::Interrupted;
 use parking_lot::Mutex;
 
-use super::{Pace, Reader};
+use super::{IoMode, Reader};
 use crate::key::{Cursor, SHARDS, first_hash, shard_of};
 
 /// A step that has not found its keys by now returns what it has, so that it holds up no checkpoint.
@@ -85,7 +85,7 @@ impl Reader<'_> {
         count: usize,
         out: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        if self.pace != Pace::Patient {
+        if self.io_mode != IoMode::Blocking {
             return Err(Interrupted::TooMuchWork);
         }
         let (began, count) = (Instant::now(), count.max(1));
@@ -245,7 +245,7 @@ mod tests {
 
     /// Returns the keys that a whole scan finds, sorted, its steps, and the bytes that it reads.
     fn scan(store: &Store, count: usize) -> (Vec<u32>, usize, usize) {
-        let mut reader = Reader::new(&store.shared, None, Pace::Patient);
+        let mut reader = Reader::new(&store.shared, None, IoMode::Blocking);
         let (mut keys, mut cursor, mut steps) = (Vec::new(), 0, 0);
         while steps == 0 || cursor != 0 {
             cursor = reader.keys(Cursor::of(cursor), count, &mut keys).unwrap();
