@@ -9,9 +9,11 @@
 //! | 8 | checksum of the body |
 //! | 4 | length of the body when it is unpacked |
 //! | 4 | number of records |
-//! | 3 × 2 | the [`Point`], and the start and end of its [`Slice`] |
+//! | 1 | the [`Point`] |
+//! | 1 | the [`Codec`] in the high four bits; the lowest bit is set if any record has an [`Event`] |
+//! | 2 × 2 | the start and end of the point's [`Slice`] |
 //! | 7 × 8 + 2 | the end's [`Mark`] |
-//! | the body | each record after its length; if it is shorter than that, as Zstandard frames |
+//! | the body | each record after its length; if it is shorter than that, packed by the codec |
 
 use std::cell::RefCell;
 use std::sync::OnceLock;
@@ -20,7 +22,11 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer_pool::Arena;
-use crate::{BufferPool, MAX_RECORD_BYTES, Mark, Position, Record, Slice, packing, varint};
+use crate::{BufferPool, Codec, Event, MAX_RECORD_BYTES, Mark, Position, Record, Slice, varint};
+
+/// In the header's byte of flags.
+const HAS_EVENTS: u8 = 1;
+const CODEC_SHIFT: u8 = 4;
 
 thread_local! {
     /// Where this thread unpacks batches.
@@ -43,21 +49,21 @@ pub enum Point {
 }
 
 impl Point {
-    fn encode(self) -> [u16; 3] {
+    fn encode(self) -> (u8, [u16; 2]) {
         match self {
-            Self::Plain => [0, 0, 0],
-            Self::Checkpoint => [1, 0, 0],
-            Self::Verify => [2, 0, 0],
-            Self::Scrub(Slice { start, end }) => [3, start, end],
+            Self::Plain => (0, [0, 0]),
+            Self::Checkpoint => (1, [0, 0]),
+            Self::Verify => (2, [0, 0]),
+            Self::Scrub(Slice { start, end }) => (3, [start, end]),
         }
     }
 
-    fn decode(numbers: [u16; 3]) -> Option<Self> {
-        match numbers {
-            [0, 0, 0] => Some(Self::Plain),
-            [1, 0, 0] => Some(Self::Checkpoint),
-            [2, 0, 0] => Some(Self::Verify),
-            [3, start, end] if start < end && end <= Slice::BUCKETS => {
+    fn decode(kind: u8, slice: [u16; 2]) -> Option<Self> {
+        match (kind, slice) {
+            (0, [0, 0]) => Some(Self::Plain),
+            (1, [0, 0]) => Some(Self::Checkpoint),
+            (2, [0, 0]) => Some(Self::Verify),
+            (3, [start, end]) if start < end && end <= Slice::BUCKETS => {
                 Some(Self::Scrub(Slice { start, end }))
             }
             _ => None,
@@ -77,6 +83,9 @@ pub enum BatchError {
     /// The records fail their checksum.
     #[error("a batch's records are damaged")]
     Body,
+    /// The header is sound, but names a codec or a flag that only a later version knows.
+    #[error("a batch uses a codec or a flag that this version does not know")]
+    Unsupported,
 }
 
 /// What can be known of a batch without reading its records.
@@ -88,6 +97,8 @@ pub struct BatchHeader {
     pub point: Point,
     /// At least one.
     pub records: u32,
+    codec: Codec,
+    has_events: bool,
     body_len: u32,
     body_checksum: u64,
     unpacked_len: u32,
@@ -107,9 +118,17 @@ impl BatchHeader {
         }
         let (body_len, body_checksum) = (rest.get_u32_le(), rest.get_u64_le());
         let (unpacked_len, records) = (rest.get_u32_le(), rest.get_u32_le());
-        let point = Point::decode([(); 3].map(|()| rest.get_u16_le())).ok_or(BatchError::Header)?;
+        let (kind, flags) = (rest.get_u8(), rest.get_u8());
+        let slice = [rest.get_u16_le(), rest.get_u16_le()];
+        let point = Point::decode(kind, slice).ok_or(BatchError::Header)?;
+        let codec = Codec::from_number(flags >> CODEC_SHIFT).ok_or(BatchError::Unsupported)?;
+        let has_events = flags & HAS_EVENTS != 0;
         let end = Mark::decode(&mut rest);
-        let header = Self { end, point, records, body_len, body_checksum, unpacked_len };
+        let header =
+            Self { end, point, records, codec, has_events, body_len, body_checksum, unpacked_len };
+        if header.flags() != flags {
+            return Err(BatchError::Unsupported);
+        }
         let sensible = (1..=end.position.0).contains(&u64::from(records))
             && end.scrub_cursor < Slice::BUCKETS
             && body_len <= unpacked_len
@@ -124,9 +143,15 @@ impl BatchHeader {
         rest.put_u64_le(self.body_checksum);
         rest.put_u32_le(self.unpacked_len);
         rest.put_u32_le(self.records);
-        self.point.encode().into_iter().for_each(|number| rest.put_u16_le(number));
+        let (kind, slice) = self.point.encode();
+        rest.put_slice(&[kind, self.flags()]);
+        slice.into_iter().for_each(|bucket| rest.put_u16_le(bucket));
         self.end.encode(&mut rest);
         checksum.copy_from_slice(&(xxh3_64(fields) as u32).to_le_bytes());
+    }
+
+    fn flags(&self) -> u8 {
+        (self.codec as u8) << CODEC_SHIFT | if self.has_events { HAS_EVENTS } else { 0 }
     }
 
     /// The position of the first record.
@@ -143,6 +168,11 @@ impl BatchHeader {
     /// Whether any record does more than move the time on. One that does not is a length of 0.
     pub fn has_writes(&self) -> bool {
         self.unpacked_len > self.records
+    }
+
+    /// Whether any record has an [`Event`].
+    pub fn has_events(&self) -> bool {
+        self.has_events
     }
 
     /// Whether the records are compressed.
@@ -219,9 +249,9 @@ impl Batch {
         open.seal(end, point)
     }
 
-    /// The same records under another encoding, which `bytes` holds behind room for a header.
-    pub(crate) fn with_body(&self, bytes: BytesMut) -> Self {
-        Self::encode(self.header, bytes)
+    /// The same records as `codec` packs them, which `bytes` holds behind room for a header.
+    pub(crate) fn with_body(&self, codec: Codec, bytes: BytesMut) -> Self {
+        Self::encode(BatchHeader { codec, ..self.header }, bytes)
     }
 
     /// Fills in what `header` says of the body, and puts it at the front of `bytes`.
@@ -265,7 +295,7 @@ impl Batch {
             let size = self.header.unpacked_len as usize;
             let mut plain = UNPACKED.with_borrow_mut(|arena| arena.take(size));
             plain.resize(size, 0);
-            packing::unpack(body, &mut plain).expect("a checksummed batch is well formed");
+            self.header.codec.unpack(body, &mut plain).expect("a checksummed batch is well formed");
             plain.freeze()
         })
     }
@@ -277,6 +307,12 @@ impl Batch {
             let record = varint::take_bytes(&mut rest).expect("a checksummed batch is well formed");
             (Position(position), Record(record))
         })
+    }
+
+    /// Each event with its record's position, in the log's order. A batch that has none is not unpacked.
+    pub fn events(&self) -> impl Iterator<Item = (Position, Event<'_>)> {
+        let records = self.header.has_events.then(|| self.records()).into_iter().flatten();
+        records.flat_map(|(position, record)| record.events().map(move |event| (position, event)))
     }
 
     /// Where each record starts, for a reader that wants them out of order.
@@ -303,6 +339,7 @@ pub(crate) struct OpenBatch {
     /// From the first record on: room for the header, then the body.
     bytes: BytesMut,
     records: u32,
+    has_events: bool,
 }
 
 impl OpenBatch {
@@ -318,6 +355,7 @@ impl OpenBatch {
         varint::encode(record.0.len() as u64, |byte| self.bytes.put_u8(byte));
         self.bytes.put_slice(record.0);
         self.records += 1;
+        self.has_events |= record.has_events();
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -326,14 +364,22 @@ impl OpenBatch {
 
     /// Takes the records so far. Later ones will lie behind them in the same memory.
     pub(crate) fn take(&mut self) -> Self {
-        Self { bytes: self.bytes.split(), records: std::mem::take(&mut self.records) }
+        let (bytes, records) = (self.bytes.split(), std::mem::take(&mut self.records));
+        Self { bytes, records, has_events: std::mem::take(&mut self.has_events) }
     }
 
     pub(crate) fn seal(self, end: Mark, point: Point) -> Batch {
         assert!(self.records > 0, "a batch has at least one record");
-        let (records, unpacked_len) = (self.records, (self.bytes.len() - BatchHeader::SIZE) as u32);
-        let header =
-            BatchHeader { end, point, records, unpacked_len, body_len: 0, body_checksum: 0 };
+        let header = BatchHeader {
+            end,
+            point,
+            records: self.records,
+            codec: Codec::default(),
+            has_events: self.has_events,
+            body_len: 0,
+            body_checksum: 0,
+            unpacked_len: (self.bytes.len() - BatchHeader::SIZE) as u32,
+        };
         Batch::encode(header, self.bytes)
     }
 }

@@ -31,6 +31,27 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+/// How a packed batch's records are encoded. Its header names the codec by this number, in four bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Codec {
+    /// Zstandard frames, one after another.
+    #[default]
+    Zstd = 0,
+}
+
+impl Codec {
+    pub(crate) fn from_number(number: u8) -> Option<Self> {
+        [Self::Zstd].into_iter().find(|codec| *codec as u8 == number)
+    }
+
+    /// Fails unless `packed` stands for exactly as many bytes as `plain` has room for.
+    pub(crate) fn unpack(self, packed: &[u8], plain: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::Zstd => unpack(packed, plain),
+        }
+    }
+}
+
 /// Replaces what `packed` holds with `plain`, compressed.
 pub fn pack(plain: &[u8], packed: &mut Vec<u8>) {
     packed.clear();
@@ -118,7 +139,7 @@ impl Packer {
             let mut bytes = self.arena.take(size);
             bytes.resize(BatchHeader::SIZE, 0);
             slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
-            batch.with_body(bytes)
+            batch.with_body(Codec::Zstd, bytes)
         });
         self.spare.extend(slices);
         self.spare.truncate(MAX_SPARE);

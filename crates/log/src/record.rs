@@ -1,7 +1,10 @@
-//! One transaction's writes.
+//! One transaction's writes and events.
 //!
 //! Each write is a tag byte, then its key unless that is the previous write's, then its field and
 //! value if it has them. Keys, fields and values each start with their length.
+//!
+//! An event is its tag, a byte for its kind, and its payload after its length. A record that has
+//! events begins with the first of them, so its first byte tells whether it has any.
 
 use crate::varint::{put_bytes, take_bytes};
 
@@ -12,7 +15,10 @@ const PUT: u8 = 0;
 const DELETE: u8 = 1;
 const CLEAR_MEMBERS: u8 = 2;
 const CLEAR_ALL: u8 = 3;
+const EVENT: u8 = 4;
 const SAME_KEY: u8 = 0x80;
+
+const WELL_FORMED: &str = "a checksummed record is well formed";
 
 /// One change to the store.
 ///
@@ -50,6 +56,16 @@ impl<'a> Write<'a> {
     }
 }
 
+/// Something that a record announces to readers of the log, such as a published message. It changes
+/// no object, so replay, digests and the audit never see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Event<'a> {
+    /// How to read the payload. Readers skip the kinds that they do not know.
+    pub kind: u8,
+    /// Opaque to the log.
+    pub payload: &'a [u8],
+}
+
 /// Encodes one record.
 #[derive(Debug, Default)]
 pub struct RecordBuilder {
@@ -76,6 +92,18 @@ impl RecordBuilder {
             }
             Write::ClearMembers { key } => self.push_tag_and_key(CLEAR_MEMBERS, key),
             Write::ClearAll => self.bytes.push(CLEAR_ALL),
+        }
+    }
+
+    /// Adds an event. Events keep their order among themselves, and count toward [`MAX_RECORD_BYTES`].
+    pub fn push_event(&mut self, event: Event<'_>) {
+        let (had_events, start) = (self.record().has_events(), self.bytes.len());
+        self.bytes.extend([EVENT, event.kind]);
+        put_bytes(&mut self.bytes, event.payload);
+        if !had_events {
+            let size = self.bytes.len() - start;
+            self.bytes.rotate_right(size);
+            self.last_key = self.last_key.take().map(|key| key.start + size..key.end + size);
         }
     }
 
@@ -111,6 +139,25 @@ impl<'a> Record<'a> {
         self.0.len()
     }
 
+    /// Whether it has any [`events`](Self::events).
+    #[inline]
+    pub fn has_events(self) -> bool {
+        self.0.first() == Some(&EVENT)
+    }
+
+    /// The record's events, in the order in which they were added. Panics as [`Self::writes`] does.
+    pub fn events(self) -> impl Iterator<Item = Event<'a>> {
+        let mut rest = if self.has_events() { self.0 } else { &[] };
+        std::iter::from_fn(move || {
+            loop {
+                match *rest.split_off_first()? {
+                    EVENT => return Some(take_event(&mut rest).expect(WELL_FORMED)),
+                    tag => _ = take_write(tag, &mut &[][..], &mut rest).expect(WELL_FORMED),
+                }
+            }
+        })
+    }
+
     /// The record's writes.
     ///
     /// # Panics
@@ -121,10 +168,19 @@ impl<'a> Record<'a> {
         let mut rest = self.0;
         let mut key: &[u8] = &[];
         std::iter::from_fn(move || {
-            let tag = *rest.split_off_first()?;
-            Some(take_write(tag, &mut key, &mut rest).expect("a checksummed record is well formed"))
+            loop {
+                match *rest.split_off_first()? {
+                    EVENT => _ = take_event(&mut rest).expect(WELL_FORMED),
+                    tag => return Some(take_write(tag, &mut key, &mut rest).expect(WELL_FORMED)),
+                }
+            }
         })
     }
+}
+
+#[inline]
+fn take_event<'a>(rest: &mut &'a [u8]) -> Option<Event<'a>> {
+    Some(Event { kind: *rest.split_off_first()?, payload: take_bytes(rest)? })
 }
 
 #[inline]
