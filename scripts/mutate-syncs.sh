@@ -10,7 +10,7 @@ unset ABREAST_SKIP_SYNC
 
 # Every test on the simulated disk has "crash" in its name or in its module's.
 run_tests() {
-    cargo test --release --locked --quiet --workspace --lib --test crash --test engine -- crash 2>&1
+    cargo test --release --locked --quiet --workspace --lib --test crash --test log --test engine -- crash 2>&1
 }
 
 if ! output=$(run_tests); then

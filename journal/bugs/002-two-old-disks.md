@@ -19,7 +19,7 @@ In `replication/node/evidence.rs`:
 - A higher floor supersedes it. `accept-loss` lowers what is asked for to the log that was kept.
 
 ## Test
-In `crates/sim/tests/losses.rs`: `two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes` and `a_backup_raises_the_watermark_…` lose a saved write on every
+In `crates/sim/tests/sim/losses.rs`: `two_old_disks_stop_the_cluster_though_no_other_node_saw_their_writes` and `a_backup_raises_the_watermark_…` lose a saved write on every
 seed under `Weakening::IgnoreWatermark`, and `what_a_primary_has_called_committed_…` fails on some under `IgnoreCommits`. `the_watermark_rises_once_a_second_and_rests_with_the_log` counts the writes.
 `crates/abreast/tests/contract/losses.rs` has the same on real processes, with a clean stop too. The coordinator's suite and crash test cover the key.
 

@@ -20,7 +20,7 @@ In `replication/node/evidence.rs`:
   it follows nobody, and nobody leads while it runs. It stays up rather than halt, so that `status` can say why on every node, and `accept-loss` settles it with no restart.
 
 ## Test
-In `crates/sim/tests/losses.rs`: `a_node_that_has_seen_a_later_value_halts_and_the_others_say_why` and `nodes_that_come_back_to_a_fork_keep_their_writes_and_stop_it`, which lose saved
+In `crates/sim/tests/sim/losses.rs`: `a_node_that_has_seen_a_later_value_halts_and_the_others_say_why` and `nodes_that_come_back_to_a_fork_keep_their_writes_and_stop_it`, which lose saved
 writes on every seed under `Weakening::CompareOnlyEpochs` and `YieldCommitted`. `a_node_halts_on_an_older_value_…` in `crates/abreast/tests/contract/losses.rs` runs real processes, and the
 recipe afterwards. `cluster/crash_tests/folder.rs` covers the file.
 

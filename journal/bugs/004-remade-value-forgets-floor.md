@@ -14,7 +14,7 @@ copies of it in operators' notes are mended too.
 
 ## Test
 `after_the_recipe_for_a_lost_value_…` in `crates/abreast/tests/contract/losses.rs` runs the recipe from the text of `docs/operations.md`, with a stand-in for `etcdctl`.
-`two_empty_disks_stop_a_cluster_whose_value_was_made_anew` in `crates/sim/tests/losses.rs` loses a saved write on every seed with the old rule (`Weakening::BelieveZeroFloor`).
+`two_empty_disks_stop_a_cluster_whose_value_was_made_anew` in `crates/sim/tests/sim/losses.rs` loses a saved write on every seed with the old rule (`Weakening::BelieveZeroFloor`).
 
 ## Cost
 Two members that have never had data also stop the first election after the recipe, until `accept-loss`, which then loses nothing.

@@ -24,7 +24,7 @@ to accept. So such a log counts as lost for as long as that is so. A forced elec
 
 - `crash_tests::folder::a_store_is_replaced_whole_and_a_loss_is_on_record` ended by expecting the log to be set aside, which was this bug. It now expects the log to stay, through every crash.
 - `crash_tests::folder::a_damaged_store_leaves_what_is_sound_of_the_log`.
-- The simulator has the fault `Loss::Store`, in its random runs too, and three stories in `sim/tests/last_copies.rs`, which catch the weakenings `DropLogWithStore` and `CountStrandedLog`.
+- The simulator has the fault `Loss::Store`, in its random runs too, and three stories in `sim/tests/sim/last_copies.rs`, which catch the weakenings `DropLogWithStore` and `CountStrandedLog`.
 
 Both crash tests fail without the fix. On real processes, 70 rounds of a lagging node, a lost disk and a damaged store or label, with kills at random
 while the nodes took their copies, all ended with a primary, unattended, and with every acknowledged write.

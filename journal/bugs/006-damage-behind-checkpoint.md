@@ -20,8 +20,8 @@ The new start is not written down. A start must cope with damage that nobody has
 
 ## Test
 
-- `log/tests/disk.rs`: `damage_behind_the_checkpoint_costs_nothing_after_it_wherever_it_lies` and `a_running_log_passes_damage_in_the_segment_of_its_checkpoint`.
-- `log/tests/crash.rs`: `a_log_that_starts_past_damage_loses_nothing_after_the_checkpoint_in_any_crash`.
+- `log/tests/log/disk.rs`: `damage_behind_the_checkpoint_costs_nothing_after_it_wherever_it_lies` and `a_running_log_passes_damage_in_the_segment_of_its_checkpoint`.
+- `log/tests/log/crash.rs`: `a_log_that_starts_past_damage_loses_nothing_after_the_checkpoint_in_any_crash`.
 - `crash_tests::folder::damage_behind_the_checkpoint_costs_a_start_only_the_log_up_to_there`, which fails without the fix.
 
 ## Cost

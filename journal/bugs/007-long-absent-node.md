@@ -24,7 +24,7 @@ The coordinator kept the ids of the last 64 epochs and the floor's. A start took
 - `crash_tests::folder`: `data_that_is_too_old_to_be_checked_stays_in_place_unproven` and `the_first_records_of_leaders_that_failed_leave_a_log_proven`.
   These three fail without the fix. `a_copy_takes_the_place_of_unproven_data_whole` crashes the installing of a copy at every step.
 - `cluster/tests/cluster/foreign.rs` has whole nodes replace such data, and go on with it.
-- The simulator has the faults `Loss::Forgotten`, in its random runs too, and `Loss::Fork`. Two stories in `sim/tests/last_copies.rs` use them, and catch the weakening `BelieveUnproven`.
+- The simulator has the faults `Loss::Forgotten`, in its random runs too, and `Loss::Fork`. Two stories in `sim/tests/sim/last_copies.rs` use them, and catch the weakening `BelieveUnproven`.
 
 ## Cost
 

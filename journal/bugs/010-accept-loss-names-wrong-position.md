@@ -16,7 +16,7 @@ it is what its node knows to be committed.
 Naming only what is known to be committed would be true too, but after a restart that is the checkpoint, which may be far behind, and would overstate every loss.
 
 ## Test
-`the_loss_that_is_named_begins_where_a_later_primary_did` in `crates/sim/tests/losses.rs`, which loses a saved write on every seed with the old rule
+`the_loss_that_is_named_begins_where_a_later_primary_did` in `crates/sim/tests/sim/losses.rs`, which loses a saved write on every seed with the old rule
 (`Weakening::NameLogEnd`), and `a_log_is_whole_until_a_later_leader_began` in `replication/config.rs`.
 
 ## Cost

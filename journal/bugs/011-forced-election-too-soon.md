@@ -19,7 +19,7 @@ In `replication/node/loss.rs`:
 - The swap that raises the epoch records the best log as `accepted_loss`, and the candidate leads with no worse one.
 
 ## Test
-In `crates/sim/tests/losses.rs`: `a_forced_election_waits_for_members_that_have_only_just_started` and `a_lone_node_that_is_told_to_go_on_…`,
+In `crates/sim/tests/sim/losses.rs`: `a_forced_election_waits_for_members_that_have_only_just_started` and `a_lone_node_that_is_told_to_go_on_…`,
 which lose a saved write on every seed with the old rule (`Weakening::ForceAtOnce`), and `no_greater_loss_is_forced_than_was_shown`.
 
 ## Cost

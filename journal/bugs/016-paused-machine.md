@@ -24,7 +24,7 @@ Adding the steps to the node's clock would have been simpler, but a backup's wro
 
 ## Test
 
-The simulator freezes machines, clock and all, in half of its pauses, and catches the weakening `IgnorePause`. There are two stories in `sim/tests/stories.rs`, and unit tests in
+The simulator freezes machines, clock and all, in half of its pauses, and catches the weakening `IgnorePause`. There are two stories in `sim/tests/sim/stories.rs`, and unit tests in
 `clock/pauses.rs`. `clocks::after_its_time_of_day_has_jumped_a_node_serves_nothing_until_it_hears_from_another` covers the real driver, and fails without the fix.
 
 The fault tests' checker had judged expiry by the time of day since b3b4599, and all else by a monotonic clock. So a step back gave keys more time, and a pause of the whole machine hid

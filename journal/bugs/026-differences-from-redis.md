@@ -26,7 +26,7 @@ The deadline: the clock offset was added before the check for overflow.
 
 ## Test
 
-`odd_arguments_are_read_as_redis_reads_them` and `the_latest_deadline_can_be_set_whatever_the_clock_offset` in `crates/commands/tests/behaviour.rs`;
+`odd_arguments_are_read_as_redis_reads_them` and `the_latest_deadline_can_be_set_whatever_the_clock_offset` in `crates/commands/tests/commands/behaviour.rs`;
 `draws_stay_fair_in_a_set_that_a_scan_has_nearly_drained` in `cliffs.rs`; `a_malformed_exec_ends_its_block_and_a_bad_subcommand_spoils_one`, and new
 cases of `watch_notices_what_redis_notices`, in `crates/abreast/tests/contract/transactions.rs`. Each fails without the fix.
 

@@ -38,4 +38,4 @@ The backups' part held in [B27's runs](027-hot-member-replay.md#attack), one of 
 The primary had the same bug. With its only backup stopped, 200 `FLUSHALL`s from 200 connections took it from 274 to 800 MiB, where its bound is 763: nothing was published, so every wipe's generations stayed.
 A primary installs in order, so its wipe now passes over a collection that has no rows and is known to have none in the engine. It then peaked at 341 MiB.
 Replay still may not, since an earlier write may be yet to come. The digests do not differ, as a wipe's own clears were never in them.
-`wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one` (`store/tests/bound.rs`) failed without that, and the model agreed for over 100 seeds with frequent wipes.
+`wipes_that_a_primary_has_not_committed_take_no_more_memory_than_one` (`store/tests/store/bound.rs`) failed without that, and the model agreed for over 100 seeds with frequent wipes.

@@ -18,7 +18,7 @@ The mark is fixed at the start, so nodes that replay side by side do not pass th
 
 ## Test
 
-The three stories of a laggard in `crates/sim/tests/defects.rs`. `a_laggard_that_was_elected_passes_the_role_on` fails under the mutation `KeepRole`, and `a_laggard_leaves_the_election_to_others_…` without the wait.
+The three stories of a laggard in `crates/sim/tests/sim/defects.rs`. `a_laggard_that_was_elected_passes_the_role_on` fails under the mutation `KeepRole`, and `a_laggard_leaves_the_election_to_others_…` without the wait.
 The script had a write 2.4 s after the kill, with the coordinator away for 2.3 s of that.
 
 ## Cost

@@ -23,7 +23,7 @@ Here the ailment is that every follower reports 3 s in which it was owed log or 
 
 ## Test
 
-`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/defects.rs`, which fails under the mutation `KeepRole`. `a_new_leader_that_cannot_call_gives_way` does too.
+`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/sim/defects.rs`, which fails under the mutation `KeepRole`. `a_new_leader_that_cannot_call_gives_way` does too.
 `a_node_that_cannot_call_is_waited_for_if_it_has_the_only_copy` loses a write under `PassOverAnyLog`. The random runs now leave defects in place as well.
 
 ## Cost

@@ -17,7 +17,7 @@ Such time counts as [lost](034-fitful-disk.md). A successor's checkpoints must n
 
 ## Test
 
-`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/defects.rs`, which fails under the mutation `KeepRole`. `a_primary_whose_checkpoints_stand_still_gives_way` in `crates/cluster/tests/cluster/bad_disks.rs` has a real store.
+`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/sim/defects.rs`, which fails under the mutation `KeepRole`. `a_primary_whose_checkpoints_stand_still_gives_way` in `crates/cluster/tests/cluster/bad_disks.rs` has a real store.
 
 ## Cost
 

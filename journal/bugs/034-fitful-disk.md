@@ -17,7 +17,7 @@ A primary with 4 s gives way if two backups have under 1 s. Its limit then doubl
 
 ## Test
 
-`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/defects.rs`, which fails under the mutation `KeepRole`. `the_role_stays_if_no_other_node_would_do_better` covers disks that are all bad.
+`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/sim/defects.rs`, which fails under the mutation `KeepRole`. `the_role_stays_if_no_other_node_would_do_better` covers disks that are all bad.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The rule of [B32](032-leader-that-cannot-call.md). The successor raises the epoc
 
 ## Test
 
-`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/defects.rs`, which fails under the mutation `KeepRole`.
+`a_primary_that_gets_nowhere_gives_way_with_or_without_the_coordinator` in `crates/sim/tests/sim/defects.rs`, which fails under the mutation `KeepRole`.
 
 ## Cost
 
@@ -24,7 +24,7 @@ None beyond B32's.
 
 ## Attack
 
-Two more ways in, both mended. Their stories in `crates/sim/tests/defects.rs` failed before.
+Two more ways in, both mended. Their stories in `crates/sim/tests/sim/defects.rs` failed before.
 
 - A primary without the coordinator cannot drop a dead backup from the sync set, and named no successor while one was in it. With a hung store or a fitful disk it stayed for ever.
   It now asks whether the healthy nodes are a quorum, with itself if it can send its log (`a_primary_that_gets_nowhere_gives_way_though_a_backup_has_died`).

@@ -20,7 +20,7 @@ The receiver's log now grows during a copy, and it may have no room to keep it a
 
 ## Test
 
-`sim/tests/rebuilds.rs`: `writes_go_on_while_every_backup_is_rebuilt_at_once`, with one to three backups. It catches the weakening `LeaveLogForCopy`, which is the old rule.
+`sim/tests/sim/rebuilds.rs`: `writes_go_on_while_every_backup_is_rebuilt_at_once`, with one to three backups. It catches the weakening `LeaveLogForCopy`, which is the old rule.
 In the simulator an install that keeps the log now runs beside the syncs, in its random runs too.
 
 `half_a_copy_is_deleted_once_its_sender_is_replaced` waited for the node to leave the sync set before its fault. That was this bug, and the wait is gone. What it checks is the same.

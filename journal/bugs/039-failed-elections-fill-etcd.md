@@ -17,7 +17,7 @@ After five failures `status` says so, and names the node with the best log. `dep
 
 ## Test
 
-`elections_that_cannot_succeed_become_rare_and_status_says_so` in `crates/sim/tests/defects.rs`, which fails under the mutation `ElectWithoutPause`.
+`elections_that_cannot_succeed_become_rare_and_status_says_so` in `crates/sim/tests/sim/defects.rs`, which fails under the mutation `ElectWithoutPause`.
 
 ## Cost
 

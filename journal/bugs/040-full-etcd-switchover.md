@@ -18,7 +18,7 @@ after 1.8 s it opens a new sequencer in the same epoch, and gets a lease as a ne
 
 ## Test
 
-In `crates/sim/tests/defects.rs`: `a_switchover_stops_no_writes_while_the_coordinator_is_full` fails under the mutation `SkipTrialSwap`, and
+In `crates/sim/tests/sim/defects.rs`: `a_switchover_stops_no_writes_while_the_coordinator_is_full` fails under the mutation `SkipTrialSwap`, and
 `a_primary_goes_on_if_the_coordinator_fills_up_during_a_handover` has two writers under `ResumeResigned`.
 `a_primary_takes_writes_again_if_the_coordinator_fails_during_a_handover` in `crates/cluster/tests/cluster/bad_disks.rs` has real nodes.
 

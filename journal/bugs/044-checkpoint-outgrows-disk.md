@@ -19,7 +19,7 @@ The reserve counted the packed log. Checkpoints were taken strictly in turn, so 
 
 ## Test
 
-`a_wipe_passes_checkpoints_that_do_not_fit_the_disk` in `store/tests/failing_engine.rs`, and `the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed` in `cluster/tests/cluster/room.rs`. Both failed without the fix.
+`a_wipe_passes_checkpoints_that_do_not_fit_the_disk` in `store/tests/store/failing_engine.rs`, and `the_room_for_a_checkpoint_is_that_of_its_records_before_they_were_packed` in `cluster/tests/cluster/room.rs`. Both failed without the fix.
 
 On real processes, with most of the reserve lost, 1 or 40 MiB free and 22 checkpoints stuck, `FLUSHALL` freed the store and the nodes verified, after a restart too.
 

@@ -23,7 +23,7 @@ With every read of the pool failing on all three nodes for 12 s, none stopped. A
 ## Test
 
 `a_sector_is_bad_only_if_it_keeps_failing_while_the_disk_works` in `vfs/src/sector.rs`. The simulated disk can now spoil a block, for `a_bad_sector_is_damage` in `engine/tests/engine/damage.rs`
-and `a_bad_sector_is_damage_and_never_a_torn_end` in `log/tests/disk.rs`. Those two failed without the fix. Only the script covers the real file's probes.
+and `a_bad_sector_is_damage_and_never_a_torn_end` in `log/tests/log/disk.rs`. Those two failed without the fix. Only the script covers the real file's probes.
 
 ## Cost
 

@@ -25,7 +25,7 @@ The scripts' nodes now peak at 188, 190 and 142 MiB.
 
 ## Test
 
-`crates/store/tests/bound.rs`. Each part of the fix was taken out in turn, and a test failed. A randomized comparison of the store with an exact model, with tiny pages and widened races, found no mismatch.
+`crates/store/tests/store/bound.rs`. Each part of the fix was taken out in turn, and a test failed. A randomized comparison of the store with an exact model, with tiny pages and widened races, found no mismatch.
 
 ## Cost
 

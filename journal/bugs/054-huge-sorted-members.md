@@ -25,7 +25,7 @@ A store that the earlier build had given 15 random members of 30 MB, and took 90
 ## Test
 
 `engine/tests/memory.rs` bounds scans, lookups and a merge of 16 runs to four copies of one object. It failed without the fix. `engine/tests/engine/long_fields.rs` compares long fields that start alike with the model.
-`a_sorted_set_takes_no_new_member_of_over_8_mib_and_keeps_those_that_it_has` is in `commands/tests/behaviour.rs`.
+`a_sorted_set_takes_no_new_member_of_over_8_mib_and_keeps_those_that_it_has` is in `commands/tests/commands/behaviour.rs`.
 
 ## Cost
 

@@ -43,7 +43,7 @@ With `--memory 8GiB`, the cluster took no write for 20 s, whichever node that wa
 - **A second wait was older than the fix.** The pressure takes a twentieth of the cache a second, which on a large node is more than can be evicted, and writers wait for eviction.
   A backup of 32 GiB with 9 GiB in its table was shown a false resident size. Writes stopped for 4 s, and it refused reads for 2. The room now shrinks only as fast as eviction follows.
   A like run, with 10 GiB of larger values, which are quicker to evict, then refused nothing.
-  The test is `pressure_takes_the_room_away_no_faster_than_eviction_follows` (`store/tests/bound.rs`).
+  The test is `pressure_takes_the_room_away_no_faster_than_eviction_follows` (`store/tests/store/bound.rs`).
 
 Both tests failed without their parts. With 2 and 12 writers and values of up to 1 MB, nodes of 1 and 3 GiB stayed within their bounds.
 Writers that outrun the freeing of memory for longer than their ration now take a node past its bound. That was not seen.

@@ -18,7 +18,7 @@ The last reference to a store may now be dropped by any thread, so its shards ar
 
 ## Test
 
-`crates/server/tests/old_service.rs` has one test for each of the three. All failed without the fix.
+`crates/server/tests/server/old_service.rs` has one test for each of the three. All failed without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ An argument of 200 MiB was then tried in about fifty places. `CLIENT`, `SENTINEL
 
 ## Test
 
-`long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole`, in `crates/commands/tests/behaviour.rs`. It fails without the fix.
+`long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole`, in `crates/commands/tests/commands/behaviour.rs`. It fails without the fix.
 
 ## Cost
 

@@ -22,8 +22,8 @@ Set algebra, `SPOP`, `LPOP` and `LREM` also keep less for each member. The forma
 
 ## Test
 - The two scripts, and `contract/records.rs`, which also kills and restarts the nodes.
-- Each second form against the first: `store/txn/writes/tests.rs`, `commands/tests/streamed.rs`, and random commands of every kind in a long and a short block (`contract/records.rs`).
-- `store/tests/model.rs` checks compact transactions against a plain map, and what they install against the replay of their record.
+- Each second form against the first: `store/txn/writes/tests.rs`, `commands/tests/commands/streamed.rs`, and random commands of every kind in a long and a short block (`contract/records.rs`).
+- `store/tests/store/model.rs` checks compact transactions against a plain map, and what they install against the replay of their record.
 
 Once, by hand, the thresholds were lowered so that nearly every request took the second forms. The comparison with Redis on a running cluster passed, and so did `verify` and the store's tests against its model.
 

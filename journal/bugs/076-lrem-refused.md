@@ -12,7 +12,7 @@ A list chose what to write again by counting elements, whatever their size: all 
 Each of those now has a limit in bytes (commands/limits.rs), and is done without beyond it. `LREM` then makes all its cuts in one pass. A command merges one stretch of runs, of 1 MiB at most, and later ones merge more.
 
 ## Test
-In `commands/tests/cliffs.rs`: `removing_small_elements_does_not_write_their_large_neighbours_again` and `many_cuts_in_a_large_list_are_merged_a_little_at_a_time`.
+In `commands/tests/commands/cliffs.rs`: `removing_small_elements_does_not_write_their_large_neighbours_again` and `many_cuts_in_a_large_list_are_merged_a_little_at_a_time`.
 
 ## Cost
 A large list can have more runs than the square root of its length, so work in its middle reads and writes a longer table, some bytes a run. Not measured. The format is unchanged.

@@ -25,8 +25,8 @@ Keeping the part behind the damage in the place of the part before it was though
 ## Test
 - `tests/bugs/log_repair/two_damaged_logs_lose_sound_records.py`, unchanged, and `damaged_logs_are_restored.py`, with several damages, several epochs, kills and a hasty operator.
   `restored_logs_in_hard_cases.py` adds an earlier accepted loss, a lost header beside an empty disk, and a record that only a store has. All fail without the fix.
-- `sim/tests/last_copies.rs` has three stories, which catch the weakenings `ForceBeforeSearch` and `ElectBeforeSearch`. Random runs have holes too.
-- `crash_tests::folder` crashes the ending and the restoring of a log at every step. `log/tests/remains.rs` damages every byte of a group, and random logs with cuts and reused files.
+- `sim/tests/sim/last_copies.rs` has three stories, which catch the weakenings `ForceBeforeSearch` and `ElectBeforeSearch`. Random runs have holes too.
+- `crash_tests::folder` crashes the ending and the restoring of a log at every step. `log/tests/log/remains.rs` damages every byte of a group, and random logs with cuts and reused files.
 - `two_logs_with_damage_in_different_records_lose_nothing` in `cluster/tests/cluster/strain.rs`.
 
 ## Attack

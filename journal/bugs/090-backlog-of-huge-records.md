@@ -28,7 +28,7 @@ The first rule alone took the script to 334 MiB, but to between 450 and 580 with
 ## Test
 
 The script, which failed before, and in `crowd` too. `a_huge_record_waits_for_the_checkpoint_of_the_last_and_a_small_one_does_not` (`replay/tests/replay/large.rs`),
-`each_huge_record_has_a_checkpoint_to_itself` (`cluster/src/leadership.rs`) and `a_group_that_is_written_in_parts_comes_back_whole_or_not_at_all` (`log/tests/disk.rs`) test the parts.
+`each_huge_record_has_a_checkpoint_to_itself` (`cluster/src/leadership.rs`) and `a_group_that_is_written_in_parts_comes_back_whole_or_not_at_all` (`log/tests/log/disk.rs`) test the parts.
 
 ## Cost
 

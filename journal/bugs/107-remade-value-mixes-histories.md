@@ -19,7 +19,7 @@ For the same reason, no node guarded its committed records.
 A record counts as saved if its node had noted it as committed, if it is a leader's first and a second follows, or if two disks have it.
 
 ## Test
-The stories from `two_histories_stop_a_cluster_whose_value_was_made_anew_…` on, in `crates/sim/tests/losses.rs`. They fail on every seed with `Weakening::ElectAmongHistories`,
+The stories from `two_histories_stop_a_cluster_whose_value_was_made_anew_…` on, in `crates/sim/tests/sim/losses.rs`. They fail on every seed with `Weakening::ElectAmongHistories`,
 `MatchByNumbers` and `ForgetFloors`. The simulator's records now have epoch ids.
 
 ## What failed

@@ -14,7 +14,7 @@ A witness could record where its own log parts, but that would be one more field
 An acceptance also lapses if the loss grows before it is on record. A lone node keeps one until a second starts, and a witness could come in between.
 
 ## Test
-`the_loss_that_is_named_covers_a_history_that_is_out_of_sight` and `a_loss_is_not_forced_once_a_member_has_shown_that_it_is_greater` in `crates/sim/tests/losses.rs`.
+`the_loss_that_is_named_covers_a_history_that_is_out_of_sight` and `a_loss_is_not_forced_once_a_member_has_shown_that_it_is_greater` in `crates/sim/tests/sim/losses.rs`.
 They fail on every seed with `Weakening::NameVisibleLoss` and `ForceGreaterLoss`.
 
 ## What remains

@@ -103,10 +103,10 @@ That is a second version of segments and folders, and new rules wherever a searc
 ## Test
 
 - `tests/bugs/log_repair/sound_records_are_not_found.py batch`, `last`, `headers`, `torn`, `unnoted`, `sudden`, `neighbours` and `riddled` fail without the fix. `noise` is expected to fail.
-- `log/tests/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
-- `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
-- For the second fix: `a_last_group_that_passes_for_torn_…` in `crash_tests::folder`, the two stories with `Loss::Torn` in `sim/tests/last_copies.rs`, and every pattern of four damaged headers in two logs in `log/tests/remains.rs`.
-- For the third: `copies_with_dozens_of_wrong_bytes_…` and `copies_with_wide_garbage_…` in `log/tests/remains.rs`.
+- `log/tests/log/remains.rs` joins copies with damage in headers and records, with garbage and with bad sectors. It joins none that was cut or torn, and mends no group of a file's earlier use.
+- `last_groups_with_damaged_headers_are_kept_through_any_crash` in `log/tests/log/crash.rs`, and `a_bad_last_group_is_damage_only_if_the_disk_has_noted_it_as_committed` in `crash_tests::folder`.
+- For the second fix: `a_last_group_that_passes_for_torn_…` in `crash_tests::folder`, the two stories with `Loss::Torn` in `sim/tests/sim/last_copies.rs`, and every pattern of four damaged headers in two logs in `log/tests/log/remains.rs`.
+- For the third: `copies_with_dozens_of_wrong_bytes_…` and `copies_with_wide_garbage_…` in `log/tests/log/remains.rs`.
 - For the fourth: `join_is_missed.py cross last`, and `a_bad_line_is_joined_with_bursts_that_cross_…` in `joining.rs`. `a_search_around_a_line_tries_no_more_…` counts the tries.
 - `a_torn_last_group_is_dropped_whichever_block_was_lost` had a flipped bit in the group's header stand for a lost block. It now loses the block, or a sector, or has the bit in the batch.
 

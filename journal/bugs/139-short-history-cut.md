@@ -18,7 +18,7 @@ If that backup's log was also damaged before the histories part, it ended there,
 Logs are now compared by what they had before the damage, which `loss.json` has. The cluster stops, and the search then restores the log.
 
 ## Test
-`tests/bugs/data_loss/remade_value_cuts_short_history.py`, and `they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history` in `crates/sim/tests/losses.rs`, which fails on every seed with `Weakening::CutReceived`.
+`tests/bugs/data_loss/remade_value_cuts_short_history.py`, and `they_stop_it_though_one_backup_is_all_that_is_left_of_a_short_history` in `crates/sim/tests/sim/losses.rs`, which fails on every seed with `Weakening::CutReceived`.
 `the_tail_of_a_primary_that_was_cut_off_…` holds the other side.
 The script's mode `damaged` and `they_stop_it_though_that_backups_log_is_damaged_before_they_part` (`Weakening::ForgetDamagedEnd`) show the damaged log.
 

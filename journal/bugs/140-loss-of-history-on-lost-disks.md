@@ -13,7 +13,7 @@ Only a member that was away was thought to hide a history.
 On such a value, one that has lost data may too, and the position is 0.
 
 ## Test
-`tests/bugs/data_loss/accept_loss_overlooks_lost_history.py`, and `the_loss_that_is_named_covers_a_history_whose_disks_are_lost` in `crates/sim/tests/losses.rs`.
+`tests/bugs/data_loss/accept_loss_overlooks_lost_history.py`, and `the_loss_that_is_named_covers_a_history_whose_disks_are_lost` in `crates/sim/tests/sim/losses.rs`.
 
 ## Cost
 The loss is overstated when disks are lost together with etcd's value.

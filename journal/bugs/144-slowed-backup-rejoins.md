@@ -11,7 +11,7 @@ Why such an election can fail outright was not traced. Probably TCP sends that n
 
 **Fix.** A backup does not join while its last echo is late, if another sound backup has a quick link (`is_welcome` in `replication/src/node/sync_set.rs`). The rules for leaving, commit and quorum are unchanged.
 
-**Tests.** `a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set` in `sim/tests/defects.rs`, which also catches `KeepSlowBackup`, and `slow_backup_blocks_election.py sudden`. Both fail without the fix.
+**Tests.** `a_backup_whose_link_has_only_just_slowed_does_not_rejoin_the_sync_set` in `sim/tests/sim/defects.rs`, which also catches `KeepSlowBackup`, and `slow_backup_blocks_election.py sudden`. Both fail without the fix.
 The staged case now takes 0.6 s.
 
 **Cost.** After a stall a backup rejoins with its first timely echo, about a heartbeat later.

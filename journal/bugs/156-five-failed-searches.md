@@ -10,7 +10,7 @@ The cluster went on from the older disk with no operator, and without the last w
 **Fix.** A search that has failed five times is reported as failed, and goes on being tried (`replication/src/node/search.rs`). That releases only `accept-loss`.
 
 **Test.** Mode `resets` of `sound_records_are_not_found.py` lost the write before, and keeps it now. Mode `endless` requires that the cluster waits, and that `accept-loss` then works.
-`sim/tests/last_copies.rs` has both stories, with the fault `FailSearches`, and catches the weakening `ElectAfterFailedSearch`. No random run draws that fault.
+`sim/tests/sim/last_copies.rs` has both stories, with the fault `FailSearches`, and catches the weakening `ElectAfterFailedSearch`. No random run draws that fault.
 
 **Attack.** None but the author's runs.
 

@@ -9,7 +9,7 @@ No write was committed in 30 s, although the slow backup had them all. With B144
 
 **Fix.** A backup that is starved outruns nobody (`is_outrun` in `replication/src/node/sync_set.rs`). The rules for commit and quorum are unchanged.
 
-**Tests.** `a_backup_behind_a_slow_link_saves_writes_if_the_other_gets_no_log` in `sim/tests/defects.rs` catches `PreferStarved`, which is the old rule.
+**Tests.** `a_backup_behind_a_slow_link_saves_writes_if_the_other_gets_no_log` in `sim/tests/sim/defects.rs` catches `PreferStarved`, which is the old rule.
 `starved_backup_keeps_out_slow_one.py` fails without the fix. With it, writes wait 3.1 s, which is how long a backup takes to call itself starved.
 
 **Cost.** While the slow backup is in the sync set, an election needs it.

@@ -16,7 +16,7 @@ When a change at an end has read a table of too many runs, it also writes the el
 
 ## Test
 
-`pops_from_a_list_with_many_cuts_do_not_each_write_its_table` in `crates/commands/tests/cliffs.rs`, which counts bytes, and fails without the fix.
+`pops_from_a_list_with_many_cuts_do_not_each_write_its_table` in `crates/commands/tests/commands/cliffs.rs`, which counts bytes, and fails without the fix.
 
 ## Cost
 

@@ -10,7 +10,7 @@ After 5 s it went on from the older disk, with no operator. Two acknowledged wri
 **Fix.** A node of the sync set that is gone, and has not been searched, counts as a failed search (`replication/src/node/search.rs`). That releases only `accept-loss`.
 An election that waits for a search needs the whole sync set anyway, so a node that is really down holds up nothing more than before.
 
-**Test.** `search_skips_unheard_node.py`, and `no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node` in `sim/tests/last_copies.rs`.
+**Test.** `search_skips_unheard_node.py`, and `no_shorter_log_is_elected_while_the_searcher_does_not_hear_its_node` in `sim/tests/sim/last_copies.rs`.
 Beside it, `torn_writes_need_no_operator_though_a_node_or_a_link_comes_back_late` has the restart after a power cut.
 
 **Cost.** If the whole sync set restarts, and a node with a damaged or torn log cannot reach another of them, there is no primary until it can, or an operator accepts a loss.

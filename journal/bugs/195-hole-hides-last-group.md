@@ -16,7 +16,7 @@ The cluster elected by itself, and served the value before. Without the flipped 
 At first a group without its header made the end count as unread, so that the loss could never be undone. `no_damage_brings_back_what_a_log_had_given_up` failed, since a cut tail in a reused file looks the same.
 Such a loss (`Extent::AllButTorn`) is now undone once the known records are back, and leaves the note of a torn write.
 
-**Test.** `hole_hides_last_group.py header` and `record`, `a_hole_further_back_hides_no_bad_last_group` in `crash_tests::folder`, and `a_hole_further_back_does_not_keep_…` in `sim/tests/last_copies.rs`.
+**Test.** `hole_hides_last_group.py header` and `record`, `a_hole_further_back_hides_no_bad_last_group` in `crash_tests::folder`, and `a_hole_further_back_does_not_keep_…` in `sim/tests/sim/last_copies.rs`.
 
 **Cost.** After a hole and a torn write in one log, the first election waits for its search of every member. `loss.json` has a new value.
 

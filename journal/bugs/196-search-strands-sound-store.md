@@ -12,7 +12,7 @@ If no election is possible, every member has answered or is gone, and none has a
 It sets the log aside as if damage had struck it at the checkpoint, and restores what follows that. So elections see only a damaged log, and a search can bring the rest back if the other node returns (but see the attack).
 Until then the node reports a search, so that `accept-loss` waits.
 
-**Test.** `search_strands_sound_store.py`, `such_a_log_can_go_back_…` in `crash_tests::folder`, and the two stories with `strand_a_store` in `sim/tests/last_copies.rs`, which catch the weakening `ForceBeforeGoingBack`.
+**Test.** `search_strands_sound_store.py`, `such_a_log_can_go_back_…` in `crash_tests::folder`, and the two stories with `strand_a_store` in `sim/tests/sim/last_copies.rs`, which catch the weakening `ForceBeforeGoingBack`.
 
 **Attack.** A tester reported no lost write, but an outage: [B222](222-going-back-stops-writes.md), which is open. The fix stays, since it saves a whole database.
 

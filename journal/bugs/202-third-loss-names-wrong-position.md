@@ -14,7 +14,7 @@ Beyond 64 losses the oldest two are merged. That was meant to name only earlier 
 
 Working it out from the last loss alone was not tried: the fourth would forget the second.
 
-**Test.** `a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_changed_sides` in `crates/sim/tests/losses.rs` changes sides five times, and fails on every seed
+**Test.** `a_loss_is_named_where_two_histories_part_however_often_the_cluster_has_changed_sides` in `crates/sim/tests/sim/losses.rs` changes sides five times, and fails on every seed
 with the old rule (`Weakening::ForgetLosses`). Also `every_loss_since_a_logs_last_office_counts_against_it` in `replication/config.rs`, and `tests/bugs/data_loss/third_loss_names_wrong_position.py`.
 
 **Cost.** The value gains `losses`, of up to about 2 KB, which peers pass on as part of protocol 10. One without it still opens. Losses that it lacks did not count, so the position could still be too late: [B217](217-loss-that-the-value-does-not-know.md).

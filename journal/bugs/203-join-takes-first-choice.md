@@ -23,7 +23,7 @@ A node also does not wait for a third copy once two have given a join. So nodes 
 
 ## Test
 
-- `no_join_is_made_if_two_choices_pass` in `log/tests/remains.rs`, from the side of each node. Its value is made so that two flips cancel, among four places, which B204's limit allows.
+- `no_join_is_made_if_two_choices_pass` in `log/tests/log/remains.rs`, from the side of each node. Its value is made so that two flips cancel, among four places, which B204's limit allows.
 - `tests/bugs/log_repair/wrong_join_is_accepted.py sound`.
 
 Both fail without the fix.

@@ -27,7 +27,7 @@ With damage that has no pattern they are 2^-24 at 40 places, and half of that fo
 
 ## Test
 
-`no_wrong_join_is_made_of_many_flips_in_one_lane_of_the_checksum` in `log/tests/remains.rs`, and `tests/bugs/log_repair/wrong_join_is_accepted.py hopeless`. Both fail without the fix.
+`no_wrong_join_is_made_of_many_flips_in_one_lane_of_the_checksum` in `log/tests/log/remains.rs`, and `tests/bugs/log_repair/wrong_join_is_accepted.py hopeless`. Both fail without the fix.
 
 ## Cost
 

@@ -12,7 +12,7 @@ So each outline ended in the epoch before, and no search wanted a record of the 
 To want the last primary's epoch whatever the outline shows was thought through and dropped. A log that ends in a failed leader's first record could then go on with records that do not follow it.
 So a log must still show one record of an epoch, before a search takes the rest of it.
 
-**Test.** `headless_log_drops_new_epoch.py`, and `without_its_header_a_segment_still_shows_…` in `log/tests/remains.rs`.
+**Test.** `headless_log_drops_new_epoch.py`, and `without_its_header_a_segment_still_shows_…` in `log/tests/log/remains.rs`.
 
 **Cost.** None. `accept-loss` is still needed, since neither node can tell where its log ended.
 

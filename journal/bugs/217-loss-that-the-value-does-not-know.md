@@ -17,7 +17,7 @@ Then the disks of the history that had been given up were all that was left. `ac
 Elections and cuts are unchanged. The tester's idea, a loss at position 0 in `losses`, was not taken: it would name 0 for every node that was away during the earlier build's last election,
 and for any that is away for 64 offices after the upgrade.
 
-**Test.** `the_loss_that_is_named_covers_an_earlier_one_that_the_value_does_not_know` in `crates/sim/tests/losses.rs` tells both stories, and fails on every seed with `Weakening::ForgetLosses`.
+**Test.** `the_loss_that_is_named_covers_an_earlier_one_that_the_value_does_not_know` in `crates/sim/tests/sim/losses.rs` tells both stories, and fails on every seed with `Weakening::ForgetLosses`.
 `an_upgrade_does_not_change_the_loss_that_is_named_for_a_log_of_the_same_history` guards the other side. The rule's cases are in `replication/config.rs`.
 The tester's scripts were run by hand, since one needs a240445's program.
 

@@ -14,7 +14,7 @@ It is asked when the command is given, and again before the swap that removes th
 The recipe for a dead disk had the same gap. It said to wait until the node is back in the sync set, which a node with no store can be in, and which the only backup never leaves.
 It now says to wait until the node serves reads too.
 
-**Test.** `member_remove_leaves_one_store.py` has a suspect store, with the leaving member up or down. In `sim/tests/last_copies.rs`, `no_member_is_removed_until_…` has a lost, a suspect and a wrong store,
+**Test.** `member_remove_leaves_one_store.py` has a suspect store, with the leaving member up or down. In `sim/tests/sim/last_copies.rs`, `no_member_is_removed_until_…` has a lost, a suspect and a wrong store,
 and `a_removal_is_given_up_…` one that goes wrong during the command. All fail without the fix.
 
 **Cost.** A dead member cannot be removed while no backup is fit. Mend one or add one first.

@@ -15,7 +15,7 @@ Otherwise the epoch goes to the sound store with the best log, as it already did
 
 Ranking by the log alone was not chosen. The best log may be on a node that cannot lead, and asking another node is the operator's way round that.
 
-**Test.** `accept_loss_elects_empty_node.py`, and `a_forced_election_goes_to_the_store_that_reaches_…` and `it_goes_to_an_empty_node_only_if_…` in `sim/tests/last_copies.rs`. All fail without the fix.
+**Test.** `accept_loss_elects_empty_node.py`, and `a_forced_election_goes_to_the_store_that_reaches_…` and `it_goes_to_an_empty_node_only_if_…` in `sim/tests/sim/last_copies.rs`. All fail without the fix.
 
 **Cost.** In those cases, asking another node no longer chooses another leader.
 

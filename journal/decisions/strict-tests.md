@@ -178,7 +178,7 @@ Two things bear on comparing its figures. Its report does not say whether `--ret
 
 ## The seeds at which the searches for mutations begin
 
-Each test in `crates/sim/tests/seeds.rs` searches 100,000 seeds for one that breaks a promise under a mutation, from a seed that once did. Several of those starts were moved after `a240445`,
+Each test in `crates/sim/tests/sim/seeds.rs` searches 100,000 seeds for one that breaks a promise under a mutation, from a seed that once did. Several of those starts were moved after `a240445`,
 since any change to the rules changes what a seed does. A reader who moved none compared them. A move is harmless if the new seed lies within the old search, and shows the mutation.
 
 | mutation | old start | new start |

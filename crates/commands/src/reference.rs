@@ -28,7 +28,7 @@ fn introduction() -> String {
 # Commands
 
 <!-- Generated from crates/commands/src/table.rs. To bring it up to date:
-     UPDATE_DOCS=1 cargo test --release -p abreast-commands --test table -->
+     UPDATE_DOCS=1 cargo test --release -p abreast-commands --test commands table -->
 
 These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets
 `ERR unknown command`. [Compatibility](compatibility.md) says how that is tested, and what differs.

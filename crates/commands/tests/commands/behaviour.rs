@@ -1,16 +1,14 @@
 //! What a comparison with Redis cannot show: time, cost, chance, cursors and bounds.
 
-mod common;
-
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use crate::common::{Cost, Local, Target};
 use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::limits::Sizes;
 use abreast_commands::{Command, deadline, stored_key};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{RESERVED_PREFIX, Totals, View, is_reserved};
-use common::{Cost, Local, Target};
 
 /// A hash, a set, a sorted set and a list, of the members `0..len`.
 fn collections(len: usize) -> Local {

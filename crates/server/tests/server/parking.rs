@@ -1,14 +1,12 @@
 //! Real connections, on nodes that keep next to nothing in memory and have half their keys at hand.
 
-mod common;
-
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use abreast_cluster::Storage;
 use abreast_engine::InMemory;
 use abreast_store::Store;
-use common::{Client, eventually, start};
+use crate::common::{Client, eventually, start};
 
 const KEYS: usize = 20;
 

@@ -1,12 +1,10 @@
 //! An operator frees room on nearly full disks, with the commands of any client.
 
-mod common;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_cluster::{Node, Storage};
-use common::{eventually, start};
+use crate::common::{eventually, start};
 
 /// With segments of 1 MiB and little data, this is too little for writes and enough for deletions.
 const SHORT: u64 = (8 << 20) - 1;

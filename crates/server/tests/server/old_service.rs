@@ -1,14 +1,12 @@
 //! No connection keeps a service that has ended, since that would keep a replaced store in memory.
 
-mod common;
-
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use abreast_cluster::Storage;
-use common::{Client, eventually, start};
+use crate::common::{Client, eventually, start};
 
 /// Has the primary step down, once `prepare` has made a connection to it.
 fn is_freed_despite<T>(prepare: impl FnOnce(Client) -> T) {

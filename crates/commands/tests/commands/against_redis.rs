@@ -1,16 +1,14 @@
 //! Random requests get the same replies here as from a real `redis-server`.
 
-mod common;
-
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command as Process, Stdio};
 use std::time::{Duration, Instant};
 
+use crate::common::{Local, Remote, Target, Value};
 use abreast_commands::limits::Sizes;
 use abreast_commands::{Access, Command};
 use abreast_resp::Protocol;
-use common::{Local, Remote, Target, Value};
 use rand::prelude::*;
 
 const SEEDS: u64 = 60;

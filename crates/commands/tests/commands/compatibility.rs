@@ -5,12 +5,10 @@
 //! run against that server, **which they empty**; without, over a plain map, leaving out the cases
 //! that need a connection.
 
-mod common;
-
 use std::net::TcpStream;
 
+use crate::common::{Local, Remote, Target, Value};
 use abreast_commands::{Access, Command};
-use common::{Local, Remote, Target, Value};
 use serde_json::{Value as Json, json};
 
 #[derive(serde::Deserialize)]

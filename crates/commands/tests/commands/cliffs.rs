@@ -1,11 +1,9 @@
 //! No cliffs: what a command reads and writes does not depend on its key's size or history, beyond
 //! a logarithm. These tests count objects, tombstones and bytes, in a store that keeps every tombstone.
 
-mod common;
-
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use common::{Local, Target};
+use crate::common::{Local, Target};
 
 /// Runs `request` for each number, which takes the place of every `#`.
 fn repeat(local: &mut Local, request: &str, numbers: impl Iterator<Item = usize>) {

@@ -1,9 +1,7 @@
 //! What is made from the table: lookup, `COMMAND` and the reference page.
 
-mod common;
-
+use crate::common::{Local, Target};
 use abreast_commands::{Command, reference_page};
-use common::{Local, Target};
 
 #[test]
 fn the_reference_page_is_current() {

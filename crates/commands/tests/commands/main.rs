@@ -1,0 +1,11 @@
+//! The commands, over a plain view of the data.
+//!
+//! These tests are one program, since each program is linked and optimized by itself.
+
+mod against_redis;
+mod behaviour;
+mod cliffs;
+mod common;
+mod compatibility;
+mod streamed;
+mod table;

@@ -1,0 +1,10 @@
+//! The log, in memory and on disk.
+//!
+//! These tests are one program, since each program is linked and optimized by itself.
+
+mod crash;
+mod disk;
+mod fuzz;
+mod packing;
+mod remains;
+mod sequencer;

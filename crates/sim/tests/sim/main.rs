@@ -1,0 +1,10 @@
+//! The replication rules, under the simulator's faults.
+//!
+//! These tests are one program, since each program is linked and optimized by itself.
+
+mod defects;
+mod last_copies;
+mod losses;
+mod rebuilds;
+mod seeds;
+mod stories;

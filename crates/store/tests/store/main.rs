@@ -1,0 +1,16 @@
+//! The store, through its public interface.
+//!
+//! These tests are one program, since each program is linked and optimized by itself.
+
+mod bound;
+mod cache;
+mod deep;
+mod expiry;
+mod failing_engine;
+mod hashing;
+mod memory;
+mod model;
+mod piled_up;
+mod scrub;
+mod stress;
+mod tombstones;
