@@ -47,7 +47,10 @@ class Cluster:
 
     def __init__(s, binary, base, n=3, memory="64MiB", oom_mib=1024, extra=()):
         s.bin, s.base, s.n, s.memory, s.oom, s.extra = binary, base, n, memory, oom_mib, list(extra)
-        s.dir = tempfile.mkdtemp(dir="/dev/shm")
+        # The runner measures and removes this folder. A script that mounts a disk on /dev/shm hides it.
+        scratch = os.environ.get("ABREAST_SCRATCH", "/dev/shm")
+        os.makedirs(scratch, exist_ok=True)
+        s.dir = tempfile.mkdtemp(dir=scratch)
         s.url = f"file://{s.dir}/coord"
         s.p, s.peak, s.ooms, s.done = {}, [0] * n, [], False
         atexit.register(s.close)

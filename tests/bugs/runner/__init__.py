@@ -1,0 +1,1 @@
+"""The program behind tests/bugs/run."""

@@ -1,0 +1,60 @@
+"""What each case takes of the machine, and which cases fit on it together."""
+
+import os
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from runner.cases import InputError, read_lines
+
+HEADER = """\
+# Written by `tests/bugs/run --measure`. It only decides the order of the cases, and how many run at once.
+# Seconds, cores in the busiest second, GiB of memory at the peak, and the case.
+"""
+
+
+@dataclass(frozen=True)
+class Cost:
+    seconds: int
+    cores: int
+    gib: int
+
+
+# For a case that has not been measured. Few cases need more.
+DEFAULT = Cost(seconds=60, cores=4, gib=4)
+
+
+@dataclass(frozen=True)
+class Capacity:
+    """What the cases that run at one time may take between them."""
+
+    jobs: int
+    cores: int
+    gib: int
+
+    @staticmethod
+    def of_this_machine(jobs: int | None) -> "Capacity":
+        """Leaves some slack, since many cases are timed, and their costs vary from run to run."""
+        cores = len(os.sched_getaffinity(0))
+        available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
+        return Capacity(jobs or cores, cores * 7 // 8, (available_kib >> 20) * 2 // 3)
+
+    def holds(self, costs: list[Cost]) -> bool:
+        """One case always fits, so that a small machine runs every case too."""
+        cores, gib = sum(cost.cores for cost in costs), sum(cost.gib for cost in costs)
+        return len(costs) == 1 or (len(costs) <= self.jobs and cores <= self.cores and gib <= self.gib)
+
+
+def read_costs(path: Path) -> dict[str, Cost]:
+    costs = {}
+    for line in read_lines(path) if path.exists() else []:
+        match = re.fullmatch(r"(\d+)\s+(\d+)\s+(\d+)\s+(.+)", line)
+        if not match:
+            raise InputError(f"{path.name}: expected `SECONDS CORES GIB CASE`, not `{line}`")
+        costs[match[4]] = Cost(int(match[1]), int(match[2]), int(match[3]))
+    return costs
+
+
+def write_costs(path: Path, costs: dict[str, Cost]) -> None:
+    lines = (f"{cost.seconds:3} {cost.cores:2} {cost.gib:2}  {command}\n" for command, cost in sorted(costs.items()))
+    path.write_text(HEADER + "".join(lines))

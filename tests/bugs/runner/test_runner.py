@@ -1,0 +1,171 @@
+"""The runner, on scripts that stand in for cases. Run `python3 -m unittest runner.test_runner` in tests/bugs."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from runner.attempt import ROOT
+from runner.cases import Case, InputError, check_known_issues
+from runner.costs import Capacity, Cost, read_costs
+from runner.schedule import next_case
+
+# Counts its own runs, in a file beside it. `runs` is 1 the first time.
+PRELUDE = """\
+import os, signal, subprocess, sys, time
+with open(__file__ + ".runs", "a") as file:
+    file.write("x")
+runs = os.path.getsize(__file__ + ".runs")
+"""
+
+
+class Runs(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+
+    def run_list(self, cases: str, *options: str, path: str = os.environ["PATH"]) -> tuple[int, str]:
+        (self.folder / "cases.txt").write_bytes(cases.encode())
+        words = [sys.executable, f"{ROOT}/tests/bugs/run", "/bin/true", f"--cases={self.folder}/cases.txt", *options]
+        environment = {**os.environ, "TMPDIR": str(self.folder), "PATH": path}
+        done = subprocess.run(words, capture_output=True, text=True, env=environment, check=False)
+        return done.returncode, done.stdout + done.stderr
+
+    def write(self, body: str, name: str = "case.py") -> None:
+        (self.folder / name).write_text(PRELUDE + body)
+
+    def check(self, state: str, body: str, *options: str, status: int, verdict: str, runs: int) -> None:
+        self.write(body)
+        actual, output = self.run_list(f"B1 {state} case.py", *options)
+        self.assertEqual(actual, status, output)
+        self.assertIn(f"B1     {verdict}  ", output)
+        self.assertEqual((self.folder / "case.py.runs").read_text(), "x" * runs)
+
+    def test_a_mended_case_passes(self) -> None:
+        self.check("mended", "sys.exit(0)", status=0, verdict="passed", runs=1)
+
+    def test_a_failed_verdict_is_not_retried(self) -> None:
+        self.check("mended", "sys.exit(1 if runs == 1 else 0)", status=1, verdict="FAILED", runs=1)
+
+    def test_an_exception_fails_and_is_not_retried(self) -> None:
+        self.check("mended", "assert runs > 1", status=1, verdict="CRASHED", runs=1)
+
+    def test_death_by_a_signal_fails(self) -> None:
+        self.check("mended", "os.kill(os.getpid(), signal.SIGKILL)", status=1, verdict="CRASHED", runs=1)
+
+    def test_an_unknown_status_fails(self) -> None:
+        self.check("mended", "sys.exit(77)", status=1, verdict="CRASHED", runs=1)
+
+    def test_a_timeout_fails_whatever_the_script_then_says(self) -> None:
+        body = "signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))\ntime.sleep(600)"
+        self.check("mended", body, "--limit=5", status=1, verdict="TIMED OUT", runs=1)
+
+    def test_a_case_with_no_scene_gets_a_second_attempt(self) -> None:
+        self.check("mended", "sys.exit(2 if runs == 1 else 0)", status=0, verdict="passed", runs=2)
+
+    def test_but_no_third(self) -> None:
+        self.check("mended", "sys.exit(2 if runs < 3 else 0)", status=1, verdict="NO SCENE", runs=2)
+
+    def test_the_second_attempt_can_fail(self) -> None:
+        self.check("mended", "sys.exit(2 if runs == 1 else 1)", status=1, verdict="FAILED", runs=2)
+
+    def test_one_failure_among_repeats_fails(self) -> None:
+        self.check("mended", "sys.exit(runs == 2)", "--repeat=3", "-j1", status=1, verdict="FAILED", runs=3)
+
+    def test_an_open_case_is_expected_to_fail(self) -> None:
+        self.check("open", "sys.exit(1)", status=0, verdict="failed as expected", runs=1)
+
+    def test_an_open_case_need_not_show(self) -> None:
+        self.check("open", "sys.exit(0)", status=0, verdict="did not show", runs=1)
+
+    def test_a_crash_is_not_taken_for_an_open_bug(self) -> None:
+        self.check("open", "assert False", status=0, verdict="CRASHED", runs=1)
+
+    def test_cases_that_cannot_run_fail(self) -> None:
+        self.write("")
+        (self.folder / "unshare").symlink_to("/bin/false")
+        status, output = self.run_list("B1 mended case.py", path=str(self.folder))
+        self.assertEqual(status, 2)
+        self.assertIn("no case can run", output)
+
+    def test_mistakes_fail(self) -> None:
+        self.write("")
+        for cases, words, message in [
+            ("B1 mended missing.py", [], "there is no script missing.py"),
+            ("B1 fixed case.py", [], "expected"),
+            ("# nothing", [], "has no cases"),
+            ("B1 mended case.py", ["B1", "B2"], "no case matches `B2`"),
+        ]:
+            status, output = self.run_list(cases, *words)
+            self.assertEqual(status, 2)
+            self.assertIn(message, output)
+
+    def test_a_list_may_have_a_bom_and_crlf(self) -> None:
+        self.write("assert sys.argv[1:] == [os.path.realpath('/bin/true'), 'mode']")
+        self.assertEqual(self.run_list("\ufeff# note\r\n\r\nB1 mended alone case.py mode\r\n")[0], 0)
+
+    def test_nothing_outlives_a_case(self) -> None:
+        self.write(
+            "child = subprocess.Popen(['sleep', '600'])\n"
+            "open(os.environ['ABREAST_SCRATCH'] + '/data', 'w')\n"
+            "open(__file__ + '.left', 'w').write(f\"{child.pid} {os.environ['ABREAST_SCRATCH']}\")"
+        )
+        self.assertEqual(self.run_list("B1 mended case.py")[0], 0)
+        pid, scratch = (self.folder / "case.py.left").read_text().split()
+        self.assertFalse(Path(scratch).exists())
+        deadline = time.monotonic() + 60
+        # A process that has ended has no program, even if nobody has waited for it yet.
+        while os.path.exists(f"/proc/{pid}/exe"):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
+    def test_measuring_keeps_the_costs_of_other_listed_cases(self) -> None:
+        self.write("")
+        (self.folder / "costs.txt").write_text("999 9 9 case.py a\n7 8 9 case.py b\n1 1 1 gone.py\n")
+        self.assertEqual(self.run_list("B1 mended case.py a\nB2 mended case.py b", "--measure", "B1")[0], 0)
+        costs = read_costs(self.folder / "costs.txt")
+        self.assertEqual(sorted(costs), ["case.py a", "case.py b"])
+        self.assertEqual((costs["case.py a"].gib, costs["case.py b"]), (1, Cost(7, 8, 9)))
+
+
+class Order(unittest.TestCase):
+    def next(self, waiting: str, running: str, jobs: int = 9) -> str | None:
+        costs = {"long": Cost(99, 1, 1), "wide": Cost(50, 7, 1), "large": Cost(40, 1, 99), "short": Cost(1, 1, 1)}
+
+        def cases(names: str) -> list[Case]:
+            return [Case("B1", "mended", name, is_alone=name == "alone") for name in names.split()]
+
+        case = next_case(cases(waiting), cases(running), costs, Capacity(jobs, cores=8, gib=16))
+        return case.command if case else None
+
+    def test_the_longest_that_fits_is_next(self) -> None:
+        self.assertEqual(self.next("short long wide", ""), "long")
+        self.assertEqual(self.next("short wide", "long"), "wide")
+        self.assertEqual(self.next("short wide large", "long long"), "short")
+        self.assertIsNone(self.next("short", "long wide"))
+        self.assertIsNone(self.next("short", "long", jobs=1))
+
+    def test_a_case_that_is_larger_than_the_machine_runs_by_itself(self) -> None:
+        self.assertEqual(self.next("large", ""), "large")
+        self.assertIsNone(self.next("short", "large"))
+
+    def test_nothing_runs_beside_a_case_that_is_marked_alone(self) -> None:
+        self.assertEqual(self.next("long alone", ""), "alone")
+        self.assertIsNone(self.next("short", "alone"))
+        self.assertIsNone(self.next("alone", "short"))
+
+    def test_an_unmeasured_case_gets_ample_room(self) -> None:
+        self.assertEqual(self.next("new", "new"), "new")
+        self.assertIsNone(self.next("new", "new short"))
+
+
+class KnownIssues(unittest.TestCase):
+    def test_they_name_exactly_the_open_bugs(self) -> None:
+        cases = [Case("B1", "open", "a.py"), Case("B2", "mended", "b.py")]
+        check_known_issues(cases, "## Known issues\nB1\n## More\nB2")
+        for readme in "## Known issues\n", "## Known issues\nB1 B2":
+            self.assertRaises(InputError, check_known_issues, cases, readme)
