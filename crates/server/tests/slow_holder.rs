@@ -37,4 +37,8 @@ fn requests_behind_one_slow_holder_take_no_blocking_thread() {
         });
     }
     assert_eq!(blocking_threads(), 0);
+
+    // A request that does need such a thread shows that they are counted by the right name.
+    assert_eq!(client.ask(&["SETRANGE large 20000000 x"]), ":20000001");
+    assert_ne!(blocking_threads(), 0);
 }

@@ -16,18 +16,12 @@ With `restarted` the primary is then also restarted before its audit has ended, 
 import contextlib
 
 from cluster import *
+from shim import Shim
 
 RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
 SOURCE = r"""
-#define _GNU_SOURCE
-#include <string.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "auditor")) sleep(60);
+    if (on_thread("auditor")) sleep(SECONDS);
     return syscall(SYS_pread64, fd, buffer, size, offset);
 }
 """
@@ -46,10 +40,7 @@ def flip(pid):
                     memory.write(WRONG)
 
 
-def main(folder):
-    open(f"{folder}/slow.c", "w").write(SOURCE.replace("60", "8") if {"rebuilt", "alone", "restarted"} & {*sys.argv} else SOURCE)
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", f"{folder}/slow.so", f"{folder}/slow.c"], check=True)
-    os.environ["LD_PRELOAD"] = f"{folder}/slow.so"
+def main():
     cl, victim = Cluster(sys.argv[1], 27860), int("elected" in sys.argv)
     assert cl.ready() == 0
     assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
@@ -121,8 +112,11 @@ def main(folder):
 
 
 try:
-    with tempfile.TemporaryDirectory() as folder:
-        outcome = main(folder)
+    shim = Shim(SOURCE, SECONDS=8 if {"rebuilt", "alone", "restarted"} & {*sys.argv} else 60)
+    with shim.preloaded():
+        outcome = main()
+    if outcome == 0:
+        shim.assert_struck()
 except Exception as error:
     print("could not set the scene:", repr(error))
     outcome = 2

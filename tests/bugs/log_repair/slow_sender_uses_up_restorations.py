@@ -7,16 +7,11 @@ usage: slow_sender_uses_up_restorations.py ABREAST [control]   (exit 1: the bug 
 import glob
 
 from rewind import *
+from shim import Shim
 
 SLOW = r"""
-#include <string.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "peer-in") && at > 0) usleep(3200000);
+    if (at > 0 && on_thread("peer-in")) usleep(3200000);
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
@@ -42,9 +37,9 @@ def shows():
     copy(cl, "old-disk", "n1")
     for mark in marks:
         flip(cl, 0, mark)
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{cl.dir}/shim.so", "-xc", "-"], input=SLOW.encode(), check=True)
+    shim = Shim(SLOW)
     cl.start(0)
-    os.environ["LD_PRELOAD"] = "" if "control" in sys.argv else f"{cl.dir}/shim.so"
+    os.environ["LD_PRELOAD"] = "" if "control" in sys.argv else str(shim.library)
     cl.start(1)
     del os.environ["LD_PRELOAD"]
     began = time.time()
@@ -52,7 +47,11 @@ def shows():
         pass
     restorations = cl.log(0, 9999).count("the log is restored")
     print(f"served {value} after {time.time() - began:.0f} s and {restorations} restorations. n0's exit: {cl.p[0].poll()}", cl.log(0, 2), sep="\n")
-    return value != b"new" or restorations > 2
+    if value != b"new" or restorations > 2:
+        return True
+    if "control" not in sys.argv:
+        shim.assert_struck()
+    return False
 
 
 judge(shows)

@@ -23,49 +23,39 @@ usage: sound_records_are_not_found.py ABREAST batch|last|headers|torn|unnoted|su
 import glob
 
 from rewind import *
+from shim import Shim
 
-MUTE = "#include <errno.h>\nint connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
-HEADERS = "".join(f"#include <{name}.h>\n" for name in ("errno", "string", "sys/prctl", "sys/syscall", "time", "unistd"))
-LATE = HEADERS + r"""
+MUTE = "int connect(int fd, const void *to, unsigned size) { return errno = ENETUNREACH, -1; }"
+LATE = r"""
 int connect(int fd, const void *to, unsigned size) {
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "callback")) usleep(500000);
+    if (on_thread("callback")) usleep(500000);
     return syscall(SYS_connect, fd, to, size);
 }
 """
-RESET = HEADERS + r"""
+RESET = r"""
+#include <time.h>
 ssize_t recv(int fd, void *to, size_t size, int flags) {
     static time_t first;
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "restorer") && time(0) <= (first = first ?: time(0)) + 1) return errno = ECONNRESET, -1;
+    if (on_thread("restorer") && time(0) <= (first = first ?: time(0)) + 1) return errno = ECONNRESET, -1;
     return syscall(SYS_recvfrom, fd, to, size, flags, 0, 0);
 }
 """
-HUNG = HEADERS + r"""
+HUNG = r"""
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "peer-in")) sleep(9999);
+    if (on_thread("peer-in")) sleep(9999);
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
 SLOW = r"""
-#include <string.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
     static __thread int has_slept;
-    char thread[16] = "";
-    prctl(PR_GET_NAME, thread);
-    if (strstr(thread, "peer-in") && at == 0 && size > 4096 && !has_slept++) sleep(125);
+    if (at == 0 && size > 4096 && on_thread("peer-in") && !has_slept++) sleep(125);
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
 cl = Cluster(sys.argv[1], 27240, n=3 if "hung" in sys.argv else 2)
 marks, is_control = [os.urandom(1000) for _ in range(3)], "control" in sys.argv
+shims = []
 
 
 def flip(i, mark, place=lambda at: at):
@@ -156,9 +146,8 @@ def neighbours():
 
 
 def start_with(shim, *nodes):
-    library = f"{cl.dir}/shim{nodes[0]}.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=shim.encode(), check=True)
-    os.environ["LD_PRELOAD"] = "" if is_control else library
+    shims.append(Shim(shim))
+    os.environ["LD_PRELOAD"] = "" if is_control else str(shims[-1].library)
     start(cl, *nodes)
     del os.environ["LD_PRELOAD"]
 
@@ -256,4 +245,12 @@ def shows():
     return value != b"new"
 
 
-judge(shows)
+def shows_with_its_fault():
+    if shows():
+        return True
+    for shim in [] if is_control else shims:
+        shim.assert_struck()
+    return False
+
+
+judge(shows_with_its_fault)

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use abreast_cluster::{Node, Storage};
 use crate::common::{eventually, start};
+use abreast_cluster::{Node, Storage};
 
 /// With segments of 1 MiB and little data, this is too little for writes and enough for deletions.
 const SHORT: u64 = (8 << 20) - 1;

@@ -5,8 +5,8 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use abreast_cluster::Storage;
 use crate::common::{Client, eventually, start};
+use abreast_cluster::Storage;
 
 /// Has the primary step down, once `prepare` has made a connection to it.
 fn is_freed_despite<T>(prepare: impl FnOnce(Client) -> T) {

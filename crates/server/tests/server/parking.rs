@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use crate::common::{Client, eventually, start};
 use abreast_cluster::Storage;
 use abreast_engine::InMemory;
 use abreast_store::Store;
-use crate::common::{Client, eventually, start};
 
 const KEYS: usize = 20;
 
