@@ -1,6 +1,10 @@
 # Everything is built in the release profile, so that the tests run the code as it is shipped.
 
-.PHONY: up test promises lint build tools test-tools
+.PHONY: up build test test-programs promises lint lint-text tools test-tools
+
+STAGE := scripts/stage.sh
+# Where install-nextest.sh puts it, if the machine has none.
+export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 
 up: build
 	target/release/abreast up
@@ -8,10 +12,15 @@ up: build
 build: tools
 	cargo build --release --locked
 
-test: test-tools
-	cargo test --release --locked --workspace
-	python3 tests/promises/promise_check.py --self-test
-	tests/bugs/run target/release/abreast
+# The stages run in turn, since the tests of real nodes are timed.
+test: test-tools test-programs
+	@$(STAGE) "Rust tests" cargo test --release --locked --workspace
+	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
+	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
+	@$(STAGE) "bug scripts" tests/bugs/run target/release/abreast
+
+test-programs: tools
+	cargo test --release --locked --workspace --no-run --quiet
 
 # Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
 SEED ?= 1
@@ -19,18 +28,24 @@ promises: build test-tools
 	python3 tests/promises/promise_check.py target/release/abreast --seed $(SEED)
 	PYTHONPATH=clients/python target/test-clients/venv/bin/python tests/promises/spot_checks.py target/release/abreast
 
-lint: tools
+# Clippy has a folder of its own, so that it can run beside a build.
+lint: tools lint-text
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo clippy --release --locked --workspace --all-targets --target-dir target/clippy --quiet -- -D warnings
+
+# The checks that need no compiler. They take a few seconds.
+lint-text:
+	@scripts/check-links.py
+	@tests/bugs/run --check
+	@scripts/lint-python.sh
 
 # To compile the C libraries and etcd's client, and redis-cli to try the cluster with.
 tools:
 	@command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 	@scripts/install-packages.sh build-essential protobuf-compiler redis-tools
 
-# The tests run against a real etcd, compare replies with a real Redis, and open the dashboard.
-# Debian starts a service for each of the first two. The tests start their own, and need neither.
+# The tests run against a real etcd and HAProxy, compare replies with a real Redis, and open the dashboard.
+# Debian starts a service for each of the first three. The tests start their own, and need none.
 test-tools: tools
-	@scripts/install-packages.sh etcd-server redis-server chromium iproute2 openssl
-	-@scripts/install-packages.sh haproxy # Without it, one bug's script gives no verdict.
+	@scripts/install-packages.sh etcd-server haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl python3
 	@scripts/install-test-clients.sh

@@ -18,5 +18,8 @@ done
 echo "Installing ${missing[*]}"
 as_root=(env DEBIAN_FRONTEND=noninteractive)
 [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
-"${as_root[@]}" apt-get update -qq
-"${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+# Stages of CI that run at the same time take turns, since apt refuses a second caller.
+exec 9<"$0"
+flock 9
+"${as_root[@]}" apt-get update -qq 9<&-
+"${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}" 9<&-

@@ -14,7 +14,7 @@ Both gave a constant, since every acknowledged write is on one backup.
 ## Fix
 
 A connection remembers the position of its last write, and both commands count the backups that are in touch and have it
-(`crates/server/src/copies.rs`). They wait until there are enough, the time is up, or the primary steps down; in a block they do not wait.
+(`crates/server/src/commands/wait.rs`). They wait until there are enough, the time is up, or the primary steps down; in a block they do not wait.
 `WAITAOF` goes by what the backups have confirmed as durable. `WAIT` goes by what they report as readable, since with Redis a
 replica that is counted shows the write. The one backup that saved a write always counts, so `WAIT 1` is as quick as before.
 

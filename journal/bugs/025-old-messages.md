@@ -20,7 +20,7 @@ Messages are numbered, and each channel or pattern remembers the first number th
 ## Test
 
 `a_subscriber_hears_only_what_is_published_later`, in `crates/abreast/tests/contract/sentinel.rs`, which fails without the fix.
-`a_receiver_that_has_fallen_behind_still_hears`, in `crates/server/src/subscriptions.rs`, tests the new function for the overflow.
+`a_receiver_that_has_fallen_behind_still_hears`, in `crates/server/src/commands/pubsub.rs`, tests the new function for the overflow.
 
 ## Cost
 

@@ -21,7 +21,7 @@ In the script the longest time with no write is now under 0.1 s.
 
 ## Test
 
-`a_store_that_is_short_of_memory_gets_one_checkpoint_early` in `crates/cluster/src/leadership.rs`, and `what_is_absent_takes_no_room_that_is_not_there` in `crates/store/tests/store/bound.rs`. Each failed without its part of the fix.
+`a_store_that_is_short_of_memory_gets_one_checkpoint_early` in `crates/cluster/src/primary/leadership.rs`, and `what_is_absent_takes_no_room_that_is_not_there` in `crates/store/tests/store/bound.rs`. Each failed without its part of the fix.
 
 ## Cost
 

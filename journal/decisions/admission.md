@@ -1,7 +1,7 @@
 # Admission control
 
 **Decision, in force: one proportional controller closes the primary's gate for a share of its 10 ms ticks. The share is the worst of the primary's own pressure and its median backup's.**
-[The code](../../crates/cluster/src/admission/mod.rs) has no clock, and is tested in simulated time. Its limits in bytes [came later](../measurements/saturated-disks.md).
+[The code](../../crates/cluster/src/primary/admission/mod.rs) has no clock, and is tested in simulated time. Its limits in bytes [came later](../measurements/saturated-disks.md).
 
 **Problem.** The primary stopped only when *every* backup was a second behind, and then stopped dead. Flat out, two of three healthy backups fell over 5 s behind and refused reads.
 A checkpoint also waited 5 s for each slow reader, which was then run again, so one read-only client could get writes refused.

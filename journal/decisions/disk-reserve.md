@@ -1,7 +1,7 @@
 # A reserve that is really held
 
 **Decision, in force:** each node allocates a ballast file for what it needs in order to give space back, and no write fails for want of space.
-Whatever meets `ENOSPC` draws on that file and tries again, or waits. See [`reserve.rs`](../../crates/cluster/src/reserve.rs) and [`room.rs`](../../crates/cluster/src/room.rs).
+Whatever meets `ENOSPC` draws on that file and tries again, or waits. See [`reserve.rs`](../../crates/cluster/src/space/ballast.rs) and [`room.rs`](../../crates/cluster/src/space/accounting.rs).
 
 **Problem.** In 0.1 the reserve was [only counted](room.md#four-nodes-on-one-disk), and any `ENOSPC` was fatal. Four nodes on one disk counted the same bytes, and exited together or refused even `FLUSHALL`.
 A checkpoint's partial file could then keep a node from starting. And a few large `LREM`s could use up the room that was meant for all deletions.

@@ -25,7 +25,7 @@ guesses from recent ones, so with it a lock is sometimes held for a read of the 
 
 ## Counts
 
-From [the tests](../../crates/server/src/misses/tests.rs), on an engine that has half of its keys at hand. Runs leave out dry runs,
+From [the tests](../../crates/server/src/exec/misses/tests.rs), on an engine that has half of its keys at hand. Runs leave out dry runs,
 of which each batch costs at most one for each command that is waiting.
 
 | cold requests | runs | batches | lookups answered |

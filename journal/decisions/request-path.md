@@ -51,7 +51,7 @@ Acks' median and p99 were then 64 and 301 ms before, and 36 and 157 after, of wh
 | option | |
 | --- | --- |
 | warm keys across connections | not built: trails are 5% of this profile |
-| **a thread with many busy connections [naps](../../crates/server/src/naps.rs) for up to 0.25 ms** | kept. In three pairs: a third as many switches, 4 to 7% less CPU on the primary, 3 to 6% on a backup and 9 to 16% in whoever sends. The median answer takes 0.5 ms longer |
+| **a thread with many busy connections [naps](../../crates/server/src/net/coalesce.rs) for up to 0.25 ms** | kept. In three pairs: a third as many switches, 4 to 7% less CPU on the primary, 3 to 6% on a backup and 9 to 16% in whoever sends. The median answer takes 0.5 ms longer |
 
 [many-connections.md](../measurements/many-connections.md) has what was tried next.
 

@@ -1,7 +1,7 @@
 # Saturated disks
 
 **Decision, in force: every queue in front of a disk is bounded in time, by the speed that the disk has shown.**
-[The engine's writeback](../../crates/engine/src/lsm/writeback.rs) holds 0.1 s, and [the uncommitted log](../../crates/cluster/src/admission/commit_rate.rs) 0.8 s. Under heavy pressure, a tick admits at most twice the recent rate.
+[The engine's writeback](../../crates/engine/src/lsm/writeback.rs) holds 0.1 s, and [the uncommitted log](../../crates/cluster/src/primary/admission/commit_rate.rs) 0.8 s. Under heavy pressure, a tick admits at most twice the recent rate.
 
 **Problem.** With all backups' disks capped at 3 MiB a second, acknowledgements stopped for up to 12 s, and backups refused reads. [The controller](../decisions/admission.md) was meant to slow writers evenly.
 

@@ -1,0 +1,253 @@
+# Bugs
+
+<!-- Written by scripts/index-journal.py. -->
+
+| bug | what went wrong | state | scripts |
+| --- | --- | --- | --- |
+| [B1](001-unchecked-blocks.md) | damage that no check read spread to every node | mended | [1](../../tests/bugs/digests/unchecked_block_spreads_to_all_nodes.py) |
+| [B2](002-two-old-disks.md) | two old disks lost writes without a word | mended | [1](../../tests/bugs/data_loss/two_old_disks_lose_writes.py) |
+| [B3](003-old-coordinator-value.md) | an older value of the same epoch was accepted | mended | [1](../../tests/bugs/data_loss/old_coordinator_value_loses_writes.py) [2](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) |
+| [B4](004-remade-value-forgets-floor.md) | the recipe for a lost coordinator turned off the detection of empty disks | mended | [1](../../tests/bugs/data_loss/remade_value_forgets_floor.py) |
+| [B5](005-store-damage-discards-log.md) | damage in the store also discarded a sound log | mended | [1](../../tests/bugs/data_loss/store_damage_discards_good_log.py) |
+| [B6](006-damage-behind-checkpoint.md) | damage behind the checkpoint cost the whole log | mended | [1](../../tests/bugs/log_repair/damage_behind_checkpoint_costs_whole_log.py) |
+| [B7](007-long-absent-node.md) | a node that had missed 64 epochs set the last copy aside | mended | [1](../../tests/bugs/data_loss/long_absent_node_discards_last_copy.py) [2](../../tests/bugs/data_loss/last_sound_node_discards_its_copy.py) |
+| [B8](008-wrong-dir.md) | a wrong `--dir` deleted somebody else's files | mended | [1](../../tests/bugs/data_loss/wrong_dir_deletes_scratch.py) |
+| [B9](009-archive-lacks-a-write.md) | an archive lacked a write that was acknowledged before it began | mended | [1](../../tests/bugs/data_loss/backup_lacks_acknowledged_write.py) |
+| [B10](010-accept-loss-names-wrong-position.md) | `accept-loss` named a position before which writes were lost | mended | [1](../../tests/bugs/data_loss/accept_loss_names_wrong_position.py) |
+| [B11](011-forced-election-too-soon.md) | `accept-loss` gave up writes that running nodes held | mended |  |
+| [B12](012-unrestorable-archive.md) | `check-backup` passed archives that `restore` refused | mended | [1](../../tests/bugs/data_loss/check_backup_passes_unrestorable.py) |
+| [B13](013-python-retried-block.md) | a Python block that was executed again wrote nothing | mended | [1](../../tests/bugs/clients/python_retried_block_is_empty.py) |
+| [B14](014-watch-of-expired-key.md) | `WATCH` of an expired key missed later writes | mended | [1](../../tests/bugs/requests/watch_misses_writes_to_expired_key.py) |
+| [B15](015-lock-ends-early.md) | one wrong clock ended a lock early at a failover | mended | [1](../../tests/bugs/clock/lock_ends_early_at_failover.py) |
+| [B16](016-paused-machine.md) | a paused machine served stale reads | mended | [1](../../tests/bugs/clock/paused_machine_serves_stale_reads.py) |
+| [B17](017-python-on-primary.md) | `on_primary=True` read from a backup | mended | [1](../../tests/bugs/clients/python_on_primary_reads_a_backup.py) |
+| [B18](018-wait-counts.md) | `WAIT` and `WAITAOF` answered 1 at once | mended | [1](../../tests/bugs/requests/wait_answers_one_at_once.py) |
+| [B19](019-wrong-cached-value.md) | a wrong value in the cache passed `verify` and the scrub | mended | [1](../../tests/bugs/digests/wrong_cached_value_passes_verify.py) |
+| [B20](020-restart-forgets-digest.md) | a restart forgot a digest that had not been compared | mended | [1](../../tests/bugs/digests/restart_forgets_differing_digest.py) |
+| [B21](021-wrong-primary-stops-right-backups.md) | a wrong primary stopped the right backups | mended | [1](../../tests/bugs/digests/wrong_primary_stops_right_backups.py) [2](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
+| [B22](022-condemned-node-returns.md) | a wrong node that was down during `trust` came back and served | mended | [1](../../tests/bugs/digests/condemned_node_returns_and_serves.py) |
+| [B23](023-right-backup-stays-suspect.md) | a right backup stayed suspect after it had won the vote | mended | [1](../../tests/bugs/digests/right_backup_stays_suspect.py) |
+| [B24](024-checkpoints-out-of-order.md) | a new primary could queue checkpoints out of order | mended |  |
+| [B25](025-old-messages.md) | `SUBSCRIBE` delivered old messages | mended | [1](../../tests/bugs/clients/subscriber_gets_old_failover.py) |
+| [B26](026-differences-from-redis.md) | small differences from Redis 7.0 | mended | [1](../../tests/bugs/requests/unlisted_differences.py) |
+| [B27](027-hot-member-replay.md) | one busy member made replay quadratic | mended | [1](../../tests/bugs/replay/backup_never_catches_up_on_hot_field.py) [2](../../tests/bugs/replay/restart_takes_minutes_on_hot_field.py) [3](../../tests/bugs/replay/failover_takes_a_minute_on_hot_field.py) [4](../../tests/bugs/replay/backup_crawls_on_hot_field_in_small_batches.py) |
+| [B28](028-recreated-key-replay.md) | a key that was deleted and made again made replay quadratic | mended | [1](../../tests/bugs/replay/backup_never_catches_up_on_recreated_key.py) [2](../../tests/bugs/replay/restart_takes_minutes_on_recreated_key.py) |
+| [B29](029-one-large-record.md) | one large record made every backup refuse reads | mended | [1](../../tests/bugs/replay/one_large_record_stops_all_backups.py) |
+| [B30](030-flushall-backlog.md) | a backlog of FLUSHALLs outgrew a backup's memory | mended | [1](../../tests/bugs/memory/flushall_backlog_outgrows_memory.py) |
+| [B31](031-laggard-elected.md) | a backup that is far behind is elected | mended | [1](../../tests/bugs/failover/lagging_node_elected.py) |
+| [B32](032-leader-that-cannot-call.md) | a leader that cannot open connections keeps its role | mended | [1](../../tests/bugs/failover/leader_that_cannot_call_stays.py) [2](../../tests/bugs/failover/primary_that_cannot_ship_stays.py) [3](../../tests/bugs/failover/only_copy_cannot_call.py) |
+| [B33](033-hung-store.md) | a primary whose store hangs refuses writes for ever | mended | [1](../../tests/bugs/failover/stuck_primary_never_gives_way.py) [2](../../tests/bugs/failover/sick_primary_keeps_its_role.py) [3](../../tests/bugs/failover/primary_with_failing_store_stays.py) |
+| [B34](034-fitful-disk.md) | a primary whose syncs hang most of the time stays | mended | [1](../../tests/bugs/failover/sick_primary_keeps_its_role.py) |
+| [B35](035-stuck-without-coordinator.md) | a stuck primary that cannot reach the coordinator stays | mended | [1](../../tests/bugs/failover/stuck_primary_without_coordinator_stays.py) |
+| [B36](036-disks-slow-down.md) | writes stop when all disks become slow at once | mended | [1](../../tests/bugs/failover/disks_slow_down_and_writes_stop.py) |
+| [B37](037-trust-stops-the-cluster.md) | `abreast trust PRIMARY` stopped all writes and reads | mended | [1](../../tests/bugs/digests/trust_stops_the_cluster.py) |
+| [B38](038-rebuild-without-room.md) | a rebuild with no room stopped writes | mended | [1](../../tests/bugs/disk_space/rebuild_without_room_stops_writes.py) |
+| [B39](039-failed-elections-fill-etcd.md) | elections that fail fill etcd | mended | [1](../../tests/bugs/failover/failed_elections_fill_etcd.py) |
+| [B40](040-full-etcd-switchover.md) | with etcd full, a switchover takes the cluster down | mended | [1](../../tests/bugs/failover/full_etcd_stops_writes.py) |
+| [B41](041-cut-off-pair-misdirects-clients.md) | two backups that were cut off sent clients to an old primary | mended | [1](../../tests/bugs/clients/cut_off_pair_misdirects_clients.py) |
+| [B42](042-reads-during-promotion.md) | a backup refused reads as it was promoted | mended | [1](../../tests/bugs/failover/promoted_backup_refuses_reads.py) |
+| [B43](043-lone-primary-fills-its-disk.md) | a primary with no backup filled its own disk | mended | [1](../../tests/bugs/disk_space/lone_primary_fills_its_disk.py) |
+| [B44](044-checkpoint-outgrows-disk.md) | a checkpoint outgrew the disk, and `FLUSHALL` waited behind it | mended | [1](../../tests/bugs/disk_space/checkpoint_outgrows_full_disk.py) |
+| [B45](045-deletions-use-up-reserve.md) | deletions used up the reserve | mended | [1](../../tests/bugs/disk_space/deletions_use_up_reserve.py) |
+| [B46](046-unfit-merge-ends-checkpoints.md) | one merge that did not fit ended all checkpoints | mended | [1](../../tests/bugs/disk_space/flushall_stalls_behind_unfit_merge.py) |
+| [B47](047-merge-outgrows-inputs.md) | a merge wrote several times what it read | mended | [1](../../tests/bugs/disk_space/merge_outgrows_its_inputs.py) |
+| [B48](048-full-backup-stays-out.md) | a backup whose disk was full stayed out, even after `FLUSHALL` | **open** | [1](../../tests/bugs/disk_space/full_backup_never_sees_deletions.py) |
+| [B49](049-abandoned-copy.md) | half a copy from a primary that hung blocked the next | mended | [1](../../tests/bugs/disk_space/abandoned_copy_blocks_the_next.py) |
+| [B50](050-rotten-index.md) | a rotten index on the primary blocked every rebuild | mended | [1](../../tests/bugs/digests/rotten_index_blocks_every_rebuild.py) |
+| [B51](051-unreadable-sector.md) | an unreadable sector gave a crash loop | mended | [1](../../tests/bugs/digests/unreadable_sector_crash_loop.py) [2](../../tests/bugs/digests/shared_storage_fails_one_block.py) [3](../../tests/bugs/log_repair/shared_storage_fails_one_log_block.py) |
+| [B52](052-reads-fill-memory.md) | reads took a node far past its memory | mended | [1](../../tests/bugs/memory/draining_cold_queue_fills_memory.py) [2](../../tests/bugs/memory/reads_pin_memory_without_bound.py) |
+| [B53](053-reads-stop-writes.md) | clients that only read made the primary refuse every write | mended | [1](../../tests/bugs/memory/reads_stop_all_writes.py) [2](../../tests/bugs/memory/small_backup_outgrows_memory.py) |
+| [B54](054-huge-sorted-members.md) | huge members of a sorted set kept nodes from starting | mended | [1](../../tests/bugs/memory/large_sorted_members_kill_every_node.py) [2](../../tests/bugs/memory/large_sorted_members_outgrow_memory.py) |
+| [B55](055-writers-outrun-the-controller.md) | two writers took a node a fifth past its bound | mended | [1](../../tests/bugs/memory/resident_memory_passes_its_bound.py) |
+| [B56](056-idle-connection-keeps-old-store.md) | an idle connection kept the cache of a store that had been replaced | mended | [1](../../tests/bugs/memory/idle_client_pins_old_store.py) |
+| [B57](057-allocator-runs-out-of-arenas.md) | the allocator ran out of arenas | mended | [1](../../tests/bugs/memory/allocator_runs_out_of_arenas.py) |
+| [B58](058-long-arguments-outside-budget.md) | long bounds and options took memory outside the budget | mended | [1](../../tests/bugs/memory/long_lex_bounds_memory.py) [2](../../tests/bugs/memory/expire_option_memory.py) |
+| [B59](059-strangers-exhaust-memory.md) | strangers can exhaust a node's memory | mended | [1](../../tests/bugs/memory/strangers_exhaust_memory.py) [2](../../tests/bugs/memory/strangers_on_every_port.py) |
+| [B60](060-peer-flood-delays-failover.md) | a flood on the peer port delays a failover | mended | [1](../../tests/bugs/failover/peer_flood_blocks_failover.py) |
+| [B61](061-idle-callers-fail-health-checks.md) | idle callers make health checks time out | mended | [1](../../tests/bugs/requests/idle_callers_fail_health_checks.py) [2](../../tests/bugs/memory/strangers_on_every_port.py) |
+| [B62](062-http-before-sign-in.md) | HTTP was not refused before signing in | mended | [1](../../tests/bugs/requests/browser_post_runs_commands.py) |
+| [B63](063-patterns-escape-cpu-limit.md) | patterns escaped `--max-cpu-ms` | mended | [1](../../tests/bugs/requests/pattern_outlasts_cpu_limit.py) [2](../../tests/bugs/requests/config_get_escapes_cpu_limit.py) |
+| [B64](064-closed-connections-keep-places.md) | closed connections kept their places | mended | [1](../../tests/bugs/requests/closed_connections_fill_max_clients.py) |
+| [B65](065-reader-starves-large-writes.md) | slow reads got large writes refused | mended | [1](../../tests/bugs/memory/reader_starves_large_writes.py) |
+| [B66](066-waiting-at-keeps-turn.md) | a waiting `AT` kept the turn at the reserve | mended | [1](../../tests/bugs/memory/waiting_at_blocks_large_requests.py) |
+| [B67](067-budget-deadlock.md) | the budget deadlocked on pipelined large writes | mended | [1](../../tests/bugs/memory/pipelined_large_writes_deadlock.py) |
+| [B68](068-whole-pipelines-reset.md) | whole pipelines were reset as idle | mended | [1](../../tests/bugs/memory/whole_pipelines_are_reset.py) |
+| [B69](069-pipeline-hangs-at-switchover.md) | a whole pipeline hung at a switchover | mended | [1](../../tests/bugs/failover/pipeline_hangs_after_switchover.py) |
+| [B70](070-cut-off-primary-never-answers.md) | a write on a primary with no backups was never answered | mended | [1](../../tests/bugs/failover/cut_off_primary_never_answers.py) [2](../../tests/bugs/failover/write_held_by_hung_disk.py) |
+| [B71](071-sigterm-drops-answers.md) | SIGTERM dropped answers | mended | [1](../../tests/bugs/failover/sigterm_drops_answers.py) |
+| [B72](072-frozen-connections.md) | a request that waits behind a slow write froze every connection | mended | [1](../../tests/bugs/requests/waiting_slow_request_freezes_node.py) |
+| [B73](073-slow-lock-holder.md) | a slow request that held locks stalled unrelated reads and writes | mended | [1](../../tests/bugs/requests/slow_lock_holder_stops_all_writes.py) [2](../../tests/bugs/requests/wide_block_stalls_unrelated_reads.py) [3](../../tests/bugs/requests/slow_write_among_others.py) |
+| [B74](074-expiring-keys.md) | a command over thousands of expiring keys was refused every time | mended | [1](../../tests/bugs/requests/expiring_keys_starve_large_commands.py) |
+| [B75](075-record-of-small-entries.md) | a record of very many small entries was refused under 64 MiB | mended | [1](../../tests/bugs/requests/record_under_64_mib_refused.py) [2](../../tests/bugs/requests/block_under_64_mib_refused.py) |
+| [B76](076-lrem-refused.md) | `LREM` of a few tiny elements was refused for ever | mended | [1](../../tests/bugs/requests/lrem_refused.py) [2](../../tests/bugs/requests/block_of_lrems_refused.py) [3](../../tests/bugs/requests/block_after_ltrim_refused.py) |
+| [B77](077-backup-waits-for-ever.md) | `backup` and `verify` could wait for ever | mended | [1](../../tests/bugs/failover/backup_hangs_on_frozen_node.py) [2](../../tests/bugs/failover/backup_hangs_on_other_nodes_disk.py) [3](../../tests/bugs/failover/verify_hangs_after_failover.py) [4](../../tests/bugs/failover/long_verify_never_ends.py) |
+| [B78](078-up-after-member-remove.md) | `up` failed after `member remove`, and could advertise another cluster | mended | [1](../../tests/bugs/failover/up_fails_after_member_remove.py) [2](../../tests/bugs/failover/up_advertises_other_cluster.py) |
+| [B79](079-advice-for-old-data.md) | the refusal of 0.1's data advised a command that does not exist | mended | [1](../../tests/bugs/data_loss/refusal_names_missing_import.py) |
+| [B80](080-damaged-label.md) | one changed byte in `node.json` discarded the store and the log | mended |  |
+| [B81](081-compaction-debt-wraps.md) | the compaction debt wrapped when a transfer began | mended |  |
+| [B82](082-unread-replies-hold-the-reserve.md) | a client with unread replies held up large requests, and was evicted for it | mended |  |
+| [B83](083-monotonic-jump-ends-keys-early.md) | a jump of the primary's monotonic clock ended keys early | mended | [1](../../tests/bugs/clock/monotonic_jump_ends_keys_early.py) |
+| [B84](084-writes-after-the-watermark.md) | two old disks lose the writes after the last watermark | **open** | [1](../../tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py) |
+| [B85](085-unaware-nodes.md) | nodes that know no better serve from an old value | **open** | [1](../../tests/bugs/data_loss/unaware_nodes_serve_old_value.py) [2](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) |
+| [B86](086-old-disks-after-remade-value.md) | two old disks go unnoticed when the value is made anew too | **open** | [1](../../tests/bugs/data_loss/old_disks_after_remade_value.py) |
+| [B87](087-records-behind-damage.md) | damage costs the sound records behind it | mended | [1](../../tests/bugs/log_repair/two_damaged_logs_lose_sound_records.py) [2](../../tests/bugs/log_repair/damaged_logs_are_restored.py) [3](../../tests/bugs/log_repair/restored_logs_in_hard_cases.py) [4](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
+| [B88](088-accept-loss-uses-fork.md) | `accept-loss` can go on with a fork's data | **open** | [1](../../tests/bugs/data_loss/accept_loss_uses_fork.py) |
+| [B89](089-primary-serves-during-audit.md) | a wrong primary served while the log was audited | mended | [1](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
+| [B90](090-backlog-of-huge-records.md) | a backlog of huge records outgrew a small node's memory | mended | [1](../../tests/bugs/memory/backlog_of_huge_records_outgrows_memory.py) |
+| [B91](091-not-heard-after-restart.md) | a node that cannot open connections was not heard by nodes that restart | mended | [1](../../tests/bugs/failover/only_copy_cannot_call.py) |
+| [B92](092-slow-write-under-locks.md) | some slow writes still ran under their locks | mended | [1](../../tests/bugs/requests/slow_write_under_locks_stalls_reads.py) [2](../../tests/bugs/requests/slow_write_among_others.py) |
+| [B93](093-huge-record-stops-heartbeats.md) | sealing a huge record holds up heartbeats | mended | [1](../../tests/bugs/failover/huge_record_stops_heartbeats.py) [2](../../tests/bugs/failover/huge_record_meets_another_seal.py) |
+| [B94](094-kept-logs-fill-shared-disk.md) | logs that are kept for an absent member fill a shared disk | mended | [1](../../tests/bugs/disk_space/kept_logs_fill_shared_disk.py) |
+| [B95](095-reader-stays-on-old-primary.md) | a client of the master went on reading from the old primary | mended | [1](../../tests/bugs/clients/sentinel_client_stays_on_old_primary.py) |
+| [B96](096-ioredis-5-ends.md) | ioredis 5 ended for good with the settings that we advised | mended | [1](../../tests/bugs/clients/ioredis_failover.py) |
+| [B97](097-block-runs-without-its-watch.md) | with the settings that we advised, a block ran without its WATCH | mended | [1](../../tests/bugs/clients/ioredis_failover.py) [2](../../tests/bugs/clients/node_redis_writes_twice.py) |
+| [B98](098-dense-record-on-small-backup.md) | one record of millions of entries outgrows a small backup (open) | **open** | [1](../../tests/bugs/memory/dense_record_outgrows_small_backup.py) |
+| [B99](099-used-up-quota.md) | a quota that was used up was not a full disk | mended |  |
+| [B100](100-flushall-behind-backlog.md) | `FLUSHALL` was refused once deletions had piled up on a full disk | mended | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B101](101-merged-again-for-nothing.md) | a short disk merged the same data after every checkpoint | mended |  |
+| [B102](102-no-store-no-writes.md) | a node with no store saves no writes until its copy has arrived | **open** | [1](../../tests/bugs/disk_space/node_without_store_saves_no_writes.py) |
+| [B103](103-lost-reserve.md) | once the reserve is lost, deleting part of the data may give no room back | **open** | [1](../../tests/bugs/disk_space/full_disk_with_reserve_lost.py) |
+| [B104](104-block-of-millions.md) | a block of over six million commands is refused under 64 MiB (open in part) | **open** | [1](../../tests/bugs/requests/block_of_millions_refused.py) |
+| [B105](105-redis-py-repeats-watched-block.md) | with the settings that we advised, redis-py applied a watched block twice | mended | [1](../../tests/bugs/clients/redis_py_transaction_applies_twice.py) |
+| [B106](106-python-package-two-promises.md) | the Python package waited twice for a frozen primary, and said that a refused block had run | mended | [1](../../tests/bugs/clients/python_package_small_promises.py) |
+| [B107](107-remade-value-mixes-histories.md) | the recipe for a lost etcd value mixed two histories | mended | [1](../../tests/bugs/data_loss/remade_value_mixes_histories.py) |
+| [B108](108-loss-named-by-other-history.md) | `accept-loss` named a position of the wrong history | mended | [1](../../tests/bugs/data_loss/accept_loss_names_position_of_other_history.py) |
+| [B109](109-slow-link-ends-lock-early.md) | a lock ended early when a slow link cleared | mended | [1](../../tests/bugs/clock/lock_ends_early_after_congestion.py) |
+| [B110](110-distant-backup-shows-expired-key.md) | a backup behind a slow link showed a key 3.2 s past its deadline | mended | [1](../../tests/bugs/clock/distant_backup_shows_expired_key.py) |
+| [B111](111-outvoted-primary-serves-again.md) | an outvoted primary served its wrong value again | mended | [1](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
+| [B112](112-primary-behind-slow-link.md) | a primary behind a slow link served nothing, and never gave way | mended | [1](../../tests/bugs/failover/primary_behind_slow_link_stays.py) |
+| [B113](113-slower-link-refuses-deadlines.md) | a link that slows has deadlines refused for seconds | mended | [1](../../tests/bugs/clock/slower_link_refuses_deadlines.py) |
+| [B114](114-clients-stay-with-cut-off-primary.md) | redis-py and node-redis never left a primary that was cut off | mended | [1](../../tests/bugs/clients/stock_clients_cut_off_primary.py) |
+| [B115](115-slow-backup-blocks-elections.md) | one backup behind a slow link made every election fail, or won it | mended | [1](../../tests/bugs/failover/slow_backup_blocks_election.py) |
+| [B116](116-huge-value-beside-full-cache.md) | huge values take a node with a full cache a little past its bound | mended | [1](../../tests/bugs/memory/huge_record_passes_the_bound.py) |
+| [B117](117-start-with-less-memory.md) | a node that starts with far less memory holds one large checkpoint's log | mended | [1](../../tests/bugs/memory/small_backup_outgrows_memory.py) |
+| [B118](118-slow-store-keeps-role.md) | a primary whose store alone is slow keeps its role | mended | [1](../../tests/bugs/failover/primary_with_failing_store_stays.py) |
+| [B119](119-large-commit-holds-its-locks.md) | a write of a million keys stalls other requests while it commits | **open** | [1](../../tests/bugs/requests/large_record_holds_its_locks.py) |
+| [B120](120-trust-clears-condemned-node.md) | `trust` cleared a node that had been condemned | mended | [1](../../tests/bugs/digests/trust_clears_condemned_node.py) |
+| [B121](121-interrupted-restore-blocks-the-next.md) | an interrupted restore made every later one refuse | mended | [1](../../tests/bugs/data_loss/interrupted_restore_blocks_the_next.py) |
+| [B122](122-half-a-trust-spreads-wrong-data.md) | a `trust` that failed halfway had a right member rebuilt from the wrong primary | mended | [1](../../tests/bugs/digests/half_a_trust_spreads_wrong_data.py) |
+| [B123](123-time-records-keep-admission-shut.md) | with distant backups, one expired key stopped all writes | mended | [1](../../tests/bugs/replay/time_records_keep_admission_shut.py) |
+| [B124](124-removed-node-escapes-trust.md) | a wrong member that was removed before `trust` served its value when it was added again | mended | [1](../../tests/bugs/digests/removed_node_escapes_trust.py) |
+| [B125](125-hung-backup-blocks-elections.md) | a backup whose disk hung was elected, and then blocked every election | mended | [1](../../tests/bugs/failover/hung_backup_elected.py) |
+| [B126](126-node-redis-watch-hangs.md) | node-redis hung for good when a failover interrupted a watched block | mended | [1](../../tests/bugs/clients/node_redis_watch_hangs.py) |
+| [B127](127-redis-py-stays-on-stale-backup.md) | redis-py's `slave_for` never left a stale backup | mended | [1](../../tests/bugs/clients/redis_py_stays_on_stale_backup.py) |
+| [B128](128-balancer-reads-from-old-primary.md) | HAProxy's write port read from a backup after a switchover | mended |  |
+| [B129](129-late-sign-in-stays-on-old-primary.md) | a client that signed in after a failover stayed on the old primary | mended | [1](../../tests/bugs/clients/late_sign_in_stays_on_old_primary.py) |
+| [B130](130-advice-fails-on-redis-py-5.md) | the advised `transaction` applied a block twice with redis-py 5 | mended | [1](../../tests/bugs/clients/redis_py_transaction_applies_twice.py) |
+| [B131](131-sound-records-not-found.md) | two damaged logs can still lose records that have a sound copy (mended in part) | **open** | [1](../../tests/bugs/log_repair/sound_records_are_not_found.py) [2](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B132](132-upgrade-advises-loss.md) | halfway through an upgrade, `status` advised a loss, and that lost writes | mended | [1](../../tests/bugs/data_loss/rolling_change_advises_loss.py) |
+| [B133](133-trust-of-doubted-node.md) | `trust` of a node in doubt cleared a suspect one too | mended | [1](../../tests/bugs/digests/trust_of_doubted_node_clears_wrong_one.py) |
+| [B134](134-node-redis-one-way-cut.md) | node-redis never left an old primary that was cut off in one direction | mended | [1](../../tests/bugs/clients/stock_clients_cut_off_primary.py) |
+| [B135](135-upgraded-store-escapes-trust.md) | a wrong store that `a240445` wrote last escaped `trust` | mended |  |
+| [B136](136-balancer-reads-from-restarted-primary.md) | HAProxy's write port read from a primary that had been restarted | mended |  |
+| [B137](137-python-block-with-watch.md) | the Python package said that none of a block had run, though it had | mended | [1](../../tests/bugs/clients/python_package_small_promises.py) |
+| [B138](138-first-failover-not-announced.md) | a node that had only just met its first primary did not announce the successor | mended |  |
+| [B139](139-short-history-cut.md) | the recipe cut a short history that one backup still had | mended | [1](../../tests/bugs/data_loss/remade_value_cuts_short_history.py) |
+| [B140](140-loss-of-history-on-lost-disks.md) | `accept-loss` overlooked a history whose disks were lost | mended | [1](../../tests/bugs/data_loss/accept_loss_overlooks_lost_history.py) |
+| [B141](141-slow-way-out-hides-jump.md) | a slower way out hid a jump of the clock | mended | [1](../../tests/bugs/clock/slow_way_out_hides_jump.py) |
+| [B143](143-lossy-primary-stays.md) | a primary that loses many packets keeps its role | mended | [1](../../tests/bugs/failover/lossy_primary_stays.py) |
+| [B144](144-slowed-backup-rejoins.md) | a backup whose link had just slowed rejoined the sync set, and held up the election | mended | [1](../../tests/bugs/failover/slow_backup_blocks_election.py) |
+| [B145](145-trust-clears-node-with-another-fault.md) | `trust` of a stopped node cleared one that had been stopped for another fault | mended | [1](../../tests/bugs/digests/trust_clears_node_with_another_fault.py) |
+| [B146](146-tls-change-advises-loss.md) | halfway through a change of TLS, `status` advised a loss, and that lost writes | mended | [1](../../tests/bugs/data_loss/rolling_tls_change_advises_loss.py) |
+| [B147](147-xfs-reserve-stops-growing.md) | on XFS the reserve could not grow while it was larger than the free space | mended |  |
+| [B148](148-log-crowds-out-copy.md) | the log of a node with no store can crowd out its copy | mended | [1](../../tests/bugs/disk_space/storeless_log_crowds_out_copy.py) |
+| [B149](149-promoted-node-serves-write-port.md) | HAProxy's write port read from a node that was about to get its role back | mended | [1](../../tests/bugs/clients/promoted_node_serves_write_ports_readers.py) [2](../../tests/bugs/clients/named_leader_serves_masters_readers.py) |
+| [B150](150-failed-search-counts-as-done.md) | a search that failed counted as done | mended | [1](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
+| [B151](151-own-audit-ends-the-dispute.md) | an outvoted primary served its wrong value once its own audit had ended | mended | [1](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
+| [B152](152-rebuild-of-primary-trusts-first-backup.md) | `rebuild` of the primary trusted the first stopped backup, even a wrong one | mended |  |
+| [B153](153-damaged-batch-is-resent.md) | a batch that had gone bad in memory was sent for ever | mended | [1](../../tests/bugs/log_repair/damaged_batch_in_memory_is_resent.py) |
+| [B154](154-copied-reserve-is-hollow.md) | after a sparse copy of a data folder, its reserve held no room | mended | [1](../../tests/bugs/disk_space/copied_reserve_is_hollow.py) |
+| [B155](155-restart-forgets-the-votes.md) | an outvoted primary served its wrong value again after a restart | mended | [1](../../tests/bugs/digests/wrong_primary_serves_during_audit.py) |
+| [B156](156-five-failed-searches.md) | after five failed searches the cluster went on from an older disk | mended | [1](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
+| [B157](157-hung-node-holds-up-search.md) | a node whose reads hang holds up a search that does not need it | mended | [1](../../tests/bugs/log_repair/sound_records_are_not_found.py) |
+| [B158](158-starved-backup-keeps-out-slow-one.md) | a backup that got no log kept a slow one out of the sync set | mended | [1](../../tests/bugs/failover/starved_backup_keeps_out_slow_one.py) |
+| [B159](159-trickling-backup-keeps-out-slow-one.md) | a backup whose log only trickles in keeps a slow one out of the sync set | mended | [1](../../tests/bugs/failover/trickling_backup_keeps_out_slow_one.py) |
+| [B160](160-restarts-use-up-room-for-copy.md) | restarts under load use up the room kept for a copy | mended | [1](../../tests/bugs/disk_space/restarts_use_up_room_for_copy.py) |
+| [B161](161-dropped-packets-look-like-a-stall.md) | a client whose packets the kernel dropped is evicted as if it had stalled | mended | [1](../../tests/bugs/memory/paused_sender_is_evicted.py) |
+| [B162](162-deletions-count-on-free-room.md) | large deletions were let in against room that another program then took | mended | [1](../../tests/bugs/disk_space/deletions_count_on_free_room.py) |
+| [B163](163-handover-on-one-disk.md) | a primary handed over to a backup on its own full disk | mended |  |
+| [B164](164-shrunk-node-on-full-disk.md) | a node that started with far less memory on a full disk outgrew it | mended | [1](../../tests/bugs/memory/small_backup_outgrows_memory.py) |
+| [B165](165-slow-link-and-late-clock.md) | a slow link and a late clock together ended a lock early | mended | [1](../../tests/bugs/clock/lock_ends_early_after_congestion.py) |
+| [B166](166-haproxy-start-reads-from-backups.md) | HAProxy's write port read from backups whenever HAProxy started | mended | [1](../../tests/bugs/clients/haproxy_start_reads_from_backups.py) |
+| [B167](167-block-runs-after-refused-watch.md) | a block ran although its `WATCH` had been refused | mended |  |
+| [B168](168-node-redis-stops-with-silent-sentinel.md) | node-redis stopped while its first Sentinel was frozen or dead | mended | [1](../../tests/bugs/clients/node_redis_frozen_sentinel.py) [2](../../tests/bugs/clients/node_redis_frozen_handshake.py) |
+| [B169](169-pops-after-lrem.md) | after one large `LREM`, every pop logged the list's whole table of runs | mended |  |
+| [B170](170-session-lacks-execute-command.md) | the Python package's `session.execute_command` raised `AttributeError` | mended |  |
+| [B171](171-recipe-keeps-neither-history.md) | the recipe for two histories, read plainly, kept neither | mended | [1](../../tests/bugs/data_loss/two_histories_recipe_keeps_neither.py) |
+| [B172](172-trust-passes-uncompared-node.md) | `trust` took a node that was up, but had not been compared, for right | mended | [1](../../tests/bugs/digests/trust_passes_uncompared_node.py) [2](../../tests/bugs/digests/trust_clears_late_node.py) |
+| [B173](173-search-skips-unheard-node.md) | a node that the searcher did not hear counted as searched | mended | [1](../../tests/bugs/log_repair/search_skips_unheard_node.py) |
+| [B174](174-reports-changed-under-one-version.md) | the peers' reports changed, and the protocol's version did not | mended |  |
+| [B175](175-pauses-blamed-on-packets.md) | a primary's own pauses passed for lost packets | mended | [1](../../tests/bugs/memory/pauses_blamed_on_packets.py) |
+| [B176](176-balancers-file-not-retried.md) | the file that makes a restart wait for load balancers was tried only once | mended |  |
+| [B177](177-compressed-block-outgrows-memory.md) | one block took a node of 256 MiB to 2 GiB | mended | [1](../../tests/bugs/memory/compressed_block_outgrows_memory.py) |
+| [B178](178-one-slow-backup-and-late-clock.md) | one slow backup and a late clock ended a lock over a second early | mended | [1](../../tests/bugs/clock/one_slow_backup_and_late_clock.py) |
+| [B179](179-large-write-on-disk-just-filled.md) | a large write committed on a disk that had filled since it was let in (open in part) | **open** | [1](../../tests/bugs/disk_space/slow_write_commits_on_full_disk.py) [2](../../tests/bugs/disk_space/large_write_meets_disk_just_filled.py) |
+| [B180](180-long-keys-never-swept.md) | expired long keys could not be swept on a nearly full disk | mended |  |
+| [B181](181-second-member-starts-as-primary.md) | the second member can start as primary | mended | [1](../../tests/bugs/failover/second_member_starts_as_primary.py) |
+| [B182](182-torn-write-waits-for-outsider.md) | after a torn write, a member outside the sync set held up the election | mended | [1](../../tests/bugs/log_repair/torn_write_waits_for_outsider.py) |
+| [B183](183-torn-search-reads-kept.md) | after a torn write, the election waited for old bad sectors in `kept/` | mended | [1](../../tests/bugs/log_repair/torn_search_reads_old_bad_sectors.py) |
+| [B184](184-torn-write-on-full-disks.md) | a torn write on full disks stopped the cluster | mended | [1](../../tests/bugs/log_repair/torn_write_on_full_disks.py) |
+| [B185](185-slow-source-uses-up-restorations.md) | a slow source used up a node's restorations | mended | [1](../../tests/bugs/log_repair/slow_sender_uses_up_restorations.py) |
+| [B186](186-deaf-backup-counts-as-prompt.md) | a slow backup that did not hear the primary counted as prompt | mended | [1](../../tests/bugs/clock/deaf_backup_counts_as_prompt.py) |
+| [B187](187-former-primary-tells-stale-clock.md) | a former primary's clock let a successor step over the hidden lag | mended | [1](../../tests/bugs/clock/former_primary_tells_stale_clock.py) |
+| [B188](188-restart-forgets-hidden-lag.md) | a restart of all nodes forgets the hidden lag | mended | [1](../../tests/bugs/clock/restart_forgets_hidden_lag.py) |
+| [B189](189-successor-refuses-deadlines.md) | a distant primary's successor refuses deadlines, though all clocks are right | mended | [1](../../tests/bugs/clock/successor_refuses_deadlines.py) |
+| [B190](190-first-readings-count-as-prompt.md) | a starting node's first readings count as prompt, and a lock ends early | mended | [1](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
+| [B191](191-trust-of-rebuilt-node.md) | `trust` of a freshly rebuilt node cleared a wrong one | mended | [1](../../tests/bugs/digests/trust_of_rebuilt_node_clears_all.py) |
+| [B192](192-deaf-backup-refuses-deadlines.md) | one clock that is ahead and a one-way cut refuse all deadlines | **open** | [1](../../tests/bugs/clock/deaf_backup_refuses_deadlines.py) |
+| [B193](193-paring-beside-damage.md) | paring turned harmless damage into a store that could not be read | mended |  |
+| [B194](194-torn-search-misses-kept-copy.md) | a search for a torn write missed the copy of a node that had restored its log | mended | [1](../../tests/bugs/log_repair/hole_hides_last_group.py) |
+| [B195](195-hole-hides-last-group.md) | a hole further back made a node give up its bad last group | mended | [1](../../tests/bugs/log_repair/hole_hides_last_group.py) |
+| [B196](196-search-strands-sound-store.md) | a search stranded a sound store, and `accept-loss` then emptied the database | mended | [1](../../tests/bugs/log_repair/search_strands_sound_store.py) |
+| [B197](197-python-on-primary-writes-twice.md) | the Python package could apply a write twice, if its name and key were one argument | mended | [1](../../tests/bugs/clients/python_on_primary_writes_twice.py) |
+| [B198](198-node-redis-returns-to-old-primary.md) | node-redis went back to the old primary, and read from it | mended | [1](../../tests/bugs/clients/node_redis_returns_to_old_primary.py) |
+| [B199](199-node-redis-reorders-writes.md) | node-redis swaps commands that were not awaited in turn (open) | **open** | [1](../../tests/bugs/clients/node_redis_reorders_writes.py) |
+| [B200](200-paused-haproxy.md) | after a pause of HAProxy, its write port read from a backup | mended | [1](../../tests/bugs/clients/paused_haproxy_reads_from_old_primary.py) [2](../../tests/bugs/clients/haproxy_paused_while_connecting.py) |
+| [B201](201-node-redis-timeout-never-fires.md) | node-redis's timeout never fired while the application went on sending | mended | [1](../../tests/bugs/clients/node_redis_timeout_never_fires.py) |
+| [B202](202-third-loss-names-wrong-position.md) | a third `accept-loss` named too late a position | mended | [1](../../tests/bugs/data_loss/third_loss_names_wrong_position.py) |
+| [B203](203-join-takes-first-choice.md) | a join takes the first choice that passes, and nodes diverge | mended | [1](../../tests/bugs/log_repair/wrong_join_is_accepted.py) |
+| [B204](204-join-solves-for-wrong-value.md) | a join solves for a value that nobody wrote | mended | [1](../../tests/bugs/log_repair/wrong_join_is_accepted.py) |
+| [B205](205-unseen-pause-ends-keys-early.md) | a pause that both clocks miss ends keys early | mended | [1](../../tests/bugs/clock/unseen_pause_ends_keys_early.py) [2](../../tests/bugs/clock/check_of_clock_outlasts_lease.py) [3](../../tests/bugs/clock/check_of_clock_holds_write_too_long.py) |
+| [B206](206-headless-log-drops-new-epoch.md) | a log without its segment's header gave up the first write of a new epoch | mended | [1](../../tests/bugs/log_repair/headless_log_drops_new_epoch.py) |
+| [B207](207-large-torn-write-holds-up-restart.md) | a crash during one large write holds up the restart (open) | **open** | [1](../../tests/bugs/log_repair/large_torn_write_holds_up_restart.py) |
+| [B208](208-node-redis-watcher-hangs.md) | node-redis's advised watcher hung on a frozen primary | mended | [1](../../tests/bugs/clients/node_redis_watcher_meets_frozen_primary.py) |
+| [B209](209-slow-link-lengthens-lock.md) | behind a slow link a time to live can last 0.5 s too long (open) | **open** | [1](../../tests/bugs/clock/slow_link_lengthens_lock.py) |
+| [B210](210-doubt-lands-after-trust.md) | a node's doubt of itself landed after `trust` had named it | mended | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) |
+| [B211](211-trust-stops-healthy-cluster.md) | `trust` stopped a cluster in which no data differed | **open** | [1](../../tests/bugs/digests/trust_stops_healthy_cluster.py) [2](../../tests/bugs/digests/trust_with_full_coordinator.py) [3](../../tests/bugs/digests/trust_skips_its_trial.py) |
+| [B212](212-restarted-node-keeps-wrong-clock.md) | a restarted node keeps its wrong clock behind a slow link | **open** | [1](../../tests/bugs/clock/restarted_node_keeps_wrong_clock.py) |
+| [B213](213-slow-backup-lets-fast-clock-lead.md) | one slow backup lets a clock that is ahead pull the cluster's clock | **open** | [1](../../tests/bugs/clock/slow_backup_lets_fast_clock_lead.py) [2](../../tests/bugs/clock/first_readings_count_as_prompt.py) |
+| [B214](214-slow-way-out-runs-clock-ahead.md) | with right clocks, a slow way out runs the clock ahead | mended | [1](../../tests/bugs/clock/slow_way_out_runs_clock_ahead.py) |
+| [B215](215-deletions-wait-for-unfit-merge.md) | deletions waited for a merge that could not fit | mended |  |
+| [B216](216-fast-primary-leads.md) | a primary whose clocks run fast leads by 0.5 s | **open** | [1](../../tests/bugs/clock/fast_primary_leads.py) |
+| [B217](217-loss-that-the-value-does-not-know.md) | `accept-loss` named too late a position after a loss that the value did not know | mended |  |
+| [B218](218-merged-loss-is-ignored.md) | merging the oldest losses could name a later position | mended |  |
+| [B219](219-shortcut-loses-join.md) | copies that only seem cut short are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B220](220-bad-line-not-joined.md) | a bad data line in one log, and a bit in the other, are not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B221](221-join-depends-on-first-copy.md) | a join of three copies depends on which sorts first | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B222](222-going-back-stops-writes.md) | after a node has gone back to its store, there is no primary until it has a copy (open) | **open** | [1](../../tests/bugs/log_repair/search_strands_sound_store.py) |
+| [B223](223-lost-backup-refuses-deadlines.md) | with right clocks, the loss of a backup has deadlines refused for seconds (open) | **open** | [1](../../tests/bugs/clock/lost_backup_refuses_deadlines.py) |
+| [B224](224-two-distant-nodes-refuse-deadlines.md) | a primary that is elected while two nodes are very late refuses all deadlines (open) | **open** | [1](../../tests/bugs/clock/two_distant_nodes_refuse_deadlines.py) |
+| [B225](225-bad-line-and-bursts.md) | a bad line in one log and two bursts in the other were not joined | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B226](226-removal-leaves-one-store.md) | `member remove` could leave one sound store | mended | [1](../../tests/bugs/data_loss/member_remove_leaves_one_store.py) |
+| [B227](227-accept-loss-elects-empty-node.md) | `accept-loss` could elect an empty node although another had data | mended | [1](../../tests/bugs/data_loss/accept_loss_elects_empty_node.py) |
+| [B228](228-interrupted-copy-loses-deadline.md) | an interrupted copy left a key that lasted for ever | mended | [1](../../tests/bugs/clients/interrupted_copy_loses_deadline.py) |
+| [B229](229-redis-rs-stays-with-cut-off-sentinel.md) | redis-rs stayed with a Sentinel that was cut off | mended | [1](../../tests/bugs/clients/redis_rs_stays_with_cut_off_sentinel.py) |
+| [B230](230-ioredis-misses-failover.md) | ioredis missed a failover, and stayed with a silent primary | mended | [1](../../tests/bugs/clients/ioredis_waits_for_one_node.py) |
+| [B231](231-python-threads-exhaust-pool.md) | many threads exhausted the Python package's connections | mended | [1](../../tests/bugs/clients/python_threads_exhaust_pool.py) |
+| [B232](232-ioredis-waits-for-loading-node.md) | ioredis waited for a node that was loading | mended | [1](../../tests/bugs/clients/ioredis_waits_for_one_node.py) |
+| [B233](233-python-undecodable-reply.md) | a reply that was no UTF-8 left a session's position behind | mended | [1](../../tests/bugs/clients/python_undecodable_reply.py) |
+| [B234](234-join-lost-between-bursts.md) | B131's fourth fix lost joins that were made before | mended | [1](../../tests/bugs/log_repair/join_is_missed.py) |
+| [B235](235-position-in-block-is-stale.md) | `POSITION` inside a block gave the position from before the block | mended | [1](../../tests/bugs/requests/position_in_block_is_stale.py) |
+| [B236](236-sigterm-skips-handover.md) | on SIGTERM a primary gives up its handover at the first refusal | **open** | [1](../../tests/bugs/failover/sigterm_skips_handover.py) |
+| [B237](237-ioredis-stays-on-stale-backup.md) | ioredis never left a stale backup | mended | [1](../../tests/bugs/clients/ioredis_stays_on_stale_backup.py) |
+| [B238](238-redis-py-retries-dead-sentinel.md) | redis-py 6.0 to 8.1 retried a dead Sentinel | mended | [1](../../tests/bugs/clients/redis_py_retries_dead_sentinel.py) |
+| [B239](239-many-epochs-stop-elections.md) | a log of 19,000 epochs stopped all elections | mended | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
+| [B240](240-ready-flickers.md) | a backup that is catching up says that it is ready, and then refuses reads (open) | **open** | [1](../../tests/bugs/failover/ready_flickers.py) |
+| [B241](241-far-more-epochs-stop-elections.md) | a log of over about 230,000 epochs stops all elections (open) | **open** | [1](../../tests/bugs/failover/many_epochs_stop_elections.py) |
+| [B242](242-deadline-pipeline-crawls.md) | a pipeline that sets deadlines crawls, and an idle node refuses it (open with TLS) | **open** | [1](../../tests/bugs/clock/deadline_pipeline_crawls.py) |
+| [B243](243-hang-up-loses-deadline-write.md) | a write with a deadline is dropped if its client hangs up without reading (open, for long pipelines) | **open** | [1](../../tests/bugs/clock/hang_up_loses_tail.py) [2](../../tests/bugs/clock/hang_up_loses_deadline_write.py) |
+| [B244](244-handover-to-node-without-coordinator.md) | a handover went to a backup that could not reach the coordinator | mended | [1](../../tests/bugs/failover/handover_to_node_without_coordinator.py) |
+| [B245](245-accept-loss-elects-distant-holder.md) | B227's fix gave the epoch to a distant node | mended | [1](../../tests/bugs/data_loss/accept_loss_with_distant_holder.py) |
+| [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads (open) | **open** | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
+| [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store (open) | **open** | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
+| [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |

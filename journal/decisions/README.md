@@ -1,0 +1,64 @@
+# Decisions
+
+<!-- Written by scripts/index-journal.py. -->
+
+- [Admission control](admission.md)
+- [The size of the allocator's arenas](arenas.md)
+- [Checkpoints and merges beside the log](background-work.md)
+- [What a backup is, and where it goes](backup.md)
+- [A block cache of our own, or the page cache](block-cache.md)
+- [Which codec for blocks](block-codec.md)
+- [One profile, for the program and its tests](build.md)
+- [Large values and long histories](cliffs.md)
+- [The time that keys expire by](cluster-clock.md)
+- [How a collection is stored](collections.md)
+- [Compaction leaves alone the runs that a transfer has sent](copies-and-compaction.md)
+- [A disk that tests can crash](crash-tests.md)
+- [The log on disk](disk-log.md)
+- [A reserve that is really held](disk-reserve.md)
+- [Driving replication](driver.md)
+- [Testing the engine](engine-tests.md)
+- [RocksDB, once the data outgrows memory](engine.md)
+- [Telling this cluster's history from any other](epoch-ids.md)
+- [Finding expired keys, and listing keys after deletions](expiry.md)
+- [One pool of extents, and no deleted files](extent-pool.md)
+- [Who is primary](failover.md)
+- [One rule for clients' memory](fair-shares.md)
+- [Fewer bytes on disk](fewer-bytes.md)
+- [The fuzzer, and a limit on a request's CPU time](fuzzer.md)
+- [How compaction knows where the garbage is](garbage-estimate.md)
+- [One I/O governor](io-governor.md)
+- [The keyed hash](keyed-hash.md)
+- [The load generator](load-generator.md)
+- [Headers end to end, and a tree that can be prefetched](log-structured-headers.md)
+- [Long keys](long-keys.md)
+- [An LSM tree of our own, or RocksDB](lsm-engine.md)
+- [The main job and its target](main-job.md)
+- [One memory budget for requests, write sets and replies](memory-budget.md)
+- [How objects lie in memory](memory-layer.md)
+- [Fewer misses, on data ten times the memory](misses.md)
+- [Watching a node without slowing it](monitor.md)
+- [One miss path](one-miss-path.md)
+- [Checking histories from outside](outside-check.md)
+- [One analyser caps replay](replay-analyser.md)
+- [Snapshots pause replay](replay-snapshots.md)
+- [A viral album makes one chain](replay-viral.md)
+- [The shape of the replication protocol](replication.md)
+- [The path of a request](request-path.md)
+- [Resident memory](resident-memory.md)
+- [Parsing requests](resp-parser.md)
+- [Rebuilds that end, and disks that fill](room.md)
+- [Scheduling: reserved cores and priorities](scheduling.md)
+- [Comparing the whole state, and what to do when it differs](scrub.md)
+- [Caching on the second miss](second-miss.md)
+- [Passwords, peers and TLS without taxing the main job](security.md)
+- [Sentinel's answers between two primaries](sentinel-failover.md)
+- [Shipping: fewer bytes, and fewer copies](shipping.md)
+- [A backup on a disk that is short of operations](slow-disk.md)
+- [A primary on a slow disk](slow-primary.md)
+- [Where the objects live](storage.md)
+- [Two fault tests that had been eased](strict-tests.md)
+- [Tests that failed now and then](tests-that-raced.md)
+- [Three workers at one claim](three-workers-at-one-claim.md)
+- [The receiver of a copy checks it against the operator's verdict](verdicts.md)
+- [The primary's write path](write-path.md)

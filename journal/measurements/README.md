@@ -1,0 +1,17 @@
+# Measurements
+
+<!-- Written by scripts/index-journal.py. -->
+
+- [The baseline](baseline.md)
+- [The commit path's cost and tail](commit-path.md)
+- [What the fixes since a240445 cost](cost-of-the-fixes.md)
+- [What the outside check saw on earlier builds](earlier-checks.md)
+- [Runs of earlier builds](earlier-runs.md)
+- [What the first outside tests found](first-user.md)
+- [The leads of the review of a240445](leads.md)
+- [Thousands of connections](many-connections.md)
+- [Checks of the promises, after the fixes](promise-checks.md)
+- [RocksDB at its best](rocksdb-tuned.md)
+- [Saturated disks](saturated-disks.md)
+- [What the simulator found](simulator.md)
+- [What holds up the slowest 1% of writes](slowest-requests.md)
