@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -51,4 +52,7 @@ class Shim:
 
     def assert_struck(self) -> None:
         """Call this before passing. If a thread is renamed, its fault is never injected, and a pass means nothing."""
-        assert not self.needs_thread or self.struck.exists(), "the shim never met the thread that it names"
+        deadline = time.monotonic() + 20  # A script can have its verdict before the thread gets to its first call.
+        while self.needs_thread and not self.struck.exists():
+            assert time.monotonic() < deadline, "the shim never met the thread that it names"
+            time.sleep(0.05)
