@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use abreast_cluster::{MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms};
+use abreast_cluster::{
+    FormatLevel, MemberStatus, ScrubProgress, Status, StoreHealth, Verification, wall_ms,
+};
 use abreast_server::Report;
 use anstream::println;
 use anyhow::bail;
@@ -53,6 +55,10 @@ pub(crate) enum Command {
     ///
     /// No expired key comes back, and every other keeps the time that it has left to live.
     ResetClock(Target),
+    /// Lets the cluster use the new release's formats, once every member runs that release.
+    ///
+    /// Until then any node can go back to the release before. Afterwards none can.
+    FinishUpgrade(Target),
     /// Settles whose data is right when nodes differ. The nodes that differ from it are rebuilt,
     /// the primary too if need be. Their old data is kept beside the new.
     Trust {
@@ -150,6 +156,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             true => println!("The cluster's clock is back with the nodes' clocks."),
             false => println!("Nothing was done: the cluster's clock is not ahead of most nodes'."),
         },
+        Command::FinishUpgrade(node) => {
+            let level: FormatLevel = node.ask(&["FINISH-UPGRADE"], Some(ORDER_LIMIT))?;
+            println!("The cluster uses format level {level}, the newest that its members support.");
+        }
         Command::Trust { node, name } => {
             let rebuilt: Vec<String> = node.ask(&["TRUST", &name], Some(ORDER_LIMIT))?;
             match rebuilt.is_empty() {
@@ -214,8 +224,23 @@ fn print_report(Report { cluster, store }: &Report) {
     if cluster.members.iter().any(|member| member.store != StoreHealth::Sound) {
         cluster.members.iter().for_each(|member| println!("{}", origin(member)));
     }
+    upgrade_progress(cluster).iter().for_each(|line| println!("{line}"));
     cluster.throttled.iter().for_each(|why| println!("Holding writes back: {why}"));
     cluster.troubles.iter().for_each(|trouble| println!("Trouble: {trouble}"));
+}
+
+/// What is left of an upgrade, if one has begun.
+fn upgrade_progress(cluster: &Status) -> Option<String> {
+    let levels = || cluster.members.iter().filter_map(|it| Some((it, it.newest_format_level?)));
+    let newest = levels().map(|(_, level)| level).max().filter(|it| *it > cluster.format_level)?;
+    let waiting = Vec::from_iter(levels().filter(|it| it.1 < newest).map(|it| &*it.0.name));
+    Some(match &waiting[..] {
+        [] => format!(
+            "Upgrade: every member supports format level {newest}. Run `abreast finish-upgrade` \
+             once you will not go back."
+        ),
+        _ => format!("Upgrade: still on the earlier version: {}.", waiting.join(", ")),
+    })
 }
 
 fn holdup(member: &MemberStatus) -> Option<String> {

@@ -63,6 +63,12 @@ pub enum Error {
         docs/operations.md says"
     )]
     OldFormat(String),
+    /// Something was written by a later version of the program.
+    #[error(
+        "{0} is not in a format that this version can read: a later version of Abreast wrote it. \
+        It has been left as it is"
+    )]
+    NewFormat(String),
     /// Something was not written by this version of the program.
     #[error("{0} is not in a format that this version can read")]
     Format(String),

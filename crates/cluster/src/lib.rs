@@ -57,7 +57,7 @@ mod transfer;
 mod wal;
 
 pub use abreast_coordinator::{EtcdTls, Url};
-pub use abreast_replication::{CommandError, Role, StoreHealth, Timing};
+pub use abreast_replication::{CommandError, FormatLevel, Role, StoreHealth, Timing};
 pub use admin::archive::{Archive, BackupError, Manifest, restore};
 pub use admin::failovers::Failover;
 pub use admin::requests::{MemberDigest, Verification};

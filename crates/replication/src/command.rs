@@ -46,6 +46,9 @@ pub enum Command {
     /// To any node: find out whether the coordinator takes changes, by one that only raises the
     /// version. It ends unfinished if not.
     TrySwap,
+    /// To any node: raise the cluster's format level to the newest that any member supports. It is
+    /// refused while another member, running or not, supports less.
+    FinishUpgrade,
 }
 
 /// Why a [`Command`] was not carried out.
@@ -87,4 +90,7 @@ pub enum CommandError {
     /// It ran out of time or was overtaken by a failover.
     #[error("the command did not finish, and may or may not take effect: see the status")]
     Unfinished,
+    /// It does not support the new format level.
+    #[error("{0} last started with an earlier version of Abreast: upgrade it, or remove it")]
+    NotUpgraded(Name),
 }

@@ -8,7 +8,7 @@ use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, LogId, Stamp};
+use crate::{FormatLevel, History, LogId, Stamp};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -87,6 +87,9 @@ pub struct Member {
     /// Drawn at random at its last start. Its disk keeps it too.
     #[serde(default)]
     pub start_id: Option<EpochId>,
+    /// The newest level that the build of its last start supports.
+    #[serde(default)]
+    pub newest_level: FormatLevel,
 }
 
 impl Member {
@@ -99,6 +102,7 @@ impl Member {
             incarnation: None,
             doubt: None,
             start_id: None,
+            newest_level: FormatLevel::default(),
         }
     }
 }
@@ -158,6 +162,10 @@ pub struct Config {
     /// seen. While there are any, nobody leads.
     #[serde(default)]
     pub outdated_by: BTreeMap<Name, Edition>,
+    /// The formats that nodes write and send. Every member that has started supports it, and it
+    /// never goes down.
+    #[serde(default)]
+    pub level: FormatLevel,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
     /// them. All are members.
     pub sync_set: BTreeSet<Name>,
@@ -191,6 +199,7 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
+            level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
             members: Vec::new(),
         }

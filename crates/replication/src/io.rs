@@ -6,8 +6,8 @@ use abreast_log::{Epoch, EpochId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandError, Config, Edition, Envelope, History, Incarnation, LogId, Name, Stamp, StoreHealth,
-    StreamId, Time, Timing,
+    CommandError, Config, Edition, Envelope, History, Incarnation, LevelError, LogId, Name, Stamp,
+    StoreHealth, StreamId, SupportedLevels, Time, Timing,
 };
 
 /// What a node has seen of its cluster. It is kept on disk, to show that the coordinator or the
@@ -57,6 +57,8 @@ impl Seen {
 pub struct Start {
     /// This member.
     pub name: Name,
+    /// What its build supports.
+    pub levels: SupportedLevels,
     /// `HOST:PORT` for clients, to be recorded in the coordinator.
     pub client_address: String,
     /// The log. **Sync it first**: all of it is taken to be durable, and a killed process leaves
@@ -311,6 +313,9 @@ pub enum Halt {
     /// The coordinator's value was replaced, or restored from an old copy.
     #[error("the coordinator holds another cluster, or an older state of this one")]
     WrongCluster,
+    /// This build does not support the cluster's format level.
+    #[error(transparent)]
+    Level(LevelError),
     /// See [`Input::DiskFailed`].
     #[error("this node's disk has failed")]
     DiskFailed,

@@ -40,8 +40,10 @@ mod command;
 mod config;
 mod history;
 mod io;
+mod level;
 mod message;
 mod mutation;
+pub mod named;
 mod node;
 mod status;
 mod timing;
@@ -50,6 +52,7 @@ pub use command::{Command, CommandError};
 pub use config::{AcceptedLoss, Config, Edition, Incarnation, Member, Name, NameError};
 pub use history::{History, LogId, Stamp};
 pub use io::{Halt, Input, Install, Output, Search, Seen, Start, StorePace};
+pub use level::{FormatLevel, LevelError, SupportedLevels};
 pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;

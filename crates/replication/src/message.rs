@@ -9,7 +9,7 @@ use std::time::Duration;
 use abreast_log::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, History, Incarnation, LogId, Name, Report, Time};
+use crate::{Config, History, Incarnation, LogId, Name, Report, Time, named};
 
 /// Names one transfer of log or checkpoint from one node to another. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,9 +56,9 @@ impl Envelope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// To a peer that knows an older one. Every copy came from the coordinator, so it is as good.
-    Config(Box<Config>),
+    Config(#[serde(with = "named")] Box<Config>),
     /// To every peer. Numbered, so that one that was overtaken can be dropped.
-    Report(u64, Report, Holdings, Option<Box<Descent>>, Echo),
+    Report(u64, #[serde(with = "named")] Report, Holdings, Option<Box<Descent>>, Echo),
 
     /// Asks for the log: a backup of its leader, or a candidate of the node with the best.
     Follow(StreamId, Request),

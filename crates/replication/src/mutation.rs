@@ -9,6 +9,10 @@
 pub enum Mutation {
     /// Count a restarted node's promise like any other.
     TrustRestarted,
+    /// Raise the format level once the members that are running support it.
+    UpgradeWithoutAbsent,
+    /// Start on a cluster whose format level this build does not support.
+    StartAtAnyLevel,
     /// Elect the longest log.
     ElectLongest,
     /// Elect with two of the sync set missing.
@@ -116,8 +120,10 @@ pub enum Mutation {
 #[cfg(feature = "weakenings")]
 impl Mutation {
     /// Every one.
-    pub const ALL: [Self; 51] = [
+    pub const ALL: &[Self] = &[
         Self::TrustRestarted,
+        Self::UpgradeWithoutAbsent,
+        Self::StartAtAnyLevel,
         Self::ElectLongest,
         Self::ElectWithTwoMissing,
         Self::PromiseFromDisk,

@@ -91,6 +91,7 @@ impl World {
         let had = machine.disk.loss.iter().flat_map(Outline::ends).map(Into::into).collect();
         let start = Start {
             name: machine.name,
+            levels: machine.levels,
             client_address: String::new(),
             history: machine.disk.recover(),
             proven: !machine.disk.unproven || machine.disk.end() >= floor,

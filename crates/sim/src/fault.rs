@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, Input, StoreHealth};
+use abreast_replication::{Command, Input, StoreHealth, SupportedLevels};
 use rand::Rng;
 
 use crate::World;
@@ -21,6 +21,8 @@ pub enum Fault {
     LoseDisk(usize, Loss),
     /// Copies the disk, for a later [`Loss::Old`].
     CopyDisk(usize),
+    /// Puts another build on the machine, for its next start.
+    InstallBuild(usize, SupportedLevels),
     /// Starts a process, unless one runs.
     Start(usize),
     /// The stopped machine tells those that call it now that a process is opening its data.
@@ -160,6 +162,7 @@ impl World {
                 let machine = &mut self.machines[index];
                 machine.backup = machine.disk.clone();
             }
+            Fault::InstallBuild(machine, levels) => self.machines[machine].levels = levels,
             Fault::Start(index) => {
                 if self.machines[index].process.is_none() && !self.machines[index].retired {
                     self.start(index);

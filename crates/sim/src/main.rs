@@ -31,7 +31,7 @@ struct Options {
 }
 
 fn parse_weakening(name: &str) -> Result<Mutation, String> {
-    let found = Mutation::ALL.into_iter().find(|weakening| format!("{weakening:?}") == name);
+    let found = Mutation::ALL.iter().copied().find(|weakening| format!("{weakening:?}") == name);
     found.ok_or_else(|| format!("choose from {:?}", Mutation::ALL))
 }
 

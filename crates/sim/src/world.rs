@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{CommandError, Config, Member, Name, Status, Time};
+use abreast_replication::{CommandError, Config, Member, Name, Status, SupportedLevels, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -26,6 +26,8 @@ pub fn name_of(machine: usize) -> Name {
 #[derive(Debug)]
 pub(crate) struct Machine {
     pub(crate) name: Name,
+    /// Those of the build that its next process runs.
+    pub(crate) levels: SupportedLevels,
     pub(crate) disk: Disk,
     /// An earlier copy of it.
     pub(crate) backup: Disk,
@@ -183,6 +185,7 @@ impl World {
         self.machines.push(Machine {
             name,
             disk: Disk::default(),
+            levels: SupportedLevels::default(),
             backup: Disk::default(),
             process: None,
             run: 0,

@@ -9,12 +9,13 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_log::{Mark, Position, Writer};
-use abreast_replication::{Config, Name};
+use abreast_replication::{Command, Config, FormatLevel, Name, SupportedLevels};
 use abreast_store::{Digest, Export, ExportedFile};
 use abreast_vfs::{File, Open, TempDir};
 use abreast_view::HashSecret;
@@ -28,7 +29,8 @@ use crate::runtime::shared::Shared;
 use crate::transfer::send::wait_until_mended;
 use crate::{Error, RequestError, Storage, Tuning, Url, Verification, clock};
 
-const FORMAT: u32 = 6;
+/// An archive's format is the format level of the cluster that it was taken from.
+const FORMATS: RangeInclusive<u32> = format::since(6);
 /// Written last, so a folder that has one is whole.
 const MANIFEST: &str = "backup.json";
 const CHUNK_SIZE: u64 = 1 << 20;
@@ -93,12 +95,13 @@ pub struct Manifest {
 
 impl Manifest {
     pub(crate) fn new(
+        level: FormatLevel,
         (mark, digest): (Mark, Digest),
         confirmed_by: Vec<String>,
         hash_secret: HashSecret,
         files: Vec<(String, u64)>,
     ) -> Self {
-        Self { format: FORMAT, mark, digest, confirmed_by, hash_secret, files }
+        Self { format: level.0, mark, digest, confirmed_by, hash_secret, files }
     }
 
     /// Reads the manifest of the backup in `dir`.
@@ -112,7 +115,7 @@ impl Manifest {
 
     /// Parses a manifest. `origin` names it in an error.
     pub fn decode(json: &[u8], origin: impl Display) -> Result<Self, BackupError> {
-        Ok(format::decode(json, FORMAT, origin)?)
+        Ok(format::decode(json, FORMATS, origin)?)
     }
 
     /// Each file's name and size. No name leads out of the folder, wherever the manifest came from.
@@ -242,11 +245,22 @@ pub(crate) async fn take(shared: &Arc<Shared>) -> Result<Archive, BackupError> {
                 continue;
             }
             let sizes = files.iter().map(|file| (file.name.clone(), file.size)).collect();
-            let manifest = Manifest::new((mark, digest), confirmed_by, shared.hash_secret, sizes);
+            let level = level_in_use(shared).await;
+            let manifest =
+                Manifest::new(level, (mark, digest), confirmed_by, shared.hash_secret, sizes);
             return Ok(Archive { manifest, files });
         }
     }
     Err(BackupError::NoCheckpoint)
+}
+
+/// A level at least as new as all that has been logged. During an upgrade the log may bring newer
+/// formats before the config does, so the old level counts only if a swap shows that it is current.
+async fn level_in_use(shared: &Arc<Shared>) -> FormatLevel {
+    let known = || shared.driver.lock().machine.config().level;
+    let newest = SupportedLevels::THIS_BUILD.newest;
+    let is_old = known() < newest && requests::command(shared, Command::TrySwap).await.is_ok();
+    if is_old { known() } else { newest }
 }
 
 /// Exports the first checkpoint that it sees at `position` or beyond.
@@ -328,7 +342,7 @@ pub(crate) fn restore_folder(
         outcome => outcome?,
     }
 
-    folder.claim(config.cluster, config.members[0].name, manifest.hash_secret)?;
+    folder.claim(config, config.members[0].name, manifest.hash_secret)?;
     folder.swap_store(copy.path())?;
     let log =
         Writer::open_after(vfs, &folder.log(), Tuning::default().segment_bytes, Position::ZERO);

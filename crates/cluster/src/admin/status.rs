@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use abreast_log::{Epoch, Position};
 use abreast_replay::Holdup;
-use abreast_replication::{Footing, Member, Report, Role, StoreHealth, Trouble};
+use abreast_replication::{Footing, FormatLevel, Member, Report, Role, StoreHealth, Trouble};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::log_receiver;
@@ -39,6 +39,9 @@ pub struct Status {
     pub throttled: Option<String>,
     /// The size of this node's log on disk.
     pub log_bytes: u64,
+    /// The formats that the cluster writes.
+    #[serde(default)]
+    pub format_level: FormatLevel,
 }
 
 /// What one node last heard of a member.
@@ -52,6 +55,10 @@ pub struct MemberStatus {
     pub client_address: Option<String>,
     /// `HOST:PORT` at which it answers as a Sentinel.
     pub sentinel_address: Option<String>,
+    /// The version of Abreast that it runs, once this node has heard from it.
+    pub version: Option<String>,
+    /// The newest format level that it supported at its last start. None if it has never started.
+    pub newest_format_level: Option<FormatLevel>,
     /// Whether it has been heard from lately.
     pub reachable: bool,
     /// Whether it may confirm writes.
@@ -122,6 +129,7 @@ impl Gossip {
         let (room, snag) = (*shared.room.lock(), *shared.snag.lock());
         let store = Arc::clone(&shared.driver.lock().store);
         Self {
+            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             room,
             leaves_log: log_receiver::should_leave_log_to_others(shared),
             snag,
@@ -177,6 +185,7 @@ impl Status {
             loss_after: seen.troubles.iter().find_map(Trouble::loss_after),
             throttled: driver.leadership.as_ref().and_then(|l| l.overload()).map(str::to_owned),
             log_bytes,
+            format_level: driver.machine.config().level,
         }
     }
 }
@@ -240,6 +249,8 @@ fn describe(
         peer_address: member.peer_address.clone(),
         client_address: member.client_address.clone(),
         sentinel_address: gossip.sentinel_address,
+        version: gossip.version,
+        newest_format_level: member.incarnation.map(|_| member.newest_level),
         reachable,
         in_sync_set: heard.is_some_and(|heard| heard.in_sync_set),
         role: report.map(|r| r.role),

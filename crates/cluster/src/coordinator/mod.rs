@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Swap, Version, Versioned, Watermark};
 use abreast_log::{Epoch, Position};
-use abreast_replication::{Config, Input, LogId, Member};
+use abreast_replication::{Config, Input, LogId, Member, SupportedLevels};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -58,7 +58,8 @@ pub(crate) fn first_config(members: Vec<(String, String)>) -> Result<Config, Err
         return Err(Error::Members);
     }
     let members = members.into_iter().map(|(name, at)| Ok(Member::new(name.parse()?, at)));
-    Ok(Config::new(rand::random(), members.collect::<Result<_, Error>>()?))
+    let config = Config::new(rand::random(), members.collect::<Result<_, Error>>()?);
+    Ok(Config { level: SupportedLevels::THIS_BUILD.newest, ..config })
 }
 
 /// Finds out before any long work that [`create`] would fail.
@@ -169,5 +170,5 @@ impl Client {
 
 fn decode(url: &Url, found: Option<Versioned>) -> Result<(Version, Stored), Error> {
     let Versioned { version, value } = found.ok_or_else(|| Error::NoCluster(url.clone()))?;
-    Ok((version, format::decode(&value, FORMAT, url)?))
+    Ok((version, format::decode(&value, FORMAT..=FORMAT, url)?))
 }

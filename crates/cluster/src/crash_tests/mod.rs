@@ -54,7 +54,7 @@ impl Member {
     /// All that [`Node::start`](crate::Node::start) does to the disk before the store's threads run.
     fn start(&self, vfs: &Arc<dyn Vfs>) -> Result<Started, Error> {
         let (folder, engine) = (DataDir::lock(vfs, Path::new(DIR))?, storage(vfs).engine);
-        folder.claim(self.config.cluster, self.name, self.hash_secret)?;
+        folder.claim(&self.config, self.name, self.hash_secret)?;
         let recovery =
             Recovery { folder: &folder, config: &self.config, segment_bytes: SEGMENT_BYTES };
         let Recovered { store: checkpoint, writer, proven } = recovery.run(|dir| {

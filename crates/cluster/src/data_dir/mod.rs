@@ -3,11 +3,12 @@
 pub(crate) mod format;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use abreast_log::Batch;
-use abreast_replication::{Name, Seen, StoreHealth};
+use abreast_replication::{Config, Name, Seen, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
 use serde::de::DeserializeOwned;
@@ -19,9 +20,9 @@ use crate::recovery::log_repair::{Loss, WayBack};
 use crate::space::ballast;
 use crate::{Error, balancer, clock};
 
-/// Rises with the store's format too, or an older store would be set aside as damaged, and with
-/// the layout of values, which would be misread.
-const FORMAT: u32 = 7;
+/// A folder's format is the cluster's format level at its node's last start. It keeps out an earlier
+/// release, which would take newer files for damaged.
+const FORMATS: RangeInclusive<u32> = format::since(7);
 const OWNER: &str = "node.json";
 const LOCK: &str = "lock";
 const SEEN: &str = "seen.json";
@@ -85,7 +86,7 @@ impl Label {
         let Some(owner) = read_unless_damaged(vfs, path)?.filter(Owner::is_intact) else {
             return Ok(None);
         };
-        format::check(owner.format, FORMAT, path.display())?;
+        format::check(owner.format, FORMATS, path.display())?;
         let label: Option<Self> = read_unless_damaged(vfs, path)?;
         Ok(label.filter(|it| it.hash_secret.fingerprint() == it.fingerprint))
     }
@@ -158,9 +159,10 @@ impl DataDir {
     }
 
     /// Checks that the folder is new or this member's, and finishes what a crash interrupted.
+    /// It raises the folder's format to the cluster's level, before anything is written at that level.
     pub(crate) fn claim(
         &self,
-        cluster: u64,
+        &Config { cluster, level, .. }: &Config,
         name: Name,
         hash_secret: HashSecret,
     ) -> Result<(), Error> {
@@ -171,10 +173,13 @@ impl DataDir {
         }
         self.vfs.sync_dir(&self.dir)?;
         let path = self.dir.join(OWNER);
-        let owner = Owner::new(FORMAT, cluster, name);
-        let label = Label { owner, hash_secret, fingerprint: hash_secret.fingerprint() };
-        let checksum = *self.label.get_or_init(|| checksum_of(&label));
-        match Label::read(&self.vfs, &path)? {
+        let fingerprint = hash_secret.fingerprint();
+        let label_of =
+            |format| Label { owner: Owner::new(format, cluster, name), hash_secret, fingerprint };
+        let found = Label::read(&self.vfs, &path)?;
+        let label = label_of(found.as_ref().map_or(level.0, |it| it.owner.format.max(level.0)));
+        self.label.get_or_init(|| checksum_of(&label));
+        match found {
             None => {
                 let seen = read_unless_damaged::<SeenFile>(&self.vfs, &self.dir.join(SEEN))?;
                 let remains = match self.vfs.read(&path) {
@@ -182,8 +187,11 @@ impl DataDir {
                     Err(error) if abreast_vfs::is_bad_sector(&error) => Vec::new(),
                     read => read?,
                 };
-                if !label.is_shown_by(&remains) && seen.is_none_or(|it| it.label != Some(checksum))
-                {
+                let was_label = |label: Label| {
+                    label.is_shown_by(&remains)
+                        || seen.as_ref().is_some_and(|it| it.label == Some(checksum_of(&label)))
+                };
+                if !FORMATS.map(label_of).any(was_label) {
                     self.give_up_everything()?;
                 } else if !remains.is_empty() {
                     self.vfs.write_atomically(&self.new_kept_path(OWNER)?, &remains)?;
@@ -199,6 +207,7 @@ impl DataDir {
             Some(label) if label.hash_secret != hash_secret => {
                 return Err(Error::WrongHashSecret(path));
             }
+            Some(found) if found.owner != label.owner => write_json(&self.vfs, &path, &label)?,
             Some(_) => {}
         }
         if self.has(SCRATCH)? {

@@ -25,9 +25,9 @@ use super::transport::{Binding, PeerTls, Socket, Transport, binding};
 use super::{Link, put_frame, take_frame};
 use crate::peers::reverse_dial::Flow;
 
-/// Rises with the layout of values too, since a backup would misread what its primary logs, and
-/// with the store's format, which a rebuild sends as it is.
-const VERSION: u32 = 10;
+/// Of the handshake and the frames alone. To change it would stop every cluster for its upgrade. What
+/// follows the handshake is governed by the cluster's [level](abreast_replication::FormatLevel).
+const VERSION: u32 = 11;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// No frame of the handshake is larger.
 const MAX_GREETING_SIZE: usize = 1 << 10;
@@ -322,27 +322,4 @@ impl Caller {
 
 fn refused(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason)
-}
-
-#[cfg(test)]
-mod tests {
-    use abreast_replication::Report;
-    use serde::de::DeserializeOwned;
-
-    use super::VERSION;
-    use crate::peers::Gossip;
-    use crate::space::accounting::DiskSpace;
-
-    fn fields<T: DeserializeOwned>() -> usize {
-        let error = serde_json::from_str::<T>("[]").err().unwrap().to_string();
-        let (_, rest) = error.split_once(" with ").unwrap();
-        rest.split(' ').next().unwrap().parse().unwrap()
-    }
-
-    /// Nodes that pass the handshake and cannot read each other's heartbeats take each other for gone.
-    #[test]
-    fn the_version_rises_when_heartbeats_gain_a_field() {
-        let counts = [fields::<Report>(), fields::<Gossip>(), fields::<DiskSpace>()];
-        assert_eq!((VERSION, counts), (10, [29, 12, 13]));
-    }
 }

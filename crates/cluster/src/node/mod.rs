@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use abreast_log::{EpochId, Position};
-use abreast_replication::{Command, Halt, History, Input, LogId, Name, Stamp, Start};
+use abreast_replication::{
+    Command, FormatLevel, Halt, History, Input, LogId, Name, Stamp, Start, SupportedLevels,
+};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -72,7 +74,9 @@ impl Node {
         let coordinator::Stored { config, hash_secret, .. } =
             block_on(coordinator::first_read(&options.coordinator))?;
         config.member(name).ok_or(Halt::NotMember)?;
-        folder.claim(config.cluster, name, hash_secret)?;
+        let levels = SupportedLevels::THIS_BUILD;
+        levels.check(config.level).map_err(Halt::Level)?;
+        folder.claim(&config, name, hash_secret)?;
         let balancers = Balancers::new(&options.dir);
 
         let events = Arc::<Events>::default();
@@ -89,6 +93,7 @@ impl Node {
         let loss = folder.loss()?;
         let start = Start {
             name,
+            levels,
             client_address: options.client_address.clone(),
             history: outline(writer.log()),
             proven: proven && is_judged,
@@ -242,6 +247,14 @@ impl Node {
     pub async fn remove_member(&self, name: String) -> Result<(), RequestError> {
         let command = Command::RemoveMember { name: parse(name)? };
         requests::ask_primary(&self.shared, Request::Command(command)).await.map(drop)
+    }
+
+    /// Has the cluster use the newest formats that its members support, and returns that level.
+    /// Earlier releases can no longer join.
+    pub async fn finish_upgrade(&self) -> Result<FormatLevel, RequestError> {
+        let request = Request::Command(Command::FinishUpgrade);
+        requests::ask(&self.shared, self.shared.name, request).await?;
+        Ok(self.shared.driver.lock().machine.config().level)
     }
 
     /// Goes on with the best log that can be reached, when [`Status::troubles`] offers that.

@@ -38,6 +38,7 @@ pub(crate) type Stamped = ((Reading, Stamp), Note);
 pub(crate) enum Note {
     Protocol(Envelope),
     DigestReport {
+        #[serde(with = "abreast_replication::named")]
         gossip: Box<Gossip>,
         digests: DigestReport,
     },
@@ -54,7 +55,10 @@ pub(crate) enum Note {
 
 /// What a node tells the others that no rule of replication depends on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Gossip {
+    /// The version of its program.
+    pub(crate) version: Option<String>,
     pub(crate) sentinel_address: Option<String>,
     pub(crate) holdup: Option<Holdup>,
     pub(crate) congested: bool,

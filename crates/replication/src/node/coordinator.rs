@@ -8,6 +8,7 @@
 //! under its name before, and the current epoch as its promise, whatever its disk says.
 
 use super::{Node, Phase, State};
+use crate::mutation::Mutation;
 use crate::{Config, Halt, Incarnation, Output, Time};
 
 #[derive(Debug, Default)]
@@ -131,6 +132,11 @@ impl Node {
     }
 
     fn announce_start(&mut self, mut config: Config) {
+        if let Err(error) = self.levels.check(config.level)
+            && !self.is_weakened(Mutation::StartAtAnyLevel)
+        {
+            return self.halt(Halt::Level(error));
+        }
         let later = self.later_edition_than(&config);
         let Some(member) = config.members.iter_mut().find(|member| member.name == self.name) else {
             return self.halt(Halt::NotMember);
@@ -145,6 +151,7 @@ impl Node {
         }
         config.outdated_by.remove(&self.name);
         member.incarnation = Some(Incarnation(config.version + 1));
+        member.newest_level = self.levels.newest;
         member.start_id = Some(self.epoch_id);
         member.client_address = Some(self.client_address.clone());
         // The epoch was given to an earlier process, whose records this disk may have forgotten.

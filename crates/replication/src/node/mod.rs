@@ -61,7 +61,7 @@ use crate::message::{Holdings, Message};
 use crate::mutation::Mutation;
 use crate::{
     Config, Footing, Halt, Incarnation, Input, LogId, Name, Output, Report, Stamp, Start,
-    StoreHealth, Time, Timing,
+    StoreHealth, SupportedLevels, Time, Timing,
 };
 
 /// One process's part in replication. See the [crate] for how to drive it.
@@ -69,6 +69,7 @@ use crate::{
 pub struct Node {
     name: Name,
     client_address: String,
+    levels: SupportedLevels,
     epoch_id: EpochId,
     timing: Timing,
     /// The time of the latest input. Never goes back.
@@ -167,6 +168,7 @@ impl Node {
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,
+            levels: start.levels,
             epoch_id: start.epoch_id,
             timing: start.timing,
             now,

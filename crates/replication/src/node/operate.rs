@@ -36,6 +36,8 @@ enum Goal {
     Settle(u64),
     /// With the version of the config at first.
     TrySwap(u64),
+    /// With the version of the config at first.
+    FinishUpgrade(u64),
 }
 
 type Outcome = Result<(), CommandError>;
@@ -88,6 +90,7 @@ impl Node {
             Command::AcceptLoss { after } => self.accept_loss(after).map(|()| Goal::AcceptLoss),
             Command::Doubt { names } => Ok(Goal::Doubt(names, self.config.version)),
             Command::Settle { doubt } => Ok(Goal::Settle(doubt)),
+            Command::FinishUpgrade => Ok(Goal::FinishUpgrade(self.config.version)),
             Command::TrySwap => Ok(Goal::TrySwap(self.config.version)),
         }
     }
@@ -125,6 +128,7 @@ impl Node {
             Goal::AcceptLoss => self.advance_accept_loss(same_epoch),
             Goal::Doubt(names, known) => self.advance_doubt(&names, known),
             Goal::Settle(doubt) => self.advance_settle(doubt),
+            Goal::FinishUpgrade(known) => self.advance_upgrade(known),
             Goal::TrySwap(known) => self.advance_trial_swap(known),
         };
         match outcome {
@@ -243,6 +247,27 @@ impl Node {
         }
         self.swap(|_| {});
         None
+    }
+
+    /// Each outcome follows a swap, which shows that it was judged on a current config.
+    fn advance_upgrade(&mut self, known: u64) -> Option<Outcome> {
+        let members = || self.config.started_members();
+        let newest = members().map(|it| it.newest_level).max().expect("this node has started");
+        let is_overlooked = |name: Name| {
+            self.is_weakened(Mutation::UpgradeWithoutAbsent)
+                && self.live_reports().iter().all(|(live, _)| *live != name)
+        };
+        let laggard = members().find(|it| it.newest_level < newest && !is_overlooked(it.name));
+        match laggard.map(|member| member.name) {
+            Some(name) => {
+                self.advance_trial_swap(known).map(|_| Err(CommandError::NotUpgraded(name)))
+            }
+            None if self.config.level >= newest => self.advance_trial_swap(known),
+            None => {
+                self.swap(|config| config.level = newest);
+                None
+            }
+        }
     }
 
     /// The [doubt](Member::doubt) of this node's store, if there is one.

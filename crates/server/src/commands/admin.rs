@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::Server;
 
 const USAGE: &str = "ERR ABREAST takes STATUS, VERIFY, SWITCHOVER [name], MEMBER-ADD name address, \
-    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, BACKUP or \
-    BACKUP-READ file offset";
+    MEMBER-REMOVE name, REBUILD name, TRUST name, ACCEPT-LOSS [position], RESET-CLOCK, \
+    FINISH-UPGRADE, BACKUP or BACKUP-READ file offset";
 
 /// The arguments are copied outside the memory budget, so they must be few and short.
 const MAX_WORDS: usize = 16;
@@ -65,6 +65,7 @@ pub(crate) fn task(server: &Server, held: &HeldBackup, args: &[&[u8]]) -> AdminT
                 json(node.accept_loss(Position(after.parse().map_err(|_| USAGE)?)).await)
             }
             ("reset-clock", []) => json(node.reset_clock().await),
+            ("finish-upgrade", []) => json(node.finish_upgrade().await),
             ("backup", []) if held.get().is_some() => Err("ERR one backup a connection".into()),
             ("backup", []) => {
                 json(node.backup().await.map(|new| &held.get_or_init(|| new).manifest))
