@@ -69,7 +69,7 @@ fn noise_and_forged_handshakes_learn_nothing_and_move_nothing() {
         // nonce; a proof; anything.
         let hello = [&[7, 7][..], b"\x02n1\x02n0", &[rng.random_range(0..4), 7]].concat();
         let (proof, more): ([u8; 32], [u8; 32]) = rng.random();
-        let mut payloads = [vec![10], hello, proof.to_vec(), more.to_vec()];
+        let mut payloads = [vec![11], hello, proof.to_vec(), more.to_vec()];
         let altered = &mut payloads[rng.random_range(0..4)];
         let at = rng.random_range(0..altered.len());
         altered[at] = rng.random();

@@ -2,6 +2,7 @@
 
 mod archive;
 mod folder;
+mod migration;
 mod nodes;
 
 use std::path::Path;
