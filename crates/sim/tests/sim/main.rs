@@ -8,3 +8,4 @@ mod losses;
 mod rebuilds;
 mod seeds;
 mod stories;
+mod upgrades;
