@@ -58,6 +58,7 @@ pub(super) fn write(write: &Write, replies: &mut Scanner<'_>) -> Result<(), Wron
         Write::DeleteAlbum { sizes, .. } => (&album_deletion(*sizes), 1),
         Write::Purge(purge) => (&purge_replies(purge), 1),
         Write::Session(_) => (&[Done], 1),
+        Write::UnlikeOld(_) | Write::DeleteOld { .. } => (&[ONE, AtLeast(0)], 1),
     };
     let commands = expected.len() * times;
     open_block(replies, commands)?;
@@ -102,6 +103,7 @@ pub(super) fn read(data: &Dataset, read: &Read, replies: &mut Scanner<'_>) -> Re
         }
         Read::Picture(confirmed, _) => return picture(data, confirmed, replies),
         Read::Liked(..) => return flag(replies).map(Found::all_if),
+        Read::Unliked(..) => return flag(replies).map(|liked| Found::all_if(!liked)),
         Read::Gone(..) => return count(replies).map(|keys| Found::all_if(keys == 0)),
         Read::NotLiked(_) => ensure(!flag(replies)?, "a like that was never made is there"),
         Read::Texts(ref ids) => {

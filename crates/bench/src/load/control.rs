@@ -30,6 +30,11 @@ impl Value {
         if let Self::List(list) = self { list } else { &[] }
     }
 
+    /// The message, if it is an error.
+    pub(super) fn error(&self) -> Option<&str> {
+        if let Self::Error(message) = self { Some(message) } else { None }
+    }
+
     /// Looks a name up in a list of names and values.
     pub(super) fn field(&self, name: &str) -> &str {
         let mut pairs = self.list().chunks_exact(2);
@@ -88,15 +93,31 @@ impl Control {
     /// Runs a command. An error reply is an error.
     pub(super) fn call(&mut self, command: &[&[u8]]) -> Result<Value> {
         self.send(command)?;
-        let mut bytes = Vec::new();
-        loop {
-            self.receive(&mut bytes)?;
-            match Value::scan(&mut Scanner(&bytes)) {
-                Ok(Value::Error(message)) => bail!("{}: {message}", command[0].escape_ascii()),
-                Ok(value) => return Ok(value),
-                Err(Stop::Incomplete) if bytes.len() < MAX_REPLY => {}
+        match self.replies(1)?.swap_remove(0) {
+            Value::Error(message) => bail!("{}: {message}", command[0].escape_ascii()),
+            value => Ok(value),
+        }
+    }
+
+    /// Sends `count` encoded commands, and returns their replies, errors included.
+    pub(super) fn pipeline(&mut self, commands: &[u8], count: usize) -> Result<Vec<Value>> {
+        self.0.write_all(commands)?;
+        self.replies(count)
+    }
+
+    fn replies(&mut self, count: usize) -> Result<Vec<Value>> {
+        let (mut bytes, mut used, mut replies) = (Vec::new(), 0, Vec::new());
+        while replies.len() < count {
+            let mut rest = Scanner(&bytes[used..]);
+            match Value::scan(&mut rest) {
+                Ok(value) => {
+                    used = bytes.len() - rest.0.len();
+                    replies.push(value);
+                }
+                Err(Stop::Incomplete) if bytes.len() < MAX_REPLY => self.receive(&mut bytes)?,
                 Err(_) => bail!("it does not speak the Redis protocol"),
             }
         }
+        Ok(replies)
     }
 }

@@ -43,6 +43,8 @@ pub(super) struct Judge<'a> {
     pub(super) ledger: Ledger,
     /// How many requests have been sent and have not ended.
     pub(super) in_flight: usize,
+    /// How many writes have been acknowledged or missed, apart from those that were shed.
+    pub(super) writes_ended: u64,
     /// Comments that have just been acknowledged, to be looked for on the primary.
     pub(super) to_read_back: Vec<(u64, Receipt)>,
     /// With `--retry`, the writes to send again. They count as in flight.
@@ -61,6 +63,7 @@ impl<'a> Judge<'a> {
             nodes: Vec::new(),
             backups: Vec::new(),
             in_flight: 0,
+            writes_ended: 0,
             to_read_back: Vec::new(),
             retries: None,
             fetch_texts,
@@ -85,11 +88,18 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// Counts a write that fell due and was not made, since too many are unanswered.
+    pub(super) fn shed_write(&mut self) {
+        self.stats.acks.missed += 1;
+        *self.stats.misses.entry("shed").or_default() += 1;
+    }
+
     /// Counts a request that got no answer, or no right one.
     pub(super) fn miss(&mut self, pool: PoolId, request: &Request, why: &'static str, now: Nanos) {
         match *request {
             Request::Write { ref write, .. } => {
                 self.stats.acks.missed += 1;
+                self.writes_ended += 1;
                 self.workload.abandon(write);
             }
             Request::Read { ref read, .. } => {
@@ -134,6 +144,7 @@ impl<'a> Judge<'a> {
         match (&pending.request, found) {
             (&Request::Write { write, probed }, _) => {
                 self.stats.acks.record(now - pending.due);
+                self.writes_ended += 1;
                 self.stats.objects += write.objects();
                 if let (Write::Comment { id, .. }, true) = (write, probed) {
                     self.follow_comment(id, position, now);
@@ -197,6 +208,11 @@ fn refusal(error: &[u8]) -> Option<&'static str> {
     REFUSALS.into_iter().find(|kind| cause.starts_with(kind.as_bytes()))
 }
 
+/// Whether `error` says that a write did not run, and may be sent again.
+pub(super) fn is_retriable(error: &[u8]) -> bool {
+    refusal(error).is_some_and(|kind| RETRIABLE.contains(&kind))
+}
+
 impl Listener for Judge<'_> {
     fn answered(&mut self, pool: PoolId, pending: Pending, answer: Answer<'_>, now: Nanos) {
         self.in_flight -= 1;
@@ -204,10 +220,16 @@ impl Listener for Judge<'_> {
         let verdict = match replies.error {
             None => self.accept(pool, &pending, answer, now),
             Some(error) => match refusal(error) {
-                Some(kind) if RETRIABLE.contains(&kind) => {
-                    return self.retry_or_miss(pool, pending, kind, now);
+                Some(kind) => {
+                    if !matches!(pending.request, Request::Write { .. }) {
+                        *self.stats.refused_reads.entry(self.nodes[pool]).or_default() += 1;
+                    }
+                    return if RETRIABLE.contains(&kind) {
+                        self.retry_or_miss(pool, pending, kind, now)
+                    } else {
+                        self.miss(pool, &pending.request, kind, now)
+                    };
                 }
-                Some(kind) => return self.miss(pool, &pending.request, kind, now),
                 None => Err("an error that is not a refusal"),
             },
         };

@@ -61,6 +61,9 @@ pub(super) struct Lane<'a> {
     write_share: f64,
     backup_share: f64,
     writes_left: u64,
+    writes_begun: u64,
+    /// With this many writes unanswered, those that fall due are shed.
+    max_writes: u64,
     /// No request is due from this time on.
     end: Nanos,
     tick: Option<Nanos>,
@@ -96,6 +99,9 @@ impl<'a> Lane<'a> {
             write_share: 1.0 / requests_per_write,
             backup_share: args.backup_share,
             writes_left: plan.writes.div_ceil(lanes.into()),
+            writes_begun: 0,
+            max_writes: (args.shed_writes_at.filter(|_| rate.is_some()))
+                .map_or(u64::MAX, |writes| writes.get().div_ceil(lanes.into())),
             end: plan.end(),
             tick: busy.then_some(Nanos::from(args.tick_us) * MICROSECOND),
             has_positions: topology.abreast,
@@ -232,7 +238,10 @@ impl<'a> Lane<'a> {
             }
             self.arrivals.iter_mut().for_each(Arrivals::advance);
             self.judge.stats.send_delay.record(now - due);
-            let (pool, pending) = self.choose(due, now, clock.unix_ms(due));
+            let Some((pool, pending)) = self.choose(due, now, clock.unix_ms(due)) else {
+                self.judge.shed_write();
+                continue;
+            };
             if now - due > TOO_LATE {
                 self.judge.miss(pool, &pending.request, "unsent", now);
             } else if self.judge.in_flight >= MAX_IN_FLIGHT {
@@ -245,10 +254,15 @@ impl<'a> Lane<'a> {
         false
     }
 
-    fn choose(&mut self, due: Nanos, now: Nanos, now_ms: u64) -> (PoolId, Pending) {
+    /// Picks the next request. None if it is a write that has to be shed.
+    fn choose(&mut self, due: Nanos, now: Nanos, now_ms: u64) -> Option<(PoolId, Pending)> {
         let routes = &self.links.routes;
         let mut with_position = self.rng.random_bool(POSITION_SHARE);
         let (pool, request) = if self.rng.random_bool(self.write_share) {
+            if self.writes_begun - self.judge.writes_ended >= self.max_writes {
+                return None;
+            }
+            self.writes_begun += 1;
             self.writes_left -= 1;
             let write = self.judge.workload.next_write(now_ms);
             let probed = due >= self.next_probe && matches!(write, Write::Comment { .. });
@@ -265,16 +279,20 @@ impl<'a> Lane<'a> {
             };
             let read = self.judge.workload.next_read(now_ms);
             let owed = match read {
-                Read::Picture(_, write) | Read::Liked(_, write) | Read::Gone(_, write) => {
-                    self.owed(write, pool, now)
-                }
+                Read::Picture(_, write)
+                | Read::Liked(_, write)
+                | Read::Unliked(_, write)
+                | Read::Gone(_, write) => self.owed(write, pool, now),
                 _ => Owed::NOTHING,
             };
             with_position |= owed.asks_position();
             (pool, Request::Read { read, owed })
         };
         let with_position = with_position && self.has_positions;
-        (pool, Pending { request, due, next_receipt: self.judge.ledger.next(), with_position })
+        Some((
+            pool,
+            Pending { request, due, next_receipt: self.judge.ledger.next(), with_position },
+        ))
     }
 
     fn owed(&mut self, write: Receipt, pool: PoolId, now: Nanos) -> Owed {

@@ -131,7 +131,7 @@ impl Second {
             ack_p99_ms: stats.acks.quantile_ms(0.99),
             ack_max_ms: stats.acks.max_ms(),
             read_p99_ms: stats.reads.quantile_ms(0.99),
-            max_lag_ms: stats.worst_lag.iter().map(|(&node, &lag)| (node, ms(lag))).collect(),
+            max_lag_ms: worst_lags_ms(stats),
             generator_delay_p99_ms: stats.send_delay.quantile_ms(0.99),
         }
     }
@@ -174,6 +174,8 @@ pub(super) struct Report {
     pub(super) read_ms: Summary,
     longest_ack_gap_ms: f64,
     misses: BTreeMap<&'static str, u64>,
+    pub(super) refused_reads: BTreeMap<SocketAddr, u64>,
+    worst_lag_ms: BTreeMap<SocketAddr, f64>,
     /// Since the program started.
     pub(super) wrong_answers: u64,
     wrong_examples: Vec<String>,
@@ -221,7 +223,9 @@ impl Report {
             lag_ms,
             read_ms,
             longest_ack_gap_ms: ms(stats.longest_gap),
+            worst_lag_ms: worst_lags_ms(&stats),
             misses: stats.misses,
+            refused_reads: stats.refused_reads,
             wrong_answers: wrong.count,
             wrong_examples: wrong.examples.clone(),
             topology_changes: changes,
@@ -255,6 +259,11 @@ impl fmt::Display for Report {
         for (kind, count) in &self.misses {
             writeln!(f, "missed, {kind}: {count}")?;
         }
+        for (backup, lag) in &self.worst_lag_ms {
+            let refused = self.refused_reads.get(backup).unwrap_or(&0);
+            writeln!(f, "backup {backup}: worst lag {lag:.0} ms, {refused} reads refused")?;
+        }
+        writeln!(f, "reads refused by all nodes: {}", self.refused_reads.values().sum::<u64>())?;
         write!(f, "longest gap between acks: {:.1} ms; ", self.longest_ack_gap_ms)?;
         writeln!(f, "changes of topology: {}", self.topology_changes)?;
         write!(f, "generator: {:.1} µs of CPU a write, ", self.generator_cpu_us_per_write)?;
@@ -272,6 +281,10 @@ impl fmt::Display for Report {
             write!(f, "not fresh: {}", self.not_fresh_because.join("; "))
         }
     }
+}
+
+fn worst_lags_ms(stats: &Stats) -> BTreeMap<SocketAddr, f64> {
+    stats.worst_lag.iter().map(|(&node, &lag)| (node, ms(lag))).collect()
 }
 
 fn ms(time: Nanos) -> f64 {

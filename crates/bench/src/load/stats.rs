@@ -91,6 +91,8 @@ pub(super) struct Stats {
     pub(super) objects: u64,
     /// Why writes and reads were missed: the server's word for it, or one of ours in lower case.
     pub(super) misses: BTreeMap<&'static str, u64>,
+    /// By node, counting the reads that measure lag.
+    pub(super) refused_reads: BTreeMap<SocketAddr, u64>,
     pub(super) wrong: WrongAnswers,
     pub(super) worst_lag: BTreeMap<SocketAddr, Nanos>,
     /// The longest time without an acknowledgement to any thread.
@@ -112,6 +114,9 @@ impl Stats {
         self.objects += other.objects;
         for (kind, count) in &other.misses {
             *self.misses.entry(kind).or_default() += count;
+        }
+        for (&node, count) in &other.refused_reads {
+            *self.refused_reads.entry(node).or_default() += count;
         }
         self.wrong.add(&other.wrong);
         for (&backup, &lag) in &other.worst_lag {

@@ -3,14 +3,15 @@
 use std::num::NonZeroU64;
 
 use super::MAX_LANES;
+use super::old_store::{Chunk, Sizes};
 use super::text::{Text, Vocabulary};
 
 /// A prime above any count of users or albums. Stepping by it visits each of them once.
-const STRIDE: u64 = 2_654_435_761;
+pub(super) const STRIDE: u64 = 2_654_435_761;
 /// One user in this many never likes anything.
 const LURKERS: u64 = 16;
 /// An id ends in its album's number modulo this, as ids that name their shard do.
-const SHARDS: u64 = 1000;
+pub(super) const SHARDS: u64 = 1000;
 /// With churn, the most likes, comments and pictures that one album is given.
 pub(super) const ITEMS_AN_ALBUM: u32 = 100_000;
 /// With churn, one user owns pictures for each this many writes in an album's life. That is about
@@ -48,6 +49,10 @@ pub struct Shape {
     pub churn: Option<u32>,
     /// The share of writes that begin or renew a session, which is a key that expires.
     pub session_share: f64,
+    /// About how many members are loaded in bulk before the traffic, into albums of every size.
+    pub old_members: u64,
+    /// How many members the viral album is loaded with, besides.
+    pub viral_members: u64,
     /// Starts every key, so that a run on a used server has fresh data.
     pub prefix: String,
 }
@@ -57,6 +62,8 @@ impl Shape {
     pub const MIN_USERS: u32 = LURKERS as u32;
     /// The most users, or albums, there can be.
     pub const MAX_COUNT: u32 = 2_000_000_000;
+    /// The most members that can be loaded in bulk, into all albums or into the viral one.
+    pub const MAX_MEMBERS: u64 = 4_000_000_000;
     /// The fastest churn that deletions keep up with.
     pub const MIN_CHURN: u32 = 16;
     /// The longest prefix there can be.
@@ -74,6 +81,8 @@ impl Default for Shape {
             huge_share: 0.0,
             churn: None,
             session_share: 0.0,
+            old_members: 0,
+            viral_members: 0,
             prefix: String::new(),
         }
     }
@@ -85,6 +94,7 @@ pub struct Dataset {
     /// How many of the users own pictures. Their counters are never deleted.
     owners: u64,
     vocabulary: Vocabulary,
+    pub(super) old: Sizes,
 }
 
 impl Dataset {
@@ -99,7 +109,15 @@ impl Dataset {
         assert!(shape.churn.is_none_or(|churn| churn >= Shape::MIN_CHURN));
         let life = shape.churn.map_or(u64::MAX, |churn| u64::from(churn) * u64::from(shape.albums));
         let owners = (life / WRITES_AN_OWNER).clamp(1, shape.users.into());
-        Self { shape, owners, vocabulary: Vocabulary::new() }
+        assert!(shape.old_members.max(shape.viral_members) <= Shape::MAX_MEMBERS);
+        let mut data = Self { shape, owners, vocabulary: Vocabulary::new(), old: Sizes::default() };
+        data.old = Sizes::new(&data.shape, data.album_of_rank(data.shape.albums - 1, 0));
+        data
+    }
+
+    /// What has to be in the store before the traffic begins.
+    pub fn bulk_load(&self) -> impl Iterator<Item = Chunk> + Send + use<> {
+        self.old.chunks()
     }
 
     /// What it was made from.

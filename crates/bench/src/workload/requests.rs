@@ -195,12 +195,22 @@ pub enum Write {
     Purge(Purge),
     /// Begins or renews the session with this id. Nothing deletes it but expiry.
     Session(u64),
+    /// In an old store: takes back a like that was loaded in bulk, and is in no user's list.
+    UnlikeOld(Like),
+    /// In an old store: removes a picture that was loaded in bulk, and has no row.
+    DeleteOld {
+        /// What it is removed from.
+        album: u32,
+        /// Names the picture.
+        id: u64,
+    },
 }
 
 impl Write {
     pub(super) fn album(&self) -> u32 {
         match *self {
-            Self::Like(like) | Self::Unlike(like) => like.album,
+            Self::Like(like) | Self::Unlike(like) | Self::UnlikeOld(like) => like.album,
+            Self::DeleteOld { album, .. } => album,
             Self::Comment { album, .. } | Self::DeleteAlbum { album, .. } => album,
             Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) | Self::Import(it) => it.album,
             Self::Purge(purge) => purge.album,
@@ -215,6 +225,7 @@ impl Write {
             Self::Comment { id, .. } => Some(Item::Comment(Dataset::split_id(id).1)),
             Self::Upload(it) | Self::Edit(it, _) | Self::Delete(it) => Some(Item::of_picture(it)),
             Self::Import(_) | Self::DeleteAlbum { .. } | Self::Purge(_) | Self::Session(_) => None,
+            Self::UnlikeOld(_) | Self::DeleteOld { .. } => None,
         }
     }
 
@@ -269,6 +280,14 @@ impl Write {
                 Deleted::Album(album).command(b"DEL", data, out);
             }
             Self::Purge(purge) => purge.commands(data, out),
+            Self::UnlikeOld(Like { album, user }) => {
+                out.push(&[b"SREM", &key("album:", album.into(), ":likes"), &Word::number(user)]);
+                out.push(&[b"HINCRBY", &key("album:", album.into(), ""), b"likes", b"-1"]);
+            }
+            Self::DeleteOld { album, id } => {
+                out.push(&[b"ZREM", &key("album:", album.into(), ":pictures"), &Word::number(id)]);
+                out.push(&[b"HINCRBY", &key("album:", album.into(), ""), b"pictures", b"-1"]);
+            }
             Self::Session(id) => {
                 let (state, life) = (data.caption(id, 1), Word::number(SESSION_SECONDS));
                 out.push(&[b"SET", &key("session:", id, ""), &state, b"EX", &life]);
@@ -286,6 +305,7 @@ impl Write {
             Self::Import(_) => 7 * IMPORT + 1,
             Self::Purge(purge) => purge.objects(),
             Self::Session(_) => 1,
+            Self::UnlikeOld(_) | Self::DeleteOld { .. } => 2,
         }
     }
 }
@@ -328,6 +348,8 @@ pub enum Read {
     Liked(Like, Receipt),
     /// "Did I like this?", of a user who never likes anything.
     NotLiked(Like),
+    /// "Did I like this?", of an old like whose removal was confirmed.
+    Unliked(Like, Receipt),
     /// The ids of an album's newest comments: the first half of reading a page of them.
     Comments {
         /// Whose comments.
@@ -351,7 +373,9 @@ impl Read {
     pub(super) fn album(&self) -> Option<u32> {
         match *self {
             Self::Picture(picture, _) => Some(picture.album),
-            Self::Liked(like, _) | Self::NotLiked(like) => Some(like.album),
+            Self::Liked(like, _) | Self::NotLiked(like) | Self::Unliked(like, _) => {
+                Some(like.album)
+            }
             Self::Comments { album, .. } | Self::AlbumPage { album } => Some(album),
             Self::Texts(ref ids) => ids.first().map(|&id| Dataset::split_id(id).0),
             Self::Gone(..) => None,
@@ -371,7 +395,8 @@ impl Read {
             Self::Picture(Picture { id, .. }, _) => {
                 out.push(&[b"HGETALL", &Word::key(data, "picture:", id, "")]);
             }
-            Self::Liked(Like { album, user }, _) | Self::NotLiked(Like { album, user }) => {
+            Self::Liked(like, _) | Self::NotLiked(like) | Self::Unliked(like, _) => {
+                let Like { album, user } = like;
                 out.push(&[b"SISMEMBER", &album_key(album, ":likes"), &Word::number(user)]);
             }
             Self::Comments { album, count } => {
@@ -399,7 +424,7 @@ impl Read {
 }
 
 /// A key or a number, spelled out on the stack.
-struct Word {
+pub(super) struct Word {
     /// Has room for the longest prefix, kind, number and part.
     bytes: [u8; 56],
     length: usize,
@@ -409,14 +434,14 @@ impl Word {
     const EMPTY: Self = Self { bytes: [0; 56], length: 0 };
 
     #[inline]
-    fn number(number: u64) -> Self {
+    pub(super) fn number(number: u64) -> Self {
         let mut word = Self::EMPTY;
         word.append(itoa::Buffer::new().format(number));
         word
     }
 
     #[inline]
-    fn key(data: &Dataset, kind: &str, id: u64, part: &str) -> Self {
+    pub(super) fn key(data: &Dataset, kind: &str, id: u64, part: &str) -> Self {
         let mut word = Self::EMPTY;
         word.append(&data.shape().prefix);
         word.append(kind);

@@ -173,6 +173,25 @@ fn with_churn_the_size_is_steady_and_no_key_returns_even_if_writes_are_missed() 
 }
 
 #[test]
+fn an_old_store_has_albums_of_every_size_and_no_id_twice() {
+    let data =
+        Dataset::new(Shape { old_members: 200_000, viral_members: 30_000, ..<_>::default() });
+    let (mut keys, mut ids) = (HashMap::<_, usize>::new(), HashSet::new());
+    for chunk in data.bulk_load() {
+        chunk.commands(&data, &mut |command: &[&[u8]]| match command {
+            [b"SADD", key, members @ ..] => *keys.entry(key.to_vec()).or_default() += members.len(),
+            [b"SET", key, _] => assert!(ids.insert(key.to_vec())),
+            _ => {}
+        });
+    }
+    let doublings: HashSet<_> = keys.values().map(|likes| likes.ilog2()).collect();
+    assert_eq!(doublings, (0..=14).collect());
+    assert_eq!(keys.values().max(), Some(&18_000));
+    let members: u64 = data.bulk_load().map(|chunk| chunk.members()).sum();
+    assert!(members.abs_diff(230_000) < 1000, "{members}");
+}
+
+#[test]
 fn a_seed_fixes_the_stream() {
     let data = Arc::new(Dataset::new(Shape::default()));
     let stream = |seed| confirmed_writes(&mut Workload::new(data.clone(), seed, 0, 1), 100);

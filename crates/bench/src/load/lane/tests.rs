@@ -60,7 +60,7 @@ impl Play<'_> {
     /// The lane's next few thousand requests. Those that are not used count as lost.
     fn requests(&mut self, write_share: f64) -> impl Iterator<Item = (PoolId, Pending)> {
         self.lane.write_share = write_share;
-        (0..5000).map(|_| self.lane.choose(self.now, self.now, 0))
+        (0..5000).map(|_| self.lane.choose(self.now, self.now, 0).unwrap())
     }
 
     fn send(&mut self, wanted: fn(&Write) -> bool) -> (PoolId, Pending) {

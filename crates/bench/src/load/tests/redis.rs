@@ -133,6 +133,36 @@ fn churn_gets_every_answer_right_and_leaves_few_keys() {
 }
 
 #[test]
+fn an_old_store_gets_every_answer_right_and_its_loss_is_noticed() {
+    let primary = Redis::start(None);
+    let _replica = Redis::start(Some(&primary));
+    let options = "--wait none --backups 1 --threads 2 --in-flight 600 --seconds 2";
+    let args = primary.args(&format!("{options} --old-store 50000 --viral-members 9000"));
+    let mut generator = Generator::new(&args).unwrap();
+    assert!((58_000..60_000).contains(&generator.load_old_store().unwrap()));
+    let report = generator.run(&Plan::measure(&args, Pace::Closed)).unwrap();
+    assert_eq!(report.wrong_answers, 0, "{report}");
+    assert_eq!(report.ack_ms.missed + report.read_ms.missed, 0, "{report}");
+
+    let mut never_loaded = Generator::new(&args).unwrap();
+    assert!(never_loaded.run(&Plan::preload(1000)).unwrap().wrong_answers > 0);
+}
+
+#[test]
+fn writes_that_are_not_acknowledged_are_shed_while_reads_go_on() {
+    let redis = Redis::start(None);
+    let args = redis.args("--wait none --seconds 3 --shed-writes-at 50");
+    let report = thread::scope(|scope| {
+        let load = scope.spawn(|| measure(&args, Pace::Open(1000)));
+        redis.wait_for_data();
+        redis.call("CLIENT PAUSE 1000 WRITE").unwrap();
+        load.join().unwrap()
+    });
+    assert!(report.to_string().contains("missed, shed: "), "{report}");
+    assert_eq!((report.wrong_answers, report.read_ms.missed), (0, 0), "{report}");
+}
+
+#[test]
 fn half_the_writes_of_sessions_make_keys_that_expire() {
     let redis = Redis::start(None);
     let args = redis.args("--churn 16 --albums 100 --session-share 0.2 --wait none");
