@@ -47,6 +47,7 @@
 - [The path of a request](request-path.md)
 - [Resident memory](resident-memory.md)
 - [Parsing requests](resp-parser.md)
+- [One format level, raised by the operator](rolling-upgrades.md)
 - [Rebuilds that end, and disks that fill](room.md)
 - [Scheduling: reserved cores and priorities](scheduling.md)
 - [Comparing the whole state, and what to do when it differs](scrub.md)

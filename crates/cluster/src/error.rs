@@ -60,7 +60,7 @@ pub enum Error {
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
         version, and copy the data into a new cluster with `scripts/copy-keys.py`, as \
-        docs/operations.md says"
+        docs/upgrading.md says"
     )]
     OldFormat(String),
     /// Something was written by a later version of the program.

@@ -56,7 +56,11 @@ impl Drop for RaiseOnDrop<'_> {
 
 /// The program under test.
 pub fn abreast() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_abreast"));
+    command_of(env!("CARGO_BIN_EXE_abreast").as_ref())
+}
+
+fn command_of(program: &Path) -> Command {
+    let mut command = Command::new(program);
     // A node then dies with the thread that started it, even if the test is killed.
     command.env("ABREAST_STARTED_BY", std::process::id().to_string()).stdin(Stdio::null());
     command
@@ -108,6 +112,8 @@ pub struct Cluster {
     pub options: Vec<String>,
     /// Likewise.
     pub environment: Vec<(String, String)>,
+    /// The build that they run.
+    pub program: PathBuf,
     /// The arguments of the `AUTH` that each connection from here starts with.
     pub login: Option<Vec<String>>,
     pub ports: Ports,
@@ -145,7 +151,8 @@ impl Cluster {
         let (options, environment, login, paused) = Default::default();
         let (ports, dir) = (Ports::claim(), TempDir::new_in(parent).unwrap());
         let nodes = (0..size).map(|_| None).collect();
-        let cluster = Self { options, environment, login, ports, nodes, paused, dir };
+        let program = env!("CARGO_BIN_EXE_abreast").into();
+        let cluster = Self { program, options, environment, login, ports, nodes, paused, dir };
         let members: Vec<_> = (0..size).map(|node| cluster.member(node)).collect();
         cli(&["init", "--coordinator", &cluster.coordinator(), "--members", &members.join(",")])
             .success();
@@ -192,7 +199,7 @@ impl Cluster {
 
     /// The command line that runs a node.
     pub fn node_command(&self, node: usize) -> Command {
-        let mut command = abreast();
+        let mut command = command_of(&self.program);
         command
             .args(["node", "--name", &format!("n{node}"), "--coordinator", &self.coordinator()])
             .args(["--listen", &self.address(node)])

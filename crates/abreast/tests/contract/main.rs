@@ -19,6 +19,8 @@ mod operating;
 mod positions;
 mod records;
 mod refusals;
+mod released_data;
+mod rolling_upgrade;
 mod sentinel;
 mod sizes;
 mod transactions;

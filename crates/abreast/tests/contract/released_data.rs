@@ -1,0 +1,82 @@
+//! The folders and archives of 0.2 open whole. `scripts/record-release.py` had that release write them.
+
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+use std::process::Command;
+
+use crate::common::{Cluster, cli, run};
+
+/// Where the recorded cluster's first node listened for its peers.
+const RECORDED_PEER_PORT: usize = 19100;
+
+/// Three stopped nodes with the recorded data, and the rest of the recording beside them.
+fn unpack() -> Cluster {
+    let cluster = Cluster::create(3);
+    let coordinator = cluster.dir().join("coordinator");
+    fs::remove_dir_all(&coordinator).unwrap();
+    let recording = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.2.0.tar.xz");
+    run(Command::new("tar").args(["-xf", recording, "-C"]).arg(cluster.dir())).success();
+    let values = fs::read_dir(coordinator).unwrap().map(|entry| entry.unwrap().path());
+    for path in values.filter(|path| path.is_file()) {
+        let readdress = |value: String, node| {
+            let recorded = format!("127.0.0.1:{}", RECORDED_PEER_PORT + node);
+            value.replace(&format!("\"{recorded}\""), &format!("\"{} \"", cluster.ports.peer(node)))
+        };
+        // The space keeps a new address from being taken for a recorded one.
+        let value = (0..3).fold(fs::read_to_string(&path).unwrap(), readdress);
+        fs::write(&path, value.replace(" \",", "\",")).unwrap();
+    }
+    cluster
+}
+
+/// The nodes are identical, and each answers the reads of `recording` as 0.2 did, byte for byte.
+fn assert_holds(cluster: &Cluster, recording: &Path) {
+    cluster.admin("verify", &[]).success();
+    let [requests, replies] =
+        ["requests", "replies"].map(|it| fs::read(recording.with_extension(it)).unwrap());
+    for node in cluster.running() {
+        let mut connection = cluster.connect(node);
+        connection.queue_raw(&requests).flush().unwrap();
+        for (index, expected) in replies.chunks(64).enumerate() {
+            let mut found = vec![0; expected.len()];
+            connection.socket().read_exact(&mut found).unwrap();
+            let [found, expected] = [&found, expected].map(|it| it.escape_ascii().to_string());
+            assert_eq!(found, expected, "n{node}, at byte {}", index * 64);
+        }
+        assert!(!cluster.node_dir(node).join("kept").exists(), "n{node} set data aside");
+    }
+}
+
+#[test]
+fn folders_open_after_a_crash_and_go_on() {
+    let mut cluster = unpack();
+    let recording = cluster.dir().join("final");
+    cluster.start_all();
+    assert_holds(&cluster, &recording);
+
+    // The log now goes on in the new format, through a crash of every node.
+    assert_eq!(cluster.connect_primary().ask("SET upgraded yes"), "OK");
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    assert_eq!(cluster.connect_primary().ask("GETDEL upgraded"), "yes");
+    assert_holds(&cluster, &recording);
+    let label = fs::read_to_string(cluster.node_dir(0).join("node.json")).unwrap();
+    assert!(!label.contains(r#""format":7,"#), "0.2 would still take this folder");
+}
+
+#[test]
+fn an_archive_is_checked_and_restored() {
+    let mut cluster = unpack();
+    for used in ["coordinator", "n0", "n1", "n2"] {
+        fs::remove_dir_all(cluster.dir().join(used)).unwrap();
+    }
+    let (archive, dir) = (cluster.dir().join("archive"), cluster.node_dir(0));
+    let [archive, dir] = [&archive, &dir].map(|path| path.to_str().unwrap());
+    cli(&["check-backup", archive]).success();
+    let (url, members) = (cluster.coordinator(), [0, 1, 2].map(|it| cluster.member(it)).join(","));
+    cli(&["restore", archive, "--dir", dir, "--coordinator", &url, "--members", &members])
+        .success();
+    cluster.start_all();
+    assert_holds(&cluster, &cluster.dir().join("archived"));
+}

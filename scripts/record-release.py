@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Has a released program write a small cluster's data, which the tests of every later release open.
+
+The output has the coordinator's value, three data folders and an archive. Node n2 was stopped half
+way, where the archive was taken, and the other two were killed at the end. For both points it has
+reads of every key, with the bytes that the released program answered.
+"""
+
+import argparse
+import random
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+Word = bytes | str | int | float
+Request = list[Word]
+
+CLIENT_PORT, PEER_PORT = 19000, 19100
+YEAR_2100_MS = 4_102_444_800_000
+END = b"the end of the replies"
+WORDS = ["album", "beach", "caffè", "写真", "dawn", "evening", "fjord", "garden", "harbour", "island"]
+# Some look like the store's own keys, or like a prefix that a later format might choose.
+ODD_KEYS = [b"", b"\0", b"\xff", b"\xff\x00\x01", b"\xff\x10\x00", b"\xff\xff\xff", b"k" * 5000]
+ODD_KEYS += [bytes([first, second]) + b"key" for first in (0, 0xFE, 0xFF) for second in (0, 1, 0xFE, 0xFF)]
+READS: dict[str, Request] = {
+    "string": ["GET"],
+    "hash": ["HGETALL"],
+    "set": ["SMEMBERS"],
+    "zset": ["ZRANGE", 0, -1, "WITHSCORES"],
+    "list": ["LRANGE", 0, -1],
+}
+
+
+def encode(requests: list[Request]) -> bytes:
+    def bulk(word: Word) -> bytes:
+        data = word if isinstance(word, bytes) else str(word).encode()
+        return b"$%d\r\n%s\r\n" % (len(data), data)
+
+    return b"".join(b"*%d\r\n%s" % (len(request), b"".join(map(bulk, request))) for request in requests)
+
+
+def exchange(requests: list[Request]) -> bytes:
+    """The primary's replies, up to and with that to a closing ECHO."""
+    with socket.create_connection(("127.0.0.1", CLIENT_PORT)) as connection:
+        connection.sendall(encode([*requests, ["ECHO", END]]))
+        replies = b""
+        while not replies.endswith(END + b"\r\n"):
+            replies += connection.recv(1 << 20)
+    if replies.startswith(b"-") or b"\r\n-ERR" in replies or b"\r\n-TRYAGAIN" in replies:
+        raise ConnectionError(f"a request was refused: {replies[:200]!r}")
+    return replies
+
+
+def writes(rng: random.Random) -> Iterator[tuple[str, Request]]:
+    """Each write, with the type of its key. Two calls overwrite and delete some of each other's."""
+
+    def text(words: int) -> str:
+        return " ".join(rng.choices(WORDS, k=words))
+
+    for key in ODD_KEYS:
+        yield "string", ["SET", key, text(3)]
+    for _ in range(1500):
+        name = f"text:{rng.randrange(2000)}"
+        yield "string", ["SET", name, text(rng.randrange(40))]
+        yield "string", rng.choice([["DEL", name], ["PEXPIREAT", name, YEAR_2100_MS], ["APPEND", name, "!"]])
+    yield "string", ["APPEND", "long", text(30_000)]
+    yield "set", ["SADD", "long members", text(12_000)]
+    for size in (1, 10, 200, 3000):
+        for _ in range(size):
+            member, other = rng.randrange(2 * size), rng.randrange(8 * size)
+            yield "hash", ["HSET", f"hash:{size}", member, text(2)]
+            yield "hash", ["HDEL", f"hash:{size}", other]
+            yield "set", ["SADD", f"set:{size}", member]
+            yield "set", ["SREM", f"set:{size}", other]
+            yield "zset", ["ZADD", f"zset:{size}", rng.randrange(1000) / 8, member]
+            yield "zset", ["ZREM", f"zset:{size}", other]
+            yield "list", [rng.choice(["LPUSH", "RPUSH"]), f"list:{size}", member]
+    yield "hash", ["PEXPIREAT", "hash:3000", YEAR_2100_MS]
+
+
+def write_and_record(seed: int, keys: dict[Word, str], stem: Path) -> None:
+    batch = list(writes(random.Random(seed)))
+    exchange([request for _, request in batch])
+    keys.update((request[1], kind) for kind, request in batch)
+    reads: list[Request] = [["DBSIZE"]]
+    for key, kind in keys.items():
+        reads += [[READS[kind][0], key, *READS[kind][1:]], ["PEXPIRETIME", key]]
+    stem.with_suffix(".requests").write_bytes(encode([*reads, ["ECHO", END]]))
+    stem.with_suffix(".replies").write_bytes(exchange(reads))
+
+
+def record(program: Path, data: Path) -> None:
+    coordinator = ["--coordinator", f"file://{data}/coordinator"]
+    members = ",".join(f"n{i}=127.0.0.1:{PEER_PORT + i}" for i in range(3))
+    subprocess.run([program, "init", *coordinator, "--members", members], check=True)
+    nodes = []
+    try:
+        for i in range(3):
+            ports = f"--listen 127.0.0.1:{CLIENT_PORT + i} --peer-listen 127.0.0.1:{PEER_PORT + i}"
+            options = f"--name n{i} --dir {data}/n{i} --memory 256MiB {ports}"
+            nodes.append(subprocess.Popen([program, "node", *coordinator, *options.split()]))
+        verify: list[Path | str] = [program, "verify", f"127.0.0.1:{CLIENT_PORT}"]
+        while subprocess.run(verify, check=False).returncode != 0:
+            time.sleep(0.5)
+        keys: dict[Word, str] = {}
+        write_and_record(1, keys, data / "archived")
+        subprocess.run([program, "backup", f"127.0.0.1:{CLIENT_PORT}", data / "archive"], check=True)
+        nodes[2].terminate()
+        nodes[2].wait()
+        write_and_record(2, keys, data / "final")
+    finally:
+        for node in nodes:
+            node.kill()
+        for node in nodes:
+            node.wait()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="the released abreast")
+    parser.add_argument("output", type=Path, help="crates/abreast/tests/releases/VERSION.tar.xz")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        data = Path(folder)
+        record(options.program, data)
+        # These hold only space for later use.
+        for spare in [*data.glob("n*/reserve"), *data.glob("n*/log/*.spare")]:
+            spare.unlink()
+        for scratch in data.glob("n*/scratch"):
+            shutil.rmtree(scratch)
+        for segment in data.glob("n*/log/*"):
+            subprocess.run(["fallocate", "--dig-holes", segment], check=True)
+        subprocess.run(["tar", "--sparse", "-cJf", options.output.resolve(), "-C", data, "."], check=True)
+
+
+if __name__ == "__main__":
+    main()
