@@ -38,6 +38,7 @@
 - [How objects lie in memory](memory-layer.md)
 - [Fewer misses, on data ten times the memory](misses.md)
 - [Watching a node without slowing it](monitor.md)
+- [A workload with an old store](old-store-workload.md)
 - [One miss path](one-miss-path.md)
 - [Checking histories from outside](outside-check.md)
 - [One analyser caps replay](replay-analyser.md)
