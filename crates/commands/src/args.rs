@@ -31,8 +31,8 @@ pub(crate) fn pairs<'a>(
 }
 
 /// An option's name in lower case, to match on. What is too long to be one is empty.
-pub(crate) fn keyword(arg: &[u8]) -> SmallVec<[u8; 16]> {
-    let word = if arg.len() <= 16 { arg } else { &[] };
+pub fn keyword(arg: &[u8]) -> SmallVec<[u8; 16]> {
+    let word = if arg.len() <= 32 { arg } else { &[] };
     word.iter().map(u8::to_ascii_lowercase).collect()
 }
 

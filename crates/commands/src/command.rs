@@ -1,13 +1,16 @@
 //! A row of the table, and how it is run.
 
-use abreast_resp::{Reply, parse_integer};
+use abreast_resp::Reply;
 use abreast_view::{HashSecret, Interrupted, View};
 
 use crate::args::{Args, Words};
 use crate::failure::{Failure, Outcome, arity_text};
+use crate::flags::{Flags, Permission};
 use crate::handlers::streamed;
+use crate::key_spec::KeySpec;
 use crate::layout::{Hint, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
+use crate::server_command::ServerCommand;
 
 pub(crate) type Handler = fn(&mut dyn View, Args, &mut Reply) -> Outcome;
 
@@ -22,43 +25,69 @@ pub enum Access {
     Server,
 }
 
-/// Which arguments are keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Keys {
-    None,
-    /// This many, from the first.
-    Leading(usize),
-    /// The first, and every one this far on.
-    Every(usize),
-    /// The argument here is a number, and so many after it are keys, as is any before it.
-    CountedAt(usize),
-    /// None are, and the command may touch any key.
-    Whole,
+/// Who carries a command out.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action {
+    Data(Handler),
+    Server(ServerCommand),
 }
 
-/// One command.
+/// One command or subcommand.
 #[derive(Debug)]
 pub struct Command {
-    /// Its name, in lower case.
+    /// Its name, in lower case. A subcommand's is like `client|id`.
     pub name: &'static str,
     /// What it needs.
     pub access: Access,
-    /// Whether it writes only to remove keys or members, and so is worth running on a full disk.
-    pub only_deletes: bool,
+    pub(crate) flags: Flags,
     /// Its number of arguments, the name included; or, negated, the least number.
     pub(crate) arity: i8,
-    pub(crate) keys: Keys,
+    pub(crate) keys: KeySpec,
+    pub(crate) action: Action,
+    pub(crate) subcommands: &'static [Command],
     pub(crate) hint: Option<Hint>,
     /// With at least this many arguments, it probably gives its key a deadline.
     pub(crate) deadline_argc: Option<u8>,
     pub(crate) summary: &'static str,
     /// Its cost, where that is not Redis's.
     pub(crate) cost: Option<&'static str>,
-    /// Present unless the access is [`Access::Server`].
-    pub(crate) handler: Option<Handler>,
 }
 
 impl Command {
+    /// Whether it has any of these flags.
+    #[inline]
+    pub fn has(&self, flags: Flags) -> bool {
+        self.flags.intersects(flags)
+    }
+
+    /// What the server is to do, if its access is [`Access::Server`].
+    #[inline]
+    pub fn server(&self) -> Option<ServerCommand> {
+        match self.action {
+            Action::Data(_) => None,
+            Action::Server(id) => Some(id),
+        }
+    }
+
+    /// The least that a user must be permitted in order to run it.
+    #[inline]
+    pub fn permission(&self) -> Permission {
+        match self.access {
+            _ if self.has(Flags::ADMIN) => Permission::Admin,
+            _ if self.has(Flags::NO_AUTH) => Permission::SignIn,
+            Access::Write => Permission::Write,
+            Access::Read | Access::Server => Permission::Read,
+        }
+    }
+
+    /// Whether a request of `argc` words that was [resolved](Self::of) to this row names a
+    /// subcommand that does not exist.
+    #[inline]
+    pub fn lacks_subcommand(&self, argc: usize) -> bool {
+        // `ABREAST` reads its other subcommands itself.
+        argc > 1 && !self.subcommands.is_empty() && self.server() != Some(ServerCommand::Abreast)
+    }
+
     /// Whether it takes this many arguments, the name included.
     #[inline]
     pub fn accepts(&self, argc: usize) -> bool {
@@ -69,7 +98,7 @@ impl Command {
     /// Whether it may touch keys that it does not name, or the totals.
     #[inline]
     pub fn needs_whole_keyspace(&self) -> bool {
-        self.keys == Keys::Whole
+        matches!(self.keys, KeySpec::Whole)
     }
 
     /// Passes on each key that `args` name, perhaps more than once.
@@ -79,36 +108,22 @@ impl Command {
     }
 
     #[inline]
-    fn keys_among<'a>(&self, mut args: impl Words<'a>, each: impl FnMut(&'a [u8])) {
-        let after_name = args.clone().skip(1);
-        match self.keys {
-            Keys::None | Keys::Whole => {}
-            Keys::Leading(count) => after_name.take(count).for_each(each),
-            Keys::Every(step) => after_name.step_by(step).for_each(each),
-            Keys::CountedAt(at) => {
-                // Given a bad count, the handler fails before it touches a key.
-                let count = args.nth(at).and_then(parse_integer).unwrap_or(0);
-                let counted = after_name.clone().skip(at).take(count.try_into().unwrap_or(0));
-                after_name.take(at - 1).chain(counted).for_each(each);
-            }
+    fn keys_among<'a>(&self, mut args: impl Words<'a>, mut each: impl FnMut(&'a [u8])) {
+        let mut listed = smallvec::SmallVec::<[_; 8]>::new();
+        if let KeySpec::Found { .. } = self.keys {
+            listed.extend(args.clone());
         }
+        let mut next = 0;
+        self.keys.places(&listed, args.len(), |place| {
+            each(args.nth(place - next).expect("places are in order, and exist"));
+            next = place + 1;
+        });
     }
 
     /// The same keys as the store knows them, which is how to lock or prefetch them.
     #[inline]
     pub fn stored_keys(&self, args: &[&[u8]], mut each: impl FnMut(&[u8])) {
         self.keys(args, |name| each(&stored_key(name)));
-    }
-
-    /// Whether it may write what stays of a collection again, as [far as there is room](View::written_bytes).
-    pub fn may_rewrite(&self) -> bool {
-        matches!(self.name, "linsert" | "lmpop" | "lpop" | "lrem" | "ltrim" | "rpop")
-            || self.name.starts_with("zremrangeby")
-    }
-
-    /// Whether it can be [run](Self::run_streamed) with no list of its arguments.
-    pub fn is_streamed(&self) -> bool {
-        streamed::NAMES.contains(&self.name)
     }
 
     /// As [`stored_keys`](Self::stored_keys), for any command, with no list of its arguments.
@@ -138,13 +153,9 @@ impl Command {
         args: &[&[u8]],
         mut each: impl FnMut(&[u8], &[u8]),
     ) {
-        // These name several members and nothing else. The rest give each a value, or name one.
-        const ONLY_MEMBERS: [&str; 7] =
-            ["hdel", "hmget", "sadd", "smismember", "srem", "zmscore", "zrem"];
-        let step = if ONLY_MEMBERS.contains(&self.name) { 1 } else { 2 };
         if let Some(hint) = self.hint {
             let key = stored_key(args[1]);
-            hint.members(secret, args, step, |field| each(&key, field));
+            hint.members(secret, args, |field| each(&key, field));
         }
     }
 
@@ -165,14 +176,16 @@ impl Command {
         args: &[&[u8]],
         reply: &mut Reply,
     ) -> Result<(), Interrupted> {
-        let handler = self.handler.expect("the server answers its own commands");
+        let Action::Data(handler) = self.action else {
+            panic!("the server answers its own commands")
+        };
         self.run_by(args.iter().copied(), reply, |reply| handler(view, args, reply))
     }
 
     /// As [`run`](Self::run), for a request that has too many arguments to list.
     ///
     /// # Panics
-    /// Unless it [is streamed](Self::is_streamed).
+    /// Unless it is [`Flags::STREAMED`].
     pub fn run_streamed<'a>(
         &self,
         view: &mut dyn View,

@@ -3,8 +3,10 @@
 use abreast_resp::Reply;
 
 use crate::args::{Args, keyword};
-use crate::command::{Access, Command, Keys, unknown_subcommand, wrong_arity};
+use crate::command::{Access, Command, unknown_subcommand, wrong_arity};
+use crate::flags::Flags;
 use crate::glob::Glob;
+use crate::key_spec::KeySpec;
 use crate::table::{GROUPS, Group};
 
 const HELP: [&str; 6] = [
@@ -14,6 +16,15 @@ const HELP: [&str; 6] = [
     "COMMAND GETKEYS command [arg ...]: lists the keys that a request names.",
     "COMMAND INFO [name ...]: describes commands.",
     "COMMAND LIST [FILTERBY ACLCAT category | PATTERN pattern]: lists the commands' names.",
+];
+
+/// The flags that Redis has too, under its names.
+const FLAG_NAMES: [(Flags, &str); 5] = [
+    (Flags::ADMIN, "admin"),
+    (Flags::NO_SCRIPT, "noscript"),
+    (Flags::BLOCKING, "blocking"),
+    (Flags::NO_AUTH, "no_auth"),
+    (Flags::NO_MULTI, "no_multi"),
 ];
 
 /// Answers `COMMAND` and its subcommands. `args[0]` is the name.
@@ -34,7 +45,7 @@ pub fn describe(args: &[&[u8]], reply: &mut Reply) {
         (b"info", names) => {
             reply.array(names.len());
             for name in names {
-                match Command::find(name) {
+                match by_full_name(name) {
                     Some(command) => info(command, reply),
                     None => reply.null(),
                 }
@@ -48,8 +59,16 @@ pub fn describe(args: &[&[u8]], reply: &mut Reply) {
     }
 }
 
+/// Finds a command, or a subcommand such as `client|id`.
+fn by_full_name(name: &[u8]) -> Option<&'static Command> {
+    let mut parts = name.splitn(2, |byte| *byte == b'|');
+    let command = Command::find(parts.next()?)?;
+    parts.next().map_or(Some(command), |word| command.subcommand(word))
+}
+
 fn group(command: &Command) -> &'static Group {
-    let holds = |group: &&Group| group.commands.iter().any(|other| other.name == command.name);
+    let name = command.name.split_once('|').map_or(command.name, |(parent, _)| parent);
+    let holds = |group: &&Group| group.commands.iter().any(|other| other.name == name);
     GROUPS.iter().find(holds).expect("every command is in a group")
 }
 
@@ -67,15 +86,8 @@ fn info(command: &Command, reply: &mut Reply) {
         Access::Write => vec!["write"],
         Access::Server => vec![],
     };
-    let first_last_and_step = match command.keys {
-        Keys::None | Keys::Whole => [0, 0, 0],
-        Keys::Leading(count) => [1, count as i64, 1],
-        Keys::Every(step) => [1, -1, step as i64],
-        Keys::CountedAt(at) => {
-            flags.push("movablekeys");
-            [at as i64 - 1; 3]
-        }
-    };
+    flags.extend(FLAG_NAMES.iter().filter(|(flag, _)| command.has(*flag)).map(|(_, name)| name));
+    flags.extend(matches!(command.keys, KeySpec::Found { .. }).then_some("movablekeys"));
     let words = |reply: &mut Reply, words: &[&str]| {
         reply.set(words.len());
         words.iter().for_each(|word| reply.simple(word));
@@ -84,16 +96,18 @@ fn info(command: &Command, reply: &mut Reply) {
     reply.bulk(command.name);
     reply.integer(command.arity.into());
     words(reply, &flags);
-    first_last_and_step.into_iter().for_each(|number| reply.integer(number));
+    command.keys.fixed_part().into_iter().for_each(|number| reply.integer(number));
     words(reply, &categories(command));
-    // Tips, key specifications and subcommands.
-    (0..3).for_each(|_| reply.set(0));
+    // Tips and key specifications.
+    (0..2).for_each(|_| reply.set(0));
+    reply.set(command.subcommands.len());
+    command.subcommands.iter().for_each(|subcommand| info(subcommand, reply));
 }
 
 fn docs(names: Args, reply: &mut Reply) {
     let commands: Vec<_> = match names {
         [] => Command::all().collect(),
-        _ => names.iter().filter_map(|name| Command::find(name)).collect(),
+        _ => names.iter().filter_map(|name| by_full_name(name)).collect(),
     };
     reply.map(commands.len());
     for command in commands {
@@ -106,10 +120,10 @@ fn docs(names: Args, reply: &mut Reply) {
 }
 
 fn get_keys(request: Args, reply: &mut Reply) {
-    let Some(command) = Command::find(request[0]) else {
+    let Some(command) = Command::of(request.iter().copied()) else {
         return reply.error("ERR Invalid command specified");
     };
-    if matches!(command.keys, Keys::None | Keys::Whole) {
+    if matches!(command.keys, KeySpec::None | KeySpec::Whole) {
         return reply.error("ERR The command has no key arguments");
     }
     if !command.accepts(request.len()) {

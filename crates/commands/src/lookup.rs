@@ -6,24 +6,36 @@ use crate::command::Command;
 use crate::table;
 
 /// Several times the number of commands, so that most are found at the first probe.
-const SLOTS: usize = 512;
+const SLOTS: usize = 1024;
+/// No command has a longer name.
+const LONGEST_NAME: usize = 32;
+
+#[derive(Clone, Copy)]
+struct Slot {
+    spelling: u128,
+    /// Whether only this command's name has that spelling, as is true of a short name of letters.
+    is_exact: bool,
+    command: &'static Command,
+}
 
 /// Each command is beside its [`spelling`], so that finding it reads one line of memory.
-static BY_NAME: LazyLock<[Option<(u128, &Command)>; SLOTS]> = LazyLock::new(|| {
+static BY_NAME: LazyLock<[Option<Slot>; SLOTS]> = LazyLock::new(|| {
     let mut slots = [None; SLOTS];
     for command in Command::all() {
-        let spelling = spelling(command.name.as_bytes()).expect("a name is at most 16 letters");
+        let name = command.name.as_bytes();
+        let spelling = spelling(name).expect("the name is short enough");
+        let is_exact = name.len() < size_of::<u128>() && name.iter().all(u8::is_ascii_lowercase);
         let free = probes(spelling).find(|&slot| slots[slot].is_none());
-        slots[free.expect("probing never ends")] = Some((spelling, command));
+        slots[free.expect("probing never ends")] = Some(Slot { spelling, is_exact, command });
     }
     slots
 });
 
-/// A name as a number, whatever its case. Only letters give the number of a name of letters.
+/// The last 16 bytes of a name as a number, whatever their case.
 #[inline]
 fn spelling(name: &[u8]) -> Option<u128> {
     let add = |spelling: u128, byte: &u8| spelling << 8 | u128::from(byte | 0x20);
-    (name.len() <= size_of::<u128>()).then(|| name.iter().fold(0, add))
+    (name.len() <= LONGEST_NAME).then(|| name.iter().fold(0, add))
 }
 
 #[inline]
@@ -37,11 +49,30 @@ impl Command {
     #[inline]
     pub fn find(name: &[u8]) -> Option<&'static Self> {
         let (slots, wanted) = (&*BY_NAME, spelling(name)?);
-        let mut candidates = probes(wanted).map_while(|slot| slots[slot]);
-        candidates.find(|(spelling, _)| *spelling == wanted).map(|(_, command)| command)
+        let is_it = |slot: &Slot| {
+            slot.spelling == wanted
+                && (slot.is_exact || slot.command.name.as_bytes().eq_ignore_ascii_case(name))
+        };
+        probes(wanted).map_while(|slot| slots[slot]).find(is_it).map(|slot| slot.command)
     }
 
-    /// Every command.
+    /// The row for a request with these words: its subcommand's if it names one, or else its command's.
+    #[inline]
+    pub fn of<'a>(words: impl IntoIterator<Item = &'a [u8]>) -> Option<&'static Self> {
+        let mut words = words.into_iter();
+        let command = Self::find(words.next()?)?;
+        if command.subcommands.is_empty() {
+            return Some(command);
+        }
+        words.next().and_then(|word| command.subcommand(word)).or(Some(command))
+    }
+
+    pub(crate) fn subcommand(&self, word: &[u8]) -> Option<&'static Self> {
+        let own_name = |row: &Self| &row.name.as_bytes()[self.name.len() + 1..];
+        self.subcommands.iter().find(|row| own_name(row).eq_ignore_ascii_case(word))
+    }
+
+    /// Every command, without the subcommands.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         table::GROUPS.iter().flat_map(|group| group.commands)
     }

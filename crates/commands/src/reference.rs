@@ -7,7 +7,7 @@ use crate::table::GROUPS;
 /// The reference page, in Markdown.
 pub fn reference_page() -> String {
     let mut page = introduction();
-    for group in &GROUPS {
+    for group in GROUPS {
         page += &format!("\n## {}\n\n", group.title);
         page += "| command | runs on | does | cost, where it is not Redis's |\n";
         page += "| --- | --- | --- | --- |\n";
@@ -27,7 +27,7 @@ fn introduction() -> String {
         "\
 # Commands
 
-<!-- Generated from crates/commands/src/table.rs. To bring it up to date:
+<!-- Generated from crates/commands/src/table. To bring it up to date:
      UPDATE_DOCS=1 cargo test --release -p abreast-commands --test commands table -->
 
 These commands take Redis 7's arguments and give its replies and errors, in RESP2 and RESP3. Any other gets

@@ -9,12 +9,7 @@ use super::{answer, hashes, keys, lists, maps, sets, sorted_sets, strings};
 use crate::args::Words;
 use crate::failure::Outcome;
 
-pub(crate) const NAMES: [&str; 15] = [
-    "del", "hdel", "hmset", "hset", "lpush", "lpushx", "mset", "msetnx", "rpush", "rpushx", "sadd",
-    "srem", "unlink", "zadd", "zrem",
-];
-
-/// Runs one of [`NAMES`]. `rest` is the arguments after the name, which are enough for its arity.
+/// Runs a streamed command. `rest` is the arguments after the name, which are enough for its arity.
 pub(crate) fn run<'a>(
     name: &str,
     view: &mut dyn View,

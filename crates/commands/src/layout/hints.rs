@@ -20,6 +20,8 @@ const BACK: &[u8] = &[0xff];
 pub(crate) enum Hint {
     /// At the member that this argument names.
     Member(usize),
+    /// At the member that the second argument names. All the later arguments are members too.
+    Members,
     /// At the last arguments' member, and at the place that their score gives it.
     Scored,
     /// At the lowest score.
@@ -37,18 +39,13 @@ pub(crate) enum Hint {
 }
 
 impl Hint {
-    /// Passes on the field of every member that `args` name, where each takes `step` arguments.
-    pub(crate) fn members(
-        self,
-        secret: &HashSecret,
-        args: Args,
-        step: usize,
-        mut each: impl FnMut(&[u8]),
-    ) {
+    /// Passes on the field of every member that `args` name.
+    pub(crate) fn members(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
         let each = |member: &&[u8]| each(&Hashed::default().field(secret, member));
         match self {
-            Self::Member(at) => args[at..].iter().step_by(step).for_each(each),
-            Self::Scored => args[3..].iter().rev().step_by(step).for_each(each),
+            Self::Member(at) => args[at..].iter().step_by(2).for_each(each),
+            Self::Members => args[2..].iter().for_each(each),
+            Self::Scored => args[3..].iter().rev().step_by(2).for_each(each),
             _ => {}
         }
     }
@@ -58,6 +55,7 @@ impl Hint {
         let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);
         match self {
             Self::Member(at) => each(&Hashed::default().field(secret, args[at])),
+            Self::Members => Self::Member(2).fields(secret, args, each),
             Self::Scored => {
                 let [score, member] = args.last_chunk().expect("the arity allows no fewer");
                 each(&Hashed::default().field(secret, member));

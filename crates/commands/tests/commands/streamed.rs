@@ -1,6 +1,6 @@
 //! A command that is run with no list of its arguments does what it does with one.
 
-use abreast_commands::Command;
+use abreast_commands::{Command, Flags};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::MapView;
 use rand::rngs::StdRng;
@@ -26,7 +26,7 @@ fn streamed_commands_reply_and_write_as_listed_ones_do() {
     let mut views = [MapView::default(), MapView::default()];
     for _ in 0..3000 {
         let name = *names.choose(rng).unwrap();
-        assert!(Command::find(name.as_bytes()).unwrap().is_streamed());
+        assert!(Command::find(name.as_bytes()).unwrap().has(Flags::STREAMED));
         let own = if name.contains("push") { "l" } else { &name[..1] };
         let key =
             if rng.random_ratio(1, 10) { *["l", "s", "h", "z"].choose(rng).unwrap() } else { own };

@@ -1,7 +1,7 @@
 //! What is made from the table: lookup, `COMMAND` and the reference page.
 
 use crate::common::{Local, Target};
-use abreast_commands::{Command, reference_page};
+use abreast_commands::{Command, Permission, reference_page};
 
 #[test]
 fn the_reference_page_is_current() {
@@ -18,10 +18,28 @@ fn the_reference_page_is_current() {
 #[test]
 fn each_command_is_found_by_its_name_alone() {
     for command in Command::all() {
-        assert!(command.name.bytes().all(|byte| byte.is_ascii_lowercase()));
+        assert!(command.name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_'));
         let found = Command::find(command.name.to_uppercase().as_bytes());
         assert!(std::ptr::eq(found.unwrap(), command), "{} is in the table twice", command.name);
         assert!(Command::find(format!("{}\0", command.name).as_bytes()).is_none());
+    }
+}
+
+#[test]
+fn a_request_has_the_rights_of_its_subcommand() {
+    for (request, name, permission) in [
+        ("HELLO 3", "hello", Permission::SignIn),
+        ("get list", "get", Permission::Read),
+        ("set a b", "set", Permission::Write),
+        ("flushdb", "flushdb", Permission::Admin),
+        ("Client ID", "client|id", Permission::Read),
+        ("client LIST", "client|list", Permission::Admin),
+        ("client nonesuch", "client", Permission::Read),
+        ("abreast Status", "abreast|status", Permission::Read),
+        ("abreast verify", "abreast", Permission::Admin),
+    ] {
+        let command = Command::of(request.split(' ').map(str::as_bytes)).unwrap();
+        assert_eq!((command.name, command.permission()), (name, permission));
     }
 }
 
@@ -40,6 +58,13 @@ fn command_describes_the_table() {
     let mut local = Local::default();
     for (request, reply) in [
         ("command info MSET nonesuch", "mset -3 write 1 -1 2 @write @string"),
+        ("command info auth", "auth -2 noscript no_auth no_multi 0 0 0 @connection"),
+        (
+            "command info config",
+            "config -2 0 0 0 @connection config|get -3 noscript 0 0 0 @connection",
+        ),
+        ("command info CLIENT|list client|x", "client|list -2 admin noscript 0 0 0 @connection"),
+        ("command info zunionstore", "zunionstore -4 write movablekeys 1 1 1 @write @sortedset"),
         ("command docs get", "get summary Reads a string. group string"),
         ("command getkeys zunionstore d 2 a b weights 1 2", "d a b"),
         ("command getkeys ping", "ERR The command has no key arguments"),

@@ -10,7 +10,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
-use abreast_commands::Command;
+use abreast_commands::{Command, Flags, ServerCommand};
 use abreast_log::varint;
 use abreast_resp::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
 use arrayvec::ArrayVec;
@@ -46,7 +46,7 @@ pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>
 /// A whole request.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
-    /// The command that it names, whether or not the arguments suit it.
+    /// The command or subcommand that it names, whether or not the arguments suit it.
     pub(crate) command: Option<&'static Command>,
     pub(crate) bytes: &'a [u8],
     /// Where its name and arguments lie in `bytes`.
@@ -86,11 +86,17 @@ impl<'a> Iterator for Args<'a> {
 
 impl ExactSizeIterator for Args<'_> {}
 
+/// The row of the table for a request whose words lie at `places`.
+#[inline]
+fn command_of(bytes: &[u8], places: &[Range<usize>]) -> Option<&'static Command> {
+    Command::of(places.iter().map(|place| &bytes[place.clone()]))
+}
+
 /// Whether a request that starts with these arguments can do without a list of them all.
 fn needs_no_list(bytes: &[u8], places: &[Range<usize>]) -> bool {
-    let command = Command::find(&bytes[places[0].clone()]);
+    let command = command_of(bytes, places);
     let request = Request { command, bytes, places, unlisted: 0 };
-    request.inside_at().unwrap_or(request).command.is_some_and(Command::is_streamed)
+    request.inside_at().unwrap_or(request).command.is_some_and(|it| it.has(Flags::STREAMED))
 }
 
 impl<'a> Request<'a> {
@@ -109,7 +115,8 @@ impl<'a> Request<'a> {
     /// Whether it has so many that it is [run](Command::run_streamed) with no list of them.
     #[inline]
     pub(crate) fn is_streamed(&self) -> bool {
-        self.count() > MOST_LISTED_ARGS / 2 && self.command.is_some_and(Command::is_streamed)
+        self.count() > MOST_LISTED_ARGS / 2
+            && self.command.is_some_and(|it| it.has(Flags::STREAMED))
     }
 
     pub(crate) fn args(&self) -> Args<'a> {
@@ -139,9 +146,9 @@ impl<'a> Request<'a> {
     /// The request that this one wraps, if it is an `AT` with enough arguments.
     #[inline]
     pub(crate) fn inside_at(&self) -> Option<Self> {
-        self.command.filter(|command| command.name == "at")?;
-        let places = self.places.get(3..)?;
-        Some(Self { command: Command::find(&self.bytes[places.first()?.clone()]), places, ..*self })
+        self.command.filter(|command| command.server() == Some(ServerCommand::At))?;
+        let places = self.places.get(3..).filter(|places| !places.is_empty())?;
+        Some(Self { command: command_of(self.bytes, places), places, ..*self })
     }
 }
 
@@ -198,7 +205,7 @@ impl Input {
             self.parser.parse(bytes).inspect_err(|error| self.error = Some(*error)).ok()??;
         let args = self.group.last().map_or(0, |last| last.args.end)..self.parser.args().len();
         let places = &self.parser.args()[args.clone()];
-        let command = places.first().and_then(|name| Command::find(&bytes[name.clone()]));
+        let command = command_of(bytes, places);
         let (start, unlisted) = (self.parsed_to, self.parser.unlisted());
         self.group.push(Parsed { command, len, args, unlisted });
         self.parsed_to += len;

@@ -1,12 +1,11 @@
 //! Signing in, and what each role may then do.
 
-use abreast_commands::{Access, Command};
+use abreast_commands::{Access, Command, Permission};
 use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
 use crate::client::Client;
 use crate::client::input::Request;
-use crate::commands::client;
 use crate::commands::sentinel::Port;
 use crate::errors;
 
@@ -22,37 +21,43 @@ const NO_PASSWORDS: &str = "ERR AUTH <password> called without any password conf
     default user. Are you sure your configuration is correct?";
 
 impl Client {
-    /// Whether this client may make this request. Every command passes here, also inside `AT`, and
-    /// when it is queued. Nothing that changes the role can be queued, so the answer holds at `EXEC`.
+    /// What its user may do.
     #[inline]
-    pub(crate) fn permit(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
-        if self.may(command, args) { Ok(()) } else { Err(self.refusal(command, args)) }
+    pub(crate) fn permission(&self) -> Permission {
+        match self.role {
+            None => Permission::SignIn,
+            Some(Role::ReadOnly) => Permission::Read,
+            Some(Role::ReadWrite) => Permission::Write,
+            Some(Role::Admin) => Permission::Admin,
+        }
+    }
+
+    /// Whether this client may run `command`. Every command passes here, also inside `AT`, and when
+    /// it is queued. Nothing that changes the role can be queued, so the answer holds at `EXEC`.
+    #[inline]
+    pub(crate) fn may(&self, command: &Command) -> bool {
+        !self.is_on_wrong_port(command) && self.permission() >= command.permission()
     }
 
     /// Whether `request` is a data command that this client may make. Only such a request may
     /// cause any work ahead of its turn.
     #[inline]
     pub(crate) fn may_touch_data(&self, request: &Request<'_>) -> bool {
-        // No data command's role depends on its arguments.
         request.command.is_some_and(|command| {
             command.access != Access::Server
                 && command.accepts(request.count())
-                && self.may(command, &[])
+                && self.may(command)
         })
-    }
-
-    #[inline]
-    pub(crate) fn may(&self, command: &Command, args: &[&[u8]]) -> bool {
-        !self.is_on_wrong_port(command) && self.role >= role_for(command, args)
     }
 
     fn is_on_wrong_port(&self, command: &Command) -> bool {
         self.port == Port::Sentinel && command.access != Access::Server
     }
 
+    /// The error for a command that it [may](Self::may) not run.
     #[cold]
-    fn refusal(&self, command: &Command, args: &[&[u8]]) -> String {
-        match (self.role, client::name_of(command, args)) {
+    pub(crate) fn refusal(&self, command: &Command) -> String {
+        match (self.role, command.name) {
             (None, _) => NO_AUTH.to_owned(),
             _ if self.is_on_wrong_port(command) => {
                 "ERR this port is for Sentinel's commands only".to_owned()
@@ -93,26 +98,6 @@ impl Client {
 
     pub(crate) fn is_locked_out(&self) -> bool {
         self.failures >= MAX_FAILURES
-    }
-}
-
-/// The least role that may make this request. None if anyone may.
-#[inline]
-fn role_for(command: &Command, args: &[&[u8]]) -> Option<Role> {
-    match (command.access, command.name) {
-        (Access::Write, "flushall" | "flushdb") => Some(Role::Admin),
-        (Access::Write, _) => Some(Role::ReadWrite),
-        (Access::Server, "auth" | "hello" | "quit" | "reset") => None,
-        (Access::Server, "abreast") if !args[1].eq_ignore_ascii_case(b"status") => {
-            Some(Role::Admin)
-        }
-        // These reach other users' connections.
-        (Access::Server, "client")
-            if matches!(client::name_of(command, args), "client|list" | "client|kill") =>
-        {
-            Some(Role::Admin)
-        }
-        (Access::Read | Access::Server, _) => Some(Role::ReadOnly),
     }
 }
 

@@ -4,61 +4,48 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use abreast_commands::{Command, unknown_subcommand, wrong_arity};
+use abreast_commands::{ClientCommand, keyword};
 use abreast_resp::{Reply, parse_integer};
 
 use crate::client::registry::Entry;
 use crate::client::{Client, Draft, MAX_NAME_BYTES, Settings};
-use crate::commands::subcommands::{full_name, keyword};
 use crate::errors;
-
-/// What errors and `CLIENT LIST` call a request, whose arity has been checked.
-#[inline]
-pub(crate) fn name_of(command: &Command, args: &[&[u8]]) -> &'static str {
-    match command.name {
-        "client" => full_name("client", args[1]).unwrap_or("client"),
-        name => name,
-    }
-}
 
 impl Client {
     /// Any subcommand but `KILL`.
     pub(crate) fn client_command(
         &self,
         draft: &mut Draft<'_>,
+        id: ClientCommand,
         args: &[&[u8]],
         reply: &mut Reply<'_>,
     ) {
-        let Some(name) = full_name("client", args[1]) else {
-            return unknown_subcommand(args, reply);
-        };
-        let outcome = match (name, &args[2..]) {
-            ("client|id", []) => return reply.integer(self.entry.id as i64),
-            ("client|getname", []) => match draft.name.as_str() {
+        let outcome = match id {
+            ClientCommand::Id => return reply.integer(self.entry.id as i64),
+            ClientCommand::GetName => match draft.name.as_str() {
                 "" => return reply.null(),
                 name => return reply.bulk(name),
             },
-            ("client|info", []) => return reply.verbatim(&self.entry.describe(Some(draft))),
-            ("client|list", filter) => self.list(draft, filter).map(|lines| reply.verbatim(&lines)),
-            ("client|setname", [name]) => {
-                draft.to_mut().set_name(name).map(|()| reply.ok()).map_err(str::to_owned)
+            ClientCommand::Info => return reply.verbatim(&self.entry.describe(Some(draft))),
+            ClientCommand::List => self.list(draft, &args[2..]).map(|lines| reply.verbatim(&lines)),
+            ClientCommand::SetName => {
+                draft.to_mut().set_name(args[2]).map(|()| reply.ok()).map_err(str::to_owned)
             }
-            ("client|setinfo", [field, value]) => {
-                draft.to_mut().set_info(field, value).map(|()| reply.ok())
+            ClientCommand::SetInfo => {
+                draft.to_mut().set_info(args[2], args[3]).map(|()| reply.ok())
             }
             // Off by default, since a bulk load is always behind and retries nothing. A client that
             // retries TRYAGAIN should set it: under overload, 500 held the longest wait at 0.5 to
             // 1.1 s, against 5 to 7 s and growing. See journal/decisions/request-path.md.
-            ("client|max-delay", [ms]) => unsigned(ms).map(|ms| {
+            ClientCommand::MaxDelay => unsigned(args[2]).map(|ms| {
                 draft.to_mut().max_delay = (ms > 0).then(|| Duration::from_millis(ms));
                 reply.ok();
             }),
-            ("client|no-evict" | "client|no-touch", [switch]) => {
+            ClientCommand::IgnoredSwitch => {
                 let is_valid =
-                    [&b"on"[..], b"off"].iter().any(|it| it.eq_ignore_ascii_case(switch));
+                    [&b"on"[..], b"off"].iter().any(|it| it.eq_ignore_ascii_case(args[2]));
                 is_valid.then(|| reply.ok()).ok_or_else(|| errors::SYNTAX.to_owned())
             }
-            _ => return wrong_arity(name, reply),
         };
         outcome.unwrap_or_else(|error| reply.error(error));
     }
@@ -66,7 +53,6 @@ impl Client {
     /// `CLIENT KILL`, given the words after those two.
     pub(crate) fn client_kill(&mut self, words: &[&[u8]], reply: &mut Reply<'_>) {
         match words {
-            [] => wrong_arity("client|kill", reply),
             [address] => match self.kill(&[b"addr", address, b"skipme", b"no"]) {
                 Ok(1..) => reply.ok(),
                 _ => reply.error("ERR No such client"),

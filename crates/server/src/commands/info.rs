@@ -6,7 +6,6 @@ use abreast_resp::Reply;
 
 use crate::Server;
 use crate::commands::sentinel;
-use crate::commands::subcommands;
 
 /// The version of Redis whose commands we follow. Clients choose features by it.
 pub(crate) const REDIS_VERSION: &str = "7.0.15";
@@ -106,9 +105,6 @@ fn replication(status: &Status) -> String {
 
 /// `CONFIG GET pattern…`. Settings come from the command line, so none can be set.
 pub(crate) fn config(server: &Server, args: &[&[u8]], reply: &mut Reply<'_>) {
-    if !subcommands::admit("config", args, reply) {
-        return;
-    }
     let settings = [
         ("appendfsync", "always".to_owned()),
         ("appendonly", "yes".to_owned()),

@@ -7,32 +7,32 @@ pub(crate) mod client;
 pub(crate) mod info;
 pub(crate) mod pubsub;
 pub(crate) mod sentinel;
-pub(crate) mod subcommands;
 pub(crate) mod wait;
 
 use std::time::Duration;
 
-use abreast_commands::{Command, describe, wrong_arity};
+use abreast_commands::{Command, ServerCommand, describe, keyword, wrong_arity};
 use abreast_resp::{Protocol, Reply, parse_integer};
 
 use crate::client::{Client, Draft, changed};
 use crate::commands::sentinel::Port;
-use crate::commands::subcommands::keyword;
 use crate::commands::wait::Question;
 use crate::errors;
 
 impl Client {
     /// Runs a command that needs no data. All but those for subscriptions give one reply.
     pub(crate) fn answer(&mut self, command: &Command, args: &[&[u8]], reply: &mut Reply<'_>) {
-        match (client::name_of(command, args), &args[1..]) {
-            ("auth", words) => self.auth(words, reply),
-            ("hello", options) => self.hello(options, reply),
-            ("client|kill", _) => self.client_kill(&args[2..], reply),
-            (name @ ("subscribe" | "psubscribe"), to) => {
-                self.subscriptions.add(name, to, self.server.primary_watch.published(), reply)
+        let rest = &args[1..];
+        match command.server() {
+            Some(ServerCommand::Auth) => self.auth(rest, reply),
+            Some(ServerCommand::Hello) => self.hello(rest, reply),
+            Some(ServerCommand::KillClients) => self.client_kill(&args[2..], reply),
+            Some(ServerCommand::Subscribe(kind)) => {
+                let published = self.server.primary_watch.published();
+                self.subscriptions.add((kind, command.name), rest, published, reply);
             }
-            (name @ ("unsubscribe" | "punsubscribe"), from) => {
-                self.subscriptions.remove(name, from, reply)
+            Some(ServerCommand::Unsubscribe(kind)) => {
+                self.subscriptions.remove((kind, command.name), rest, reply);
             }
             _ => {
                 let mut draft = self.draft();
@@ -52,33 +52,39 @@ impl Client {
         args: &[&[u8]],
         reply: &mut Reply<'_>,
     ) {
-        match (command.name, &args[1..]) {
-            ("position", _) => match self.position {
+        let id = command.server().expect("data commands are run as jobs");
+        match (id, &args[1..]) {
+            (ServerCommand::Position, _) => match self.position {
                 Some(position) => reply.integer(position.0 as i64),
                 None => reply.error(errors::UNCERTAIN),
             },
-            ("ping", [] | [_]) if self.is_subscribed() && self.protocol == Protocol::Resp2 => {
+            (ServerCommand::Ping, [] | [_])
+                if self.is_subscribed() && self.protocol == Protocol::Resp2 =>
+            {
                 reply.array(2);
                 reply.bulk("pong");
                 reply.bulk(args.get(1).copied().unwrap_or_default());
             }
-            ("ping", []) => reply.simple("PONG"),
-            ("ping" | "echo", [message]) => reply.bulk(message),
-            ("readonly" | "readwrite" | "unwatch", _) => reply.ok(),
-            ("select", [index]) => match parse_integer(index) {
+            (ServerCommand::Ping, []) => reply.simple("PONG"),
+            (ServerCommand::Ping | ServerCommand::Echo, [message]) => reply.bulk(message),
+            (ServerCommand::Nothing | ServerCommand::Unwatch, _) => reply.ok(),
+            (ServerCommand::Select, [index]) => match parse_integer(index) {
                 Some(0) => reply.ok(),
                 Some(_) => reply.error("ERR DB index is out of range"),
                 None => reply.error(errors::NOT_AN_INTEGER),
             },
-            ("time", _) => time(self.server.node.clock().time_of_day(), reply),
-            ("wait" | "waitaof", numbers) => self.wait(numbers, reply),
-            ("client", _) => self.client_command(draft, args, reply),
-            ("command", _) => describe(args, reply),
-            ("config", _) => info::config(&self.server, args, reply),
-            ("info", sections) => reply.verbatim(&info::text(&self.server, sections)),
-            ("role", _) => sentinel::role(&self.server.node.status(), self.port, false, reply),
-            ("sentinel", _) => sentinel::answer(&self.server, self.port, args, reply),
-            (name, _) => wrong_arity(name, reply),
+            (ServerCommand::Time, _) => time(self.server.node.clock().time_of_day(), reply),
+            (ServerCommand::Wait, numbers) => self.wait(numbers, reply),
+            (ServerCommand::Client(id), _) => self.client_command(draft, id, args, reply),
+            (ServerCommand::Describe, _) => describe(args, reply),
+            (ServerCommand::ConfigGet, _) => info::config(&self.server, args, reply),
+            (ServerCommand::Info, sections) => reply.verbatim(&info::text(&self.server, sections)),
+            (ServerCommand::Role, _) => {
+                sentinel::role(&self.server.node.status(), self.port, false, reply)
+            }
+            (ServerCommand::Sentinel, _) => sentinel::answer(&self.server, self.port, args, reply),
+            // Such as `PING` with two messages. The session answers the other commands itself.
+            _ => wrong_arity(command.name, reply),
         }
     }
 

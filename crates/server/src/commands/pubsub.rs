@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use abreast_commands::Glob;
+use abreast_commands::{Glob, Subscription};
 use abreast_resp::Reply;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
@@ -47,10 +47,10 @@ impl Subscriptions {
         self.channels.len() + self.patterns.len()
     }
 
-    /// `command` is `subscribe` or `psubscribe`. The messages `published` so far are not for these.
+    /// Confirms each name under the name of its `command`. The messages `published` so far are not for these.
     pub(crate) fn add(
         &mut self,
-        command: &str,
+        (kind, command): (Subscription, &str),
         names: &[&[u8]],
         published: u64,
         reply: &mut Reply<'_>,
@@ -59,22 +59,27 @@ impl Subscriptions {
             if self.count() == MAX_SUBSCRIPTIONS || name.len() > MAX_NAME_BYTES {
                 return reply.error("ERR too many channels, or too long a name");
             }
-            self.set_for(command).entry(name.to_vec()).or_insert(published);
+            self.set_for(kind).entry(name.to_vec()).or_insert(published);
             self.confirm(command, Some(name), reply);
         }
     }
 
-    /// `command` is `unsubscribe` or `punsubscribe`. No names means all.
-    pub(crate) fn remove(&mut self, command: &str, names: &[&[u8]], reply: &mut Reply<'_>) {
+    /// Undoes [`Self::add`]. No names means all.
+    pub(crate) fn remove(
+        &mut self,
+        (kind, command): (Subscription, &str),
+        names: &[&[u8]],
+        reply: &mut Reply<'_>,
+    ) {
         let all: Vec<Vec<u8>> = match names {
-            [] => self.set_for(command).keys().cloned().collect(),
+            [] => self.set_for(kind).keys().cloned().collect(),
             _ => Vec::new(),
         };
         if names.is_empty() && all.is_empty() {
             self.confirm(command, None, reply);
         }
         for name in names.iter().copied().chain(all.iter().map(Vec::as_slice)) {
-            self.set_for(command).remove(name);
+            self.set_for(kind).remove(name);
             self.confirm(command, Some(name), reply);
         }
     }
@@ -101,8 +106,11 @@ impl Subscriptions {
         }
     }
 
-    fn set_for(&mut self, command: &str) -> &mut Names {
-        if command.starts_with('p') { &mut self.patterns } else { &mut self.channels }
+    fn set_for(&mut self, kind: Subscription) -> &mut Names {
+        match kind {
+            Subscription::Channels => &mut self.channels,
+            Subscription::Patterns => &mut self.patterns,
+        }
     }
 
     fn confirm(&self, command: &str, name: Option<&[u8]>, reply: &mut Reply<'_>) {

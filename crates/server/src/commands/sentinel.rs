@@ -13,14 +13,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use abreast_cluster::{MemberStatus, Node, Status};
-use abreast_commands::unknown_subcommand;
+use abreast_commands::{keyword, unknown_subcommand};
 use abreast_resp::Reply;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast};
 
 use crate::Server;
 use crate::commands::pubsub::Message;
-use crate::commands::subcommands::keyword;
 
 /// The one service that every cluster monitors.
 const SERVICE: &str = "abreast";

@@ -2,7 +2,7 @@
 //! for memory would be most of what they cost, and much of it with a hot key locked.
 
 use abreast_cluster::Service;
-use abreast_commands::{Access, likely_deadline};
+use abreast_commands::{Access, Flags, ServerCommand, likely_deadline};
 use abreast_store::GroupPrefetch;
 use abreast_view::HashSecret;
 
@@ -38,7 +38,7 @@ pub(crate) fn parse_group(
                         .for_each(|request| _ = add(&mut prefetch, secret, client, request));
                 }
             }
-            Some(Edge::ChangesUser) => break,
+            Some(Edge::ChangesContext) => break,
             None => {}
         }
         if !in_block && prefetch.is_nearly_full() {
@@ -62,7 +62,7 @@ enum Edge {
     Opens,
     Ends,
     /// What the next requests may do is not known until this one has been answered.
-    ChangesUser,
+    ChangesContext,
 }
 
 #[inline]
@@ -75,13 +75,11 @@ fn add(
     let request = request.inside_at().unwrap_or(request);
     let count = request.count();
     let command = request.command.filter(|command| count <= MAX_ARGS && command.accepts(count))?;
-    if command.access == Access::Server {
-        return match command.name {
-            "multi" => Some(Edge::Opens),
-            "exec" | "discard" => Some(Edge::Ends),
-            "auth" | "hello" | "reset" => Some(Edge::ChangesUser),
-            _ => None,
-        };
+    match command.server() {
+        None => {}
+        Some(ServerCommand::Multi) => return Some(Edge::Opens),
+        Some(ServerCommand::Exec | ServerCommand::Discard) => return Some(Edge::Ends),
+        Some(_) => return command.has(Flags::CHANGES_CONTEXT).then_some(Edge::ChangesContext),
     }
     if !client.may_touch_data(&request) {
         return None;

@@ -7,7 +7,7 @@
 use std::io;
 use std::time::Duration;
 
-use abreast_commands::{Command, wrong_arity};
+use abreast_commands::{Command, Flags, ServerCommand, wrong_arity};
 use abreast_lobby::{Admitted, Guest, Lobby};
 use abreast_resp::{Limits, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -105,14 +105,14 @@ fn answer(client: &mut Client, args: &[&[u8]], reply: &mut Reply<'_>) -> bool {
     if auth::is_http(args) {
         return false;
     }
-    match Command::find(name).map(|command| (command, command.name)) {
-        Some((command, name)) if !command.accepts(args.len()) => wrong_arity(name, reply),
-        Some((command, "auth" | "hello")) => client.answer(command, args, reply),
-        Some((_, "reset")) => reply.simple("RESET"),
-        Some((_, "quit")) => {
+    match Command::find(name).map(|command| (command, command.server())) {
+        Some((command, _)) if !command.accepts(args.len()) => wrong_arity(command.name, reply),
+        Some((_, Some(ServerCommand::Reset))) => reply.simple("RESET"),
+        Some((_, Some(ServerCommand::Quit))) => {
             reply.ok();
             return false;
         }
+        Some((command, _)) if command.has(Flags::NO_AUTH) => client.answer(command, args, reply),
         _ => reply.error(auth::NO_AUTH),
     }
     !client.is_locked_out()

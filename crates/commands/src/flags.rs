@@ -1,0 +1,46 @@
+//! What the server needs to know of a command, so that it never has to look at a name.
+
+bitflags::bitflags! {
+    /// Properties of a command, besides its [`Access`](crate::Access).
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Flags: u16 {
+        /// A client may send it before signing in.
+        const NO_AUTH = 1 << 0;
+        /// Only an administrator may run it.
+        const ADMIN = 1 << 1;
+        /// A script may not call it.
+        const NO_SCRIPT = 1 << 2;
+        /// It is refused inside `MULTI`. A block may run more than once, has one user, gives one
+        /// reply for each command, and has no position until all of it has run.
+        const NO_MULTI = 1 << 3;
+        /// Inside `MULTI` it runs at once, and is not queued.
+        const UNQUEUED = 1 << 4;
+        /// It may wait for another client's write.
+        const BLOCKING = 1 << 5;
+        /// It may change the connection's user or database, so no work is done ahead for the
+        /// requests behind it.
+        const CHANGES_CONTEXT = 1 << 6;
+        /// It writes only to remove keys or members, so it is worth running on a full disk.
+        const ONLY_DELETES = 1 << 7;
+        /// It may write what stays of a collection again, as far as
+        /// [there is room](abreast_view::View::written_bytes) in the record.
+        const MAY_REWRITE = 1 << 8;
+        /// It can have millions of arguments, and goes through them without a list of them all.
+        const STREAMED = 1 << 9;
+        /// Its reply is the number of keys, which a slow block fills in as it commits.
+        const COUNTS_KEYS = 1 << 10;
+    }
+}
+
+/// What a user may do. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Permission {
+    /// Sign in or leave.
+    SignIn,
+    /// Read any key, and the cluster's status.
+    Read,
+    /// Write.
+    Write,
+    /// Empty the store, change the cluster, and reach other users' connections.
+    Admin,
+}

@@ -1,0 +1,65 @@
+//! The commands that need the connection or the node. The table names them by these values, and the
+//! server matches on them.
+
+/// What the server is to do for a command whose access is [`Access::Server`](crate::Access::Server).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "most are named after their command, whose row has a summary")]
+pub enum ServerCommand {
+    Abreast,
+    At,
+    Auth,
+    Client(ClientCommand),
+    ConfigGet,
+    /// A command that only has subcommands, and was given none of them.
+    Container,
+    /// `COMMAND`.
+    Describe,
+    Discard,
+    Echo,
+    Exec,
+    Hello,
+    Info,
+    /// `CLIENT KILL`.
+    KillClients,
+    Multi,
+    /// A command that is accepted and has no effect here.
+    Nothing,
+    Ping,
+    Position,
+    Quit,
+    Reset,
+    Role,
+    Select,
+    Sentinel,
+    Subscribe(Subscription),
+    Time,
+    Unsubscribe(Subscription),
+    Unwatch,
+    /// `WAIT` or `WAITAOF`.
+    Wait,
+    Watch,
+}
+
+/// The subcommands of `CLIENT` that a block may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "most are named after their subcommand")]
+pub enum ClientCommand {
+    GetName,
+    Id,
+    /// It takes `ON` or `OFF`, and has no effect here.
+    IgnoredSwitch,
+    Info,
+    List,
+    MaxDelay,
+    SetInfo,
+    SetName,
+}
+
+/// What a client subscribes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subscription {
+    /// Channels, by name.
+    Channels,
+    /// All the channels that match a pattern.
+    Patterns,
+}

@@ -1,0 +1,87 @@
+//! The connection and the cluster.
+
+use super::{ALONE, Group, UNQUEUED, server};
+use crate::command::Command;
+use crate::flags::Flags;
+use crate::server_command::ClientCommand;
+use crate::server_command::ServerCommand::*;
+use crate::server_command::Subscription::{Channels, Patterns};
+
+pub(super) const GROUP: Group = Group {
+    title: "The connection and the cluster",
+    name: "connection",
+    category: "@connection",
+    commands: COMMANDS,
+};
+
+const SIGNS_IN: Flags = Flags::NO_AUTH.union(Flags::CHANGES_CONTEXT);
+
+#[rustfmt::skip]
+const COMMANDS: &[Command] = &[
+    server("abreast", -2, Abreast, "Administers the cluster.").with(ALONE).with(Flags::ADMIN).with_subcommands(ABREAST),
+    server("auth", -2, Auth, "Signs in.").with(ALONE).with(SIGNS_IN),
+    server("client", -2, Container, "Names, lists and closes connections.").with_subcommands(CLIENT),
+    server("command", -1, Describe, "Describes commands. Has COUNT, DOCS, GETKEYS, INFO and LIST.").with_subcommands(COMMAND),
+    server("config", -2, Container, "Reads settings.").with_subcommands(CONFIG),
+    server("echo", 2, Echo, "Answers with its argument."),
+    server("hello", -1, Hello, "Chooses RESP2 or RESP3, and may sign in.").with(ALONE).with(SIGNS_IN),
+    server("info", -1, Info, "Describes the node."),
+    server("ping", -1, Ping, "Answers PONG."),
+    server("psubscribe", -2, Subscribe(Patterns), "Listens for Sentinel's news on channels that match a pattern.").with(ALONE),
+    server("punsubscribe", -1, Unsubscribe(Patterns), "Stops listening by pattern.").with(ALONE),
+    server("quit", -1, Quit, "Closes the connection.").with(UNQUEUED).with(Flags::NO_AUTH),
+    server("readonly", 1, Nothing, "Does nothing: a backup always serves reads."),
+    server("readwrite", 1, Nothing, "Does nothing."),
+    server("reset", 1, Reset, "Makes the connection as new.").with(UNQUEUED).with(SIGNS_IN),
+    server("role", 1, Role, "Says whether the node is the primary.").with(Flags::NO_SCRIPT),
+    server("select", 2, Select, "Chooses database 0, the only one."),
+    server("sentinel", -2, Sentinel, "Finds the primary and the backups, as Redis Sentinel does.").with(Flags::NO_SCRIPT),
+    server("subscribe", -2, Subscribe(Channels), "Listens for Sentinel's news of a failover.").with(ALONE),
+    server("time", 1, Time, "Gives the time of day by the cluster clock."),
+    server("unsubscribe", -1, Unsubscribe(Channels), "Stops listening.").with(ALONE),
+];
+
+/// Its other subcommands need the rights of the command itself.
+#[rustfmt::skip]
+const ABREAST: &[Command] = &[
+    server("abreast|status", -2, Abreast, "Describes the cluster.").with(ALONE),
+];
+
+/// Those that reach other users' connections need an administrator.
+#[rustfmt::skip]
+const CLIENT: &[Command] = &[
+    client("client|getname", 2, ClientCommand::GetName, "Gives the connection's name."),
+    client("client|id", 2, ClientCommand::Id, "Gives the connection's id."),
+    client("client|info", 2, ClientCommand::Info, "Describes the connection."),
+    server("client|kill", -3, KillClients, "Closes connections.").with(ALONE).with(Flags::ADMIN),
+    client("client|list", -2, ClientCommand::List, "Describes every connection.").with(Flags::ADMIN),
+    client("client|max-delay", 3, ClientCommand::MaxDelay, "Has requests refused while the node is this far behind with them."),
+    client("client|no-evict", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
+    client("client|no-touch", 3, ClientCommand::IgnoredSwitch, "Does nothing."),
+    client("client|setinfo", 4, ClientCommand::SetInfo, "Names the client's library or its version."),
+    client("client|setname", 3, ClientCommand::SetName, "Names the connection."),
+];
+
+#[rustfmt::skip]
+const COMMAND: &[Command] = &[
+    server("command|count", 2, Describe, "Counts the commands."),
+    server("command|docs", -2, Describe, "Says what commands do."),
+    server("command|getkeys", -3, Describe, "Lists the keys that a request names."),
+    server("command|help", 2, Describe, "Lists the subcommands."),
+    server("command|info", -2, Describe, "Describes commands."),
+    server("command|list", -2, Describe, "Lists the commands' names."),
+];
+
+#[rustfmt::skip]
+const CONFIG: &[Command] = &[
+    server("config|get", -3, ConfigGet, "Reads the settings that match some patterns.").with(Flags::NO_SCRIPT),
+];
+
+const fn client(
+    name: &'static str,
+    arity: i8,
+    id: ClientCommand,
+    summary: &'static str,
+) -> Command {
+    server(name, arity, Client(id), summary).with(Flags::NO_SCRIPT)
+}

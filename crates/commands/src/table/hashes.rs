@@ -1,0 +1,34 @@
+//! Hashes.
+
+use super::{DRAWS, Group, delete, read, write};
+use crate::command::Command;
+use crate::flags::Flags;
+use crate::handlers::maps::{self, HASH};
+use crate::handlers::{hashes, scans};
+use crate::key_spec::ONE;
+use crate::layout::Hint::{Member, Members};
+
+pub(super) const GROUP: Group =
+    Group { title: "Hashes", name: "hash", category: "@hash", commands: COMMANDS };
+
+const WHOLE_VALUE: &str = "Reads the field's whole value.";
+
+#[rustfmt::skip]
+const COMMANDS: &[Command] = &[
+    delete("hdel", -3, ONE, maps::remove::<HASH>, "Removes fields.").at(Members).with(Flags::STREAMED),
+    read("hexists", 3, ONE, maps::has::<HASH>, "Says whether a field exists.").costs(WHOLE_VALUE).at(Member(2)),
+    read("hget", 3, ONE, hashes::hget, "Reads a field.").at(Member(2)),
+    read("hgetall", 2, ONE, hashes::hgetall, "Reads every field and value."),
+    write("hincrby", 4, ONE, hashes::hincrby, "Adds to an integer in a field.").at(Member(2)),
+    write("hincrbyfloat", 4, ONE, hashes::hincrbyfloat, "Adds to a decimal number in a field.").at(Member(2)),
+    read("hkeys", 2, ONE, hashes::hkeys, "Lists the fields."),
+    read("hlen", 2, ONE, maps::len::<HASH>, "Counts the fields."),
+    read("hmget", -3, ONE, hashes::hmget, "Reads several fields.").at(Members),
+    write("hmset", -4, ONE, hashes::hmset, "Sets fields, and answers OK.").at(Member(2)).with(Flags::STREAMED),
+    read("hrandfield", -2, ONE, maps::random::<HASH>, "Draws fields at random.").costs(DRAWS),
+    read("hscan", -3, ONE, scans::hscan, "Reads some fields, from a cursor."),
+    write("hset", -4, ONE, hashes::hset, "Sets fields.").at(Member(2)).with(Flags::STREAMED),
+    write("hsetnx", 4, ONE, hashes::hsetnx, "Sets a field, if it does not exist.").at(Member(2)),
+    read("hstrlen", 3, ONE, hashes::hstrlen, "Gives the length of a field's value.").costs(WHOLE_VALUE).at(Member(2)),
+    read("hvals", 2, ONE, hashes::hvals, "Lists the values."),
+];

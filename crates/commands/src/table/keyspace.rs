@@ -1,0 +1,44 @@
+//! Keys.
+
+use super::{Group, delete, read, write};
+use crate::command::Command;
+use crate::flags::Flags;
+use crate::handlers::{expiry, keys, scans};
+use crate::key_spec::{ALL, ONE, TWO, WHOLE};
+
+pub(super) const GROUP: Group =
+    Group { title: "Keys", name: "generic", category: "@keyspace", commands: COMMANDS };
+
+const CONSTANT: &str = "The same for a collection of any size.";
+const MEETS_DELETED: &str =
+    "The first call after a mass deletion also steps over the deleted keys.";
+const COPIES: &str = "Writes every member again, and must fit in one record.";
+const RENAMES: &str = "Not constant: it copies every member, at 2 to 5 s for a million, and must fit in one \
+    record and in the memory budget. To swap in a large key, keep its name in a small one.";
+
+#[rustfmt::skip]
+const COMMANDS: &[Command] = &[
+    write("copy", -3, TWO, keys::copy, "Copies a key.").costs(COPIES),
+    read("dbsize", 1, WHOLE, keys::dbsize, "Counts the keys, with expired ones that are not yet deleted.").with(Flags::COUNTS_KEYS),
+    delete("del", -2, ALL, keys::del, "Deletes keys.").costs(CONSTANT).with(Flags::STREAMED),
+    read("exists", -2, ALL, keys::exists, "Counts the given keys that exist."),
+    write("expire", -3, ONE, expiry::expire, "Sets a deadline, in seconds from now.").sets_deadline_with(3),
+    write("expireat", -3, ONE, expiry::expireat, "Sets a deadline, in seconds since 1970.").sets_deadline_with(3),
+    read("expiretime", 2, ONE, expiry::expiretime, "Reads a deadline, in seconds since 1970."),
+    delete("flushall", -1, WHOLE, keys::flushall, "Deletes everything.").costs("One small record.").with(Flags::ADMIN),
+    delete("flushdb", -1, WHOLE, keys::flushall, "The same as FLUSHALL: there is one database.").costs("One small record.").with(Flags::ADMIN),
+    read("keys", 2, WHOLE, scans::keys, "Lists the keys that match a pattern.").costs("Reads every key, from disk if need be."),
+    write("persist", 2, ONE, expiry::persist, "Removes a deadline."),
+    write("pexpire", -3, ONE, expiry::pexpire, "Sets a deadline, in milliseconds from now.").sets_deadline_with(3),
+    write("pexpireat", -3, ONE, expiry::pexpireat, "Sets a deadline, in milliseconds since 1970.").sets_deadline_with(3),
+    read("pexpiretime", 2, ONE, expiry::pexpiretime, "Reads a deadline, in milliseconds since 1970."),
+    read("pttl", 2, ONE, expiry::pttl, "Reads a deadline, in milliseconds from now."),
+    read("randomkey", 1, WHOLE, scans::randomkey, "Draws a key at random.").costs(MEETS_DELETED),
+    write("rename", 3, TWO, keys::rename, "Renames a key.").costs(RENAMES),
+    write("renamenx", 3, TWO, keys::renamenx, "Renames a key, if the new name is free.").costs(RENAMES),
+    read("scan", -2, WHOLE, scans::scan, "Lists some keys, from a cursor.").costs(MEETS_DELETED),
+    read("touch", -2, ALL, keys::exists, "The same as EXISTS."),
+    read("ttl", 2, ONE, expiry::ttl, "Reads a deadline, in seconds from now."),
+    read("type", 2, ONE, keys::kind, "Gives a key's type."),
+    delete("unlink", -2, ALL, keys::del, "The same as DEL.").costs(CONSTANT).with(Flags::STREAMED),
+];

@@ -1,0 +1,178 @@
+//! Runs a block's commands as one.
+
+use std::ops::Range;
+
+use abreast_commands::{Access, Flags, ServerCommand, stored_key};
+use abreast_resp::Reply;
+use abreast_store::{LockSet, Store, Transaction, Versioned};
+use abreast_view::Interrupted;
+
+use super::{Queue, Watched, wipes};
+use crate::client::{Client, Settings, changed};
+use crate::commands::sentinel;
+use crate::exec::Job;
+
+/// `EXEC`: the whole queue, as one record or on one prefix.
+pub(crate) struct Block<'a> {
+    pub(crate) queue: &'a Queue,
+    pub(crate) watched: &'a Watched,
+    pub(crate) client: &'a Client,
+    /// Whether it runs on a primary's service.
+    pub(crate) on_primary: bool,
+}
+
+impl Job for Block<'_> {
+    /// The client's new settings, if the block has set any.
+    type Effect = Option<Settings>;
+
+    fn writes(&self) -> bool {
+        self.queue.writes()
+    }
+
+    fn only_deletes(&self) -> bool {
+        self.queue
+            .all(|command| command.has(Flags::ONLY_DELETES) || command.access != Access::Write)
+    }
+
+    fn economize(&self) -> bool {
+        !self.queue.all(|command| !command.has(Flags::MAY_REWRITE))
+            && !self.queue.is_frugal.replace(true)
+    }
+
+    fn only_wipes(&self) -> bool {
+        self.queue.all(|command| wipes(command) || command.access != Access::Write)
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key)));
+        self.queue.each(|command, request| {
+            if command.needs_whole_keyspace() {
+                lock_set.add_everything();
+            }
+            command.stored_keys_streamed(request.args(), |key| lock_set.add(key));
+        });
+        lock_set
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.watched.keys.keys().for_each(|key| visit(&stored_key(key)));
+        self.queue
+            .each(|command, request| command.stored_keys_streamed(request.args(), &mut *visit));
+    }
+
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        if self.queue.is_frugal.get() {
+            view.be_frugal();
+        }
+        self.run_the_rest(view, &Early::default(), reply)
+    }
+
+    fn run_in_stages(
+        &self,
+        transaction: &mut Transaction<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        if self.queue.is_frugal.get() {
+            transaction.be_frugal();
+        }
+        let mut early = Early::default();
+        while !transaction.has_locked_all() {
+            // The watched keys say whether anything is to run.
+            if self.watched.keys.is_empty() && !self.queue.is_long() {
+                self.run_early(transaction, &mut early)?;
+            }
+            transaction.lock_more()?;
+        }
+        self.run_the_rest(transaction, &early, reply)
+    }
+}
+
+/// The replies of the commands of a block that have been run ahead of their turn.
+#[derive(Default)]
+struct Early {
+    bytes: Vec<u8>,
+    /// For each command, where its reply lies if it has one.
+    places: Vec<Option<Range<usize>>>,
+}
+
+impl Block<'_> {
+    /// Runs commands whose keys are locked. Commands affect each other only through their keys, so
+    /// these may pass those that have none of those keys, and no others.
+    fn run_early(
+        &self,
+        transaction: &mut Transaction<'_>,
+        early: &mut Early,
+    ) -> Result<(), Interrupted> {
+        let mut reply = Reply::new(&mut early.bytes, self.client.protocol);
+        early.places.resize(self.queue.count(), None);
+        let commands = self.queue.unpacked().zip(&mut early.places);
+        for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
+            let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
+            request.with_args(|args| {
+                command.stored_keys(args, |key| match transaction.has_locked(key) {
+                    true => locked = true,
+                    false => unlocked = true,
+                });
+                if locked && !unlocked {
+                    command.run(transaction, args, &mut reply)
+                } else {
+                    Ok(())
+                }
+            })?;
+            if locked == unlocked {
+                break;
+            }
+            *place = locked.then(|| start..reply.mark());
+        }
+        Ok(())
+    }
+
+    fn run_the_rest(
+        &self,
+        view: &mut dyn Versioned,
+        early: &Early,
+        reply: &mut Reply<'_>,
+    ) -> Result<Option<Settings>, Interrupted> {
+        for (key, seen) in &self.watched.keys {
+            if seen.has_changed(view, key)? {
+                reply.null_array();
+                return Ok(None);
+            }
+        }
+        reply.array(self.queue.count());
+        let (mut draft, mut places) = (self.client.draft(), early.places.iter());
+        self.queue.try_each(|command, request| {
+            if let Some(Some(place)) = places.next() {
+                reply.encoded(&early.bytes[place.clone()]);
+                return Ok(());
+            }
+            if request.is_streamed() {
+                return command.run_streamed(view, request.args(), reply);
+            }
+            request.with_args(|args| match command.access {
+                Access::Server if command.server() == Some(ServerCommand::Role) => {
+                    let Client { server, port, .. } = self.client;
+                    sentinel::role(&server.node.status(), *port, !self.on_primary, reply);
+                    Ok(abreast_budget::step()?)
+                }
+                Access::Server => {
+                    self.client.answer_on(&mut draft, command, args, reply);
+                    Ok(abreast_budget::step()?)
+                }
+                Access::Read
+                    if command.has(Flags::COUNTS_KEYS) && view.defer_count(reply.mark()) =>
+                {
+                    reply.blank();
+                    Ok(abreast_budget::step()?)
+                }
+                Access::Read | Access::Write => command.run(view, args, reply),
+            })
+        })?;
+        Ok(changed(draft))
+    }
+}

@@ -1,0 +1,150 @@
+//! `WATCH`, and the keys that a connection watches.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+
+use abreast_commands::stored_key;
+use abreast_log::Position;
+use abreast_resp::Reply;
+use abreast_store::{LockSet, Store, Versioned};
+use abreast_view::{HEADER, Interrupted};
+
+use crate::exec::Job;
+
+/// What a `WATCH` saw of a key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seen {
+    pub(crate) position: Position,
+    /// Expiry and `FLUSHALL` end a key without writing to it, so this is compared as well.
+    pub(crate) life: Life,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Life {
+    Absent,
+    Alive,
+    /// Past its deadline, and not yet deleted.
+    Expired,
+}
+
+impl Seen {
+    pub(super) fn has_changed(
+        self,
+        view: &mut dyn Versioned,
+        key: &[u8],
+    ) -> Result<bool, Interrupted> {
+        Ok(match (self.life, life(view, key)?) {
+            // Sweeping away what was watched is a write, but no change.
+            (Life::Expired, Life::Absent) => view.came_and_went(&stored_key(key), self.position)?,
+            (then, now) => now != then || view.changed_since(&stored_key(key), self.position)?,
+        })
+    }
+}
+
+/// How many different refusals of `WATCH` a connection remembers. The budget does not count them.
+const MAX_REFUSED_WATCHES: usize = 64;
+
+/// The keys that a connection watches.
+#[derive(Debug, Default)]
+pub(crate) struct Watched {
+    pub(super) keys: HashMap<Vec<u8>, Seen>,
+    size: usize,
+    /// For each `WATCH` that was refused and has not succeeded since, the hash of its keys.
+    /// There may have been no room for the keys themselves.
+    refused: Vec<u64>,
+    /// A refusal did not fit in `refused`, so no later success can make up for it.
+    has_untold_refusal: bool,
+}
+
+impl Watched {
+    /// The memory that watching `key` takes, in a table that may be half empty.
+    pub(crate) fn size_of(key: &[u8]) -> usize {
+        2 * size_of::<(Vec<u8>, Seen)>() + key.len()
+    }
+
+    /// Watches a key, unless it is watched already.
+    pub(crate) fn add(&mut self, key: &[u8], seen: Seen) {
+        self.keys.entry(key.to_vec()).or_insert_with(|| {
+            self.size += Self::size_of(key);
+            seen
+        });
+    }
+
+    /// Notes how a `WATCH` of `keys` was answered.
+    pub(crate) fn note_answer(&mut self, keys: &[&[u8]], succeeded: bool) {
+        if succeeded && self.refused.is_empty() {
+            return;
+        }
+        let hash = self.keys.hasher().hash_one(keys);
+        self.refused.retain(|&it| it != hash);
+        match succeeded {
+            true => {}
+            false if self.refused.len() < MAX_REFUSED_WATCHES => self.refused.push(hash),
+            false => self.has_untold_refusal = true,
+        }
+    }
+
+    /// Whether the client asked to watch keys that are not watched.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        !self.refused.is_empty() || self.has_untold_refusal
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.keys().map(Vec::as_slice)
+    }
+
+    /// The memory that it takes.
+    pub(crate) fn size(&self) -> usize {
+        self.size
+    }
+
+    pub(crate) fn clear(&mut self) {
+        if !self.keys.is_empty() || self.is_incomplete() {
+            *self = Self::default();
+        }
+    }
+}
+
+fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
+    Ok(match abreast_commands::deadline(view, key)? {
+        Some(deadline) if view.has_passed(deadline) => Life::Expired,
+        None if !view.get(&stored_key(key), HEADER, &mut Vec::new())? => Life::Absent,
+        _ => Life::Alive,
+    })
+}
+
+/// `WATCH`: looks at some keys, at the position that the client's next read will at least see.
+pub(crate) struct Watch<'a> {
+    pub(crate) keys: &'a [&'a [u8]],
+}
+
+impl Job for Watch<'_> {
+    /// What it found of each key.
+    type Effect = Vec<Life>;
+
+    fn writes(&self) -> bool {
+        false
+    }
+
+    fn lock_set(&self, store: &Store) -> LockSet {
+        let mut lock_set = store.lock_set();
+        self.keys(&mut |key| lock_set.add(key));
+        lock_set
+    }
+
+    fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
+        self.keys.iter().for_each(|key| visit(&stored_key(key)));
+    }
+
+    fn run(
+        &self,
+        view: &mut dyn Versioned,
+        reply: &mut Reply<'_>,
+    ) -> Result<Self::Effect, Interrupted> {
+        // Of a key that it lacks, the table cannot always tell that it has not changed.
+        view.read_ahead();
+        let lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
+        reply.ok();
+        Ok(lives)
+    }
+}

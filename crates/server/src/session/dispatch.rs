@@ -1,0 +1,205 @@
+//! Sends each request to the code that answers it. Every decision comes from the command's row in the
+//! table, and none from its name.
+
+use abreast_budget::OverBudget;
+use abreast_commands::{
+    Access, ClientCommand, Command, Flags, ServerCommand, unknown_command, unknown_subcommand,
+    wrong_arity,
+};
+use abreast_log::Position;
+use abreast_store::IoMode;
+
+use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, Session};
+use crate::client::input::Request;
+use crate::client::memory;
+use crate::commands::{admin, auth, sentinel};
+use crate::errors;
+use crate::exec::jobs::{Single, Streamed};
+use crate::exec::runner::{
+    Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
+};
+
+impl Session {
+    pub(super) fn handle(
+        &mut self,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let Some(command) = self.admit(request.command, args) else {
+            return if auth::is_http(args) { Err(Pause::Close) } else { Ok(()) };
+        };
+        self.last_command = Some(command);
+        if self.multi != Multi::No && !command.has(Flags::UNQUEUED) {
+            if command.has(Flags::NO_MULTI) {
+                self.spoil_block();
+                return self.error("ERR Command not allowed inside a transaction");
+            }
+            return self.enqueue(command, request);
+        }
+        match command.server() {
+            None => self.run_single(command, request, args, flags),
+            Some(id) => self.run_server_command((id, command), request, args, flags),
+        }
+    }
+
+    /// Answers a command that needs the session itself, and passes the others to the client.
+    fn run_server_command(
+        &mut self,
+        (id, command): (ServerCommand, &'static Command),
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let in_block = self.multi != Multi::No;
+        match id {
+            ServerCommand::Multi if in_block => self.error("ERR MULTI calls can not be nested"),
+            ServerCommand::Multi => self.begin_block(),
+            ServerCommand::Exec if in_block => self.exec(flags),
+            ServerCommand::Exec => self.error("ERR EXEC without MULTI"),
+            ServerCommand::Discard if in_block => {
+                self.end_block();
+                self.ok()
+            }
+            ServerCommand::Discard => self.error("ERR DISCARD without MULTI"),
+            ServerCommand::Watch if in_block => self.error("ERR WATCH inside MULTI is not allowed"),
+            ServerCommand::Watch => self.watch(request, &args[1..], flags),
+            ServerCommand::Unwatch => {
+                self.watched.clear();
+                self.ok()
+            }
+            ServerCommand::At => self.at(request, args, flags),
+            ServerCommand::Wait => self.wait(&args[1..]),
+            ServerCommand::Reset => {
+                self.end_block();
+                self.client.reset();
+                self.reply().simple("RESET");
+                Ok(())
+            }
+            ServerCommand::Quit => self.ok().and(Err(Pause::Close)),
+            ServerCommand::Abreast => {
+                Err(Pause::AdminTask(admin::task(&self.client.server, &self.backup, &args[1..])))
+            }
+            ServerCommand::Sentinel if sentinel::should_wait(&self.client.server, args) => {
+                Err(Pause::Election)
+            }
+            ServerCommand::Client(ClientCommand::Info | ClientCommand::List)
+            | ServerCommand::KillClients => {
+                self.publish_activity(0, false);
+                self.answer_locally(command, request, args, flags)?;
+                if self.client.killed_itself { Err(Pause::Close) } else { Ok(()) }
+            }
+            _ => self.answer_locally(command, request, args, flags),
+        }
+    }
+
+    /// Checks the command's arity and the client's rights, or else replies with why not.
+    fn admit(
+        &mut self,
+        found: Option<&'static Command>,
+        args: &[&[u8]],
+    ) -> Option<&'static Command> {
+        args.first()?;
+        let mut reply = self.output.reply(self.client.protocol);
+        match found {
+            None => unknown_command(args, &mut reply),
+            Some(command) if !command.accepts(args.len()) => match command.server() {
+                Some(ServerCommand::Exec) => {
+                    reply.error(errors::MALFORMED_EXEC);
+                    self.end_block();
+                }
+                _ => wrong_arity(command.name, &mut reply),
+            },
+            Some(command) if !self.client.may(command) => reply.error(self.client.refusal(command)),
+            Some(command) if command.lacks_subcommand(args.len()) => {
+                unknown_subcommand(args, &mut reply)
+            }
+            Some(_) => return found,
+        }
+        self.spoil_block();
+        None
+    }
+
+    fn answer_locally(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let load = load_of(request);
+        if self.account.must_wait() {
+            return Err(Pause::Memory);
+        }
+        if load.large && memory::must_drain_first(&self.account, &self.output) {
+            return Err(Pause::Output);
+        }
+        if load.large && flags.patience == IoMode::NonBlocking {
+            return Err(Pause::Thread);
+        }
+        let offset = self.output.end();
+        let limit = self.account.budget().request_limit().saturating_sub(load.bytes);
+        let mut reply = self.output.reply(self.client.protocol);
+        let start = reply.mark();
+        let is_quick = flags.patience == IoMode::NonBlocking;
+        let max_cpu = if is_quick { Some(QUICK_CPU) } else { self.client.server.max_cpu };
+        let answered = self.account.track(limit, || {
+            limit_work(max_cpu, flags.patience, false);
+            self.client.answer(command, args, &mut reply);
+            abreast_budget::check()
+        });
+        if let Err(why) = answered {
+            reply.rewind(start);
+            // Only commands that change nothing look at the time.
+            if why == OverBudget::Cpu && is_quick {
+                return Err(Pause::Thread);
+            }
+            // It has changed the subscriptions, so a second attempt would count them wrongly.
+            if let Some(ServerCommand::Subscribe(_) | ServerCommand::Unsubscribe(_)) =
+                command.server()
+            {
+                return self.error(errors::over_budget(why));
+            }
+            return self.error(wait_or_refuse(&self.account, why)?);
+        }
+        if command.server() == Some(ServerCommand::Position) {
+            self.share_last_fate(offset);
+        }
+        Ok(())
+    }
+
+    fn run_single(
+        &mut self,
+        command: &'static Command,
+        request: &Request<'_>,
+        args: &[&[u8]],
+        flags: RequestFlags,
+    ) -> Handled {
+        let (runner, load) = (self.runner(), load_of(request));
+        let ran = match request.is_streamed() {
+            true => runner.run(&Streamed { command, request: *request }, load, flags)?,
+            false => runner.run(&Single { command, args }, load, flags)?,
+        };
+        self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
+        Ok(())
+    }
+
+    pub(super) fn note_data_command(&mut self, position: Option<Position>, writes: bool) {
+        self.client.written = position.filter(|_| writes).unwrap_or(self.client.written);
+        self.client.position = position.or(self.client.position);
+        self.used_primary |= self.met_primary && (self.is_on_primary() || position.is_none());
+    }
+
+    pub(super) fn runner(&mut self) -> Runner<'_> {
+        let (service, protocol) = (self.service.as_deref(), self.client.protocol);
+        let max_cpu = self.client.server.max_cpu;
+        let (account, held_back) = (&mut self.account, &mut self.held_back);
+        Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu }
+    }
+}
+
+#[inline]
+pub(super) fn load_of(request: &Request<'_>) -> Load {
+    let large = request.count() > QUICK_ARGS || request.bytes.len() > QUICK_BYTES;
+    Load { bytes: request.size(), large }
+}

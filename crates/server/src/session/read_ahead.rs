@@ -1,0 +1,73 @@
+//! Work for requests whose turn has not come: prefetching their keys, and reading what they will
+//! miss from the disk in one batch.
+
+use abreast_budget::Account;
+use abreast_commands::ServerCommand;
+use abreast_store::Misses;
+
+use super::{Multi, QUICK_ARGS, QUICK_BLOCK_BYTES, QUICK_BYTES, Session};
+use crate::client::input::Input;
+use crate::client::memory;
+use crate::exec::misses::{DryRuns, MAX_PARKS};
+use crate::exec::prefetch;
+use crate::exec::runner::{Pause, QUICK_CPU};
+
+impl Session {
+    /// All the dry runs together may use as much as one quick request.
+    #[cold]
+    pub(super) fn park(&mut self, input: &Input, misses: Misses) -> Pause {
+        self.parks += 1;
+        Pause::Disk(Account::new(self.account.budget()).track(memory::QUICK_LIMIT, || {
+            abreast_budget::limit_cpu(Some(QUICK_CPU));
+            self.gather_misses(input, misses)
+        }))
+    }
+
+    /// Has the current request take a thread if it misses again.
+    pub(crate) fn park_no_more(&mut self) {
+        self.parks = MAX_PARKS;
+    }
+
+    /// Adds to the current request's `misses` those of its block, and of the rest of its group.
+    fn gather_misses(&self, input: &Input, misses: Misses) -> Misses {
+        let service = self.service.as_ref().expect("the request has just run on it");
+        let mut dry_runs = DryRuns {
+            store: &service.store,
+            sequencer: service.sequencer.as_deref(),
+            now_ms: service.now_ms(),
+            misses,
+        };
+        let requests = (self.queue.requests().chain(input.group()))
+            .map(|request| request.inside_at().unwrap_or(request))
+            .filter(|request| request.count() <= QUICK_ARGS && request.size() <= QUICK_BYTES);
+        for request in requests {
+            match request.command {
+                _ if dry_runs.misses.is_full() || abreast_budget::check().is_err() => break,
+                Some(command) if self.client.may_touch_data(&request) => {
+                    request.with_args(|args| dry_runs.add_command(command, args));
+                }
+                Some(watch)
+                    if watch.server() == Some(ServerCommand::Watch) && self.client.may(watch) =>
+                {
+                    request.with_args(|args| dry_runs.add_keys(args[1..].iter().copied()));
+                }
+                _ => {}
+            }
+        }
+        // With more, `EXEC` gets a thread and is never parked.
+        if self.watched.size() <= QUICK_BLOCK_BYTES {
+            dry_runs.add_keys(self.watched.keys());
+        }
+        dry_runs.misses
+    }
+
+    pub(super) fn parse_group(&self, input: &mut Input, late: bool) {
+        let open_block = (self.multi != Multi::No).then_some(&self.queue);
+        match &self.service {
+            Some(service) if !late => {
+                prefetch::parse_group(input, &self.client, service, open_block);
+            }
+            _ => prefetch::parse_group_to_refuse(input),
+        }
+    }
+}
