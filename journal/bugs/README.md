@@ -251,3 +251,4 @@
 | [B246](246-successor-refuses-new-readers.md) | in a slow failover the successor refuses new connections' reads (open) | **open** | [1](../../tests/bugs/failover/successor_refuses_new_readers.py) |
 | [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store (open) | **open** | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
 | [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |
+| [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |

@@ -138,7 +138,8 @@ pub trait View {
 
     /// Adds about `count` keys that have a header to `keys`, from `cursor` on, and returns the
     /// next cursor, or 0 at the end. Keys are spread evenly over all of `u64`, so any number is a
-    /// cursor, and it means the same on every node.
+    /// cursor, and it means the same on every node. Only its top half counts: the bottom half of one
+    /// that is returned is zero.
     fn keys(
         &mut self,
         cursor: u64,

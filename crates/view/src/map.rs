@@ -102,13 +102,14 @@ impl View for MapView {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        let ahead: BTreeMap<u64, &Vec<u8>> = (self.objects.iter())
-            .filter(|(_, fields)| fields.contains_key(HEADER))
-            .map(|(key, _)| (self.hash_secret().hash_key(key), key))
-            .filter(|(hash, _)| *hash >= cursor)
-            .collect();
-        keys.extend(ahead.values().take(count).map(|key| key.to_vec()));
-        Ok(ahead.keys().nth(count).copied().unwrap_or(0))
+        let top_half = |hash: u64| hash >> u32::BITS << u32::BITS;
+        let mut ahead = BTreeMap::<u64, Vec<Vec<u8>>>::new();
+        for (key, _) in self.objects.iter().filter(|(_, fields)| fields.contains_key(HEADER)) {
+            ahead.entry(top_half(self.hash_secret().hash_key(key))).or_default().push(key.clone());
+        }
+        let mut ahead = ahead.range(top_half(cursor)..);
+        keys.extend(ahead.by_ref().take(count).flat_map(|(_, keys)| keys.clone()));
+        Ok(ahead.next().map_or(0, |(next, _)| *next))
     }
 
     fn totals(&self) -> Totals {

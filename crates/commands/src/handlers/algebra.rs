@@ -46,7 +46,7 @@ impl Source<'_> {
         let (mut cursor, mut step) = (0, self.first_step);
         loop {
             let rows = Rows::collect(|visit| {
-                self.map.scan(view, cursor, step, visit).map(|next| cursor = next)
+                self.map.scan(view, cursor, step, visit).map(|next| cursor = next.into())
             })?;
             for (member, value) in rows.iter() {
                 if !each(view, member, or_zero(self.weigh(value)))? {

@@ -1,4 +1,6 @@
 //! Walks over the keyspace or a map. A cursor is a hash, so no node remembers anything of a scan.
+//!
+//! Clients keep cursors in signed integers and in doubles, so none that they get has over 32 bits.
 
 use abreast_budget::Charge;
 use abreast_resp::{Aggregate, Double, Reply};
@@ -93,15 +95,22 @@ fn cursor(arg: &[u8]) -> Outcome<u64> {
     number.map(|number| number as u64).ok_or(error("ERR invalid cursor"))
 }
 
-fn begin_page(reply: &mut Reply, next: u64) {
+/// The view's cursor for a client's. Only the top half of the view's counts, and clients get that.
+fn keyspace_cursor(arg: &[u8]) -> Outcome<u64> {
+    let cursor = cursor(arg)?;
+    // Cursors stay good for ever, and version 0.2 gave out the view's, which are all larger.
+    Ok(if cursor > u32::MAX.into() { cursor } else { cursor << u32::BITS })
+}
+
+fn begin_page(reply: &mut Reply, next: u32) {
     reply.array(2);
     reply.bulk(itoa::Buffer::new().format(next));
 }
 
 pub(crate) fn scan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let cursor = cursor(args[1])?;
+    let cursor = keyspace_cursor(args[1])?;
     let (keys, next) = Options::parse(&args[2..], None)?.step(view, cursor)?;
-    begin_page(reply, next);
+    begin_page(reply, (next >> u32::BITS) as u32);
     reply.array(keys.len());
     keys.members().for_each(|key| reply.bulk(key));
     Ok(())

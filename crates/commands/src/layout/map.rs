@@ -175,7 +175,7 @@ impl<'k> Map<'k> {
         cursor: u64,
         count: usize,
         visit: &mut Visitor,
-    ) -> Result<u64, Interrupted> {
+    ) -> Result<u32, Interrupted> {
         if let Some(rows) = self.collection.packed() {
             rows.walk(Direction::Forward, |row| visit(row.member, row.value));
             return Ok(0);
@@ -195,7 +195,7 @@ impl<'k> Map<'k> {
                 visit(member, value)
             },
         )?;
-        Ok(next.into())
+        Ok(next)
     }
 
     fn add_absent(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {

@@ -156,6 +156,23 @@ fn a_small_collection_is_one_object() {
 }
 
 #[test]
+fn a_cursor_of_the_keyspace_has_32_bits_and_one_of_version_0_2_still_resumes() {
+    let (mut local, mut cursor, mut seen) = (Local::default(), 0_u32, HashSet::new());
+    (0..200).for_each(|key| _ = local.line(&format!("set {key} v")));
+    loop {
+        let page = local.line(&format!("scan {cursor} count 7"));
+        assert_eq!(local.line(&format!("scan {} count 7", u64::from(cursor) << 32)), page);
+        let mut words = page.split(' ');
+        cursor = words.next().unwrap().parse().unwrap();
+        assert!(words.all(|key| seen.insert(key.to_owned())));
+        if cursor == 0 {
+            break;
+        }
+    }
+    assert_eq!(seen.len(), 200);
+}
+
+#[test]
 fn a_scan_sees_once_each_member_that_stays() {
     let mut local = collections(1000);
     // These two share a hash, so a page must not end between them.
