@@ -18,6 +18,16 @@ The node applies them in the order in which they reach it, and nothing in them s
   It also scans without a pause while there is no primary, so it is not advised.
 - One `multi()` is one unit for that code. None of 1,681 such pairs was wrong (`multi`), and docs/clients.md now advises it. That avoids the bug, and does not mend it.
 
+## Why no server can mend it
+
+A killed primary holds no connection, and the new one receives the two commands already swapped, on one connection. It cannot tell that from a client that meant this order.
+Against Redis 7.0 with Sentinel, 60 of 6,325 pairs kept the older value.
+
+## The patch
+
+The first command awaited `#reset()`, an async function that awaits the scan, and so woke one or two microtasks after the commands that awaited the scan itself.
+[The patch](../../clients/node-redis/@redis+client+6.4.0.patch) starts the scan in the same way, and then awaits the scan's own promise. Continuations of one promise run in the order in which they were added.
+
 ## Test
 
-`tests/bugs/clients/node_redis_reorders_writes.py` is expected to fail.
+`tests/bugs/clients/node_redis_reorders_writes.py` is expected to fail with the stock library, and must pass with `patched`.

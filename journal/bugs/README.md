@@ -252,3 +252,4 @@
 | [B247](247-removal-after-remade-value.md) | after the value is made anew, a removal can still leave one sound store (open) | **open** | [1](../../tests/bugs/data_loss/removal_after_remade_value.py) |
 | [B248](248-many-epochs-stop-search.md) | a log of 19,000 epochs stopped the search for damaged records | mended | [1](../../tests/bugs/failover/many_epochs_stop_search.py) |
 | [B249](249-cursor-overflows-clients-integer.md) | SCAN's cursors did not fit a signed integer | mended | [1](../../tests/bugs/clients/cursor_overflows_clients_integer.py) |
+| [B250](250-copy-leaves-data-behind.md) | the copy script reports success and leaves data behind | mended | [1](../../tests/bugs/clients/copy_leaves_data_behind.py) |

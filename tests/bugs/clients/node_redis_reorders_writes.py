@@ -2,8 +2,9 @@
 """node-redis, with the settings of docs/clients.md, sends the first command that finds its connection closed after those that were called behind it.
 So `Promise.all([set(k, "old"), set(k, "new")])` answers OK twice, and leaves "old".
 Should: a client's commands take effect in the order of the calls, as they do at any other time.
-usage: SCRIPT ABREAST [control|switchover] [multi|ping]   (exit 1: the bug shows). The fault is a killed primary, or a switchover. With `control` there is none.
-With `multi` each pair goes in one pipeline, as the page advises. With `ping` a handler tries to be the first to find the connection closed."""
+usage: SCRIPT ABREAST [control|switchover] [multi|ping|patched]   (exit 1: the bug shows). The fault is a killed primary, or a switchover. With `control` there is none.
+With `multi` each pair goes in one pipeline, as the page advises. With `ping` a handler tries to be the first to find the connection closed.
+With `patched` the library has the patch that the page offers."""
 
 from rewind import *
 from paths import ROOT
@@ -30,8 +31,16 @@ const sleep = (ms) => new Promise((go) => setTimeout(go, ms));
 """
 
 
+def patch_library(folder):
+    shutil.copytree(os.environ["NODE_PATH"], f"{folder}/node_modules")
+    subprocess.run(["patch", "-p1", "-i", f"{ROOT}/clients/node-redis/@redis+client+6.4.0.patch"], cwd=folder, check=True)
+    os.environ["NODE_PATH"] = f"{folder}/node_modules"
+
+
 def shows():
     cl = Cluster(sys.argv[1], 7400)
+    if "patched" in sys.argv:
+        patch_library(cl.dir)
     cl.ready()
     node = subprocess.Popen(["node", "-e", CLIENT, *sys.argv[2:]], stdout=-1, text=True)
     atexit.register(node.kill)
