@@ -10,25 +10,13 @@ usage: redis_py_stays_on_stale_backup.py PROGRAM [earlier]     earlier: the sett
 
 import re, shutil, socket, subprocess, sys, threading, time
 from cluster import Cluster
+from proxy import until
 from redis import RedisError, Sentinel
 from redis.backoff import NoBackoff
 from redis.exceptions import MasterDownError
 from redis.retry import Retry
 
 BASE, PROXY, split = 7400, 7420, threading.Event()
-
-
-def carry(source, sink, crosses):
-    try:
-        while (data := source.recv(1 << 16)) and not (crosses and split.is_set()):
-            sink.sendall(data)
-    except OSError:
-        pass
-    for end in (source, sink):
-        try:
-            end.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
 
 
 def join_up(near, called):
@@ -47,7 +35,7 @@ def join_up(near, called):
         return near.close()
     for pair in ((near, far), (far, near)):
         pair[0].setsockopt(6, socket.TCP_NODELAY, 1)
-        threading.Thread(target=carry, args=(*pair, crosses), daemon=True).start()
+        threading.Thread(target=until(lambda: crosses and split.is_set()), args=pair, daemon=True).start()
 
 
 def proxy(listener, called):

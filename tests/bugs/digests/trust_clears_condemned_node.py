@@ -10,21 +10,7 @@ usage: trust_clears_condemned_node.py ABREAST [control]   (exit 1: the bug shows
 import contextlib
 
 from rewind import *
-
-RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
-
-
-def flip(pid):
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in open(f"/proc/{pid}/maps").readlines():
-            span, mode = line.split()[:2]
-            start, end = (int(it, 16) for it in span.split("-"))
-            if mode.startswith("rw") and "/" not in line:
-                memory.seek(start)
-                data, at = memory.read(min(end - start, 256 << 20)), -1
-                while (at := data.find(RIGHT, at + 1)) >= 0:
-                    memory.seek(start + at)
-                    memory.write(WRONG)
+from wrong_value import RIGHT, WRONG, flip
 
 
 def shows():

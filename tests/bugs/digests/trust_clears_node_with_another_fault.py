@@ -9,21 +9,9 @@ usage: trust_clears_node_with_another_fault.py ABREAST [control]   (exit 1: the 
 import contextlib
 
 from rewind import *
+from wrong_value import flip
 
 RIGHT, WRONG = b"1000000007654321", [b"9000000007654321", b"8000000007654321"]
-
-
-def flip(pid, wrong):
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in open(f"/proc/{pid}/maps").readlines():
-            span, mode = line.split()[:2]
-            start, end = (int(it, 16) for it in span.split("-"))
-            if mode.startswith("rw") and "/" not in line:
-                memory.seek(start)
-                data, at = memory.read(min(end - start, 256 << 20)), -1
-                while (at := data.find(RIGHT, at + 1)) >= 0:
-                    memory.seek(start + at)
-                    memory.write(wrong)
 
 
 def plant(cl):
@@ -35,7 +23,7 @@ def plant(cl):
     time.sleep(0.5)
     for i in (0, 1):
         os.makedirs(f"{cl.dir}/n{i}/kept/store-earlier")
-        flip(cl.p[i].pid, WRONG[i])
+        flip(cl.p[i].pid, RIGHT, WRONG[i])
     assert cl.cli("verify", 2)[0] != 0
     position = int(cl.conn(2)("INFO", "replication").split(b"readable_position:")[1].split()[0])
     time.sleep(1)

@@ -9,8 +9,9 @@ usage: trust_of_rebuilt_node_clears_all.py ABREAST [old | kept | other]   (exit 
 import contextlib
 
 from rewind import *
+from wrong_value import WRONG, plant
 
-BASE, RIGHT, WRONG = 27360, b"1000000007654321", b"9000000007654321"
+BASE = 27360
 SLOW_READS = r"""
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -20,48 +21,6 @@ ssize_t pread64(int fd, void *to, size_t size, off_t at) {
     return syscall(SYS_pread64, fd, to, size, at);
 }
 """
-
-
-def flip(pid):
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in open(f"/proc/{pid}/maps").readlines():
-            span, mode = line.split()[:2]
-            start, end = (int(it, 16) for it in span.split("-"))
-            if mode.startswith("rw") and "/" not in line:
-                memory.seek(start)
-                data, at = b"", -1
-                with contextlib.suppress(OSError):  # It may have been unmapped since.
-                    data = memory.read(min(end - start, 256 << 20))
-                while (at := data.find(RIGHT, at + 1)) >= 0:
-                    memory.seek(start + at)
-                    memory.write(WRONG)
-
-
-def plant(cl):
-    """Leaves n0 leading, with a wrong value at rest that no digest has shown. The value is changed in its memory, and what
-    the nodes conclude from the next checkpoint is deleted. A node that has a kept store does not rebuild itself meanwhile."""
-    os.makedirs(f"{cl.dir}/n0/kept/store-earlier")
-    assert cl.conn(0)("SET", "balance", RIGHT) == "OK"
-    time.sleep(0.5)
-    flip(cl.p[0].pid)
-    assert cl.cli("verify", 0)[0] != 0
-    position = max(readable(cl, i) for i in range(cl.n))
-    time.sleep(1)
-    for i in range(cl.n):
-        cl.kill(i)
-    shutil.rmtree(f"{cl.dir}/n0/kept")
-    for i in range(cl.n):
-        if os.path.exists(health := f"{cl.dir}/n{i}/store/health.json"):
-            os.remove(health)
-        with open(f"{cl.dir}/n{i}/store/digests.json", "w") as digests:
-            digests.write(f'{{"overruled": {position}}}')
-        cl.start(i)
-    assert cl.cli("switchover", cl.ready(), "--to", "n0")[0] == 0
-    time.sleep(1)
-
-
-def readable(cl, i):
-    return int(cl.conn(i)("INFO", "replication").split(b"readable_position:")[1].split()[0])
 
 
 def until(holds):

@@ -17,27 +17,14 @@ import contextlib
 
 from cluster import *
 from shim import Shim
+from wrong_value import RIGHT, WRONG, flip
 
-RIGHT, WRONG = b"1000000007654321", b"9000000007654321"
 SOURCE = r"""
 ssize_t pread64(int fd, void *buffer, size_t size, off64_t offset) {
     if (on_thread("auditor")) sleep(SECONDS);
     return syscall(SYS_pread64, fd, buffer, size, offset);
 }
 """
-
-
-def flip(pid):
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in open(f"/proc/{pid}/maps").readlines():
-            span, mode = line.split()[:2]
-            start, end = (int(it, 16) for it in span.split("-"))
-            if mode.startswith("rw") and "/" not in line:
-                memory.seek(start)
-                data, at = memory.read(min(end - start, 256 << 20)), -1
-                while (at := data.find(RIGHT, at + 1)) >= 0:
-                    memory.seek(start + at)
-                    memory.write(WRONG)
 
 
 def main():

@@ -9,45 +9,11 @@ With `control` the delay is 1.5 s at once, which looks like silence. With `growi
 With `elected` the slow link is a backup's, and that one is handed the role."""
 
 from cluster import *
-import queue
+from proxy import delayed, start_proxy
 
 MODE = (sys.argv[2:] or [""])[0]
 BASE, FAR, PATIENCE = 23900, 2 if MODE == "elected" else 0, 15
 delay = 0.0
-
-
-def carry(source, target, is_delayed):
-    chunks = queue.Queue()
-
-    def deliver():
-        try:
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                target.sendall(chunk[1])
-            target.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-    threading.Thread(target=deliver, daemon=True).start()
-    try:
-        while data := source.recv(1 << 16):
-            chunks.put((time.monotonic() + delay * is_delayed, data))
-    except OSError:
-        pass
-    chunks.put((0, b""))
-
-
-def proxy(listener):
-    while True:
-        caller = listener.accept()[0]
-        try:
-            node = socket.create_connection(("127.0.0.1", BASE + 20))
-        except OSError:
-            caller.close()
-            continue
-        for ends in (caller, node, True), (node, caller, False):
-            ends[1].setsockopt(6, socket.TCP_NODELAY, 1)
-            threading.Thread(target=carry, args=ends, daemon=True).start()
 
 
 class Proxied(Cluster):
@@ -59,7 +25,7 @@ class Proxied(Cluster):
 
 def main():
     global delay
-    threading.Thread(target=proxy, args=[socket.create_server(("127.0.0.1", BASE + 10 + FAR))], daemon=True).start()
+    start_proxy(BASE + 10 + FAR, BASE + 20, delayed(lambda: delay), delayed(lambda: 0))
     cl = Proxied(sys.argv[1], BASE, n=4)
     if cl.ready() != 0:
         return 2

@@ -8,43 +8,22 @@ With `control` the delay is 0.2 s. With `wins` it is 0.55 s: that backup then se
 With `sudden` it is 1.4 s at once. The backup is dropped for its silence, and must not rejoin the sync set when its first late message comes (B144)."""
 
 from cluster import *
-import queue
+from proxy import delayed
 
 BASE, SLOW, PATIENCE = 23960, 3, 20
 delay = 0.0
 
 
-def carry(source, target, is_delayed):
-    chunks = queue.Queue()
-
-    def deliver():
-        try:
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                target.sendall(chunk[1])
-            target.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-    threading.Thread(target=deliver, daemon=True).start()
-    try:
-        while data := source.recv(1 << 16):
-            chunks.put((time.monotonic() + delay * is_delayed, data))
-    except OSError:
-        pass
-    chunks.put((0, b""))
-
-
 def relay(caller, port):
     try:
         node = socket.create_connection(("127.0.0.1", port))
-        threading.Thread(target=carry, args=(node, caller, False), daemon=True).start()
+        threading.Thread(target=delayed(lambda: 0), args=(node, caller), daemon=True).start()
         is_slow = b"\x02n%d" % SLOW in caller.recv(4096, socket.MSG_PEEK)  # a caller begins by giving its name
     except OSError:
         return caller.close()
     for end in caller, node:
         end.setsockopt(6, socket.TCP_NODELAY, 1)
-    carry(caller, node, is_slow)
+    delayed(lambda: delay * is_slow)(caller, node)
 
 
 def proxy(listener, port):

@@ -7,44 +7,10 @@ usage: time_records_keep_admission_shut.py ABREAST [control]   (exit 1: the bug 
 With `control` no key has a deadline."""
 
 from cluster import *
-import queue
+from proxy import delayed, start_proxy
 
 BASE, FAR = 23990, (2, 3)
 delay = 0.0
-
-
-def carry(source, target, is_delayed):
-    chunks = queue.Queue()
-
-    def deliver():
-        try:
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                target.sendall(chunk[1])
-            target.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-    threading.Thread(target=deliver, daemon=True).start()
-    try:
-        while data := source.recv(1 << 16):
-            chunks.put((time.monotonic() + delay * is_delayed, data))
-    except OSError:
-        pass
-    chunks.put((0, b""))
-
-
-def proxy(listener, port):
-    while True:
-        caller = listener.accept()[0]
-        try:
-            node = socket.create_connection(("127.0.0.1", port))
-        except OSError:
-            caller.close()
-            continue
-        for ends in (caller, node, True), (node, caller, False):
-            ends[1].setsockopt(6, socket.TCP_NODELAY, 1)
-            threading.Thread(target=carry, args=ends, daemon=True).start()
 
 
 class Proxied(Cluster):
@@ -57,7 +23,7 @@ class Proxied(Cluster):
 def main():
     global delay
     for i in FAR:
-        threading.Thread(target=proxy, args=[socket.create_server(("127.0.0.1", BASE + 10 + i)), BASE + 20 + i], daemon=True).start()
+        start_proxy(BASE + 10 + i, BASE + 20 + i, delayed(lambda: delay), delayed(lambda: 0))
     cl = Proxied(sys.argv[1], BASE, n=4)
     if cl.ready() != 0:
         return 2
