@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use abreast_log::{Batch, BatchHeader, Position, Record, Write};
 use abreast_store::{Change, Store};
@@ -146,10 +146,8 @@ impl Window {
 
     /// Waits for room, and adds the next batch.
     pub(crate) fn admit(self: &Arc<Self>, batch: Batch) -> Ticket {
-        while self.store.is_congested() {
-            std::thread::sleep(Duration::from_millis(1));
-        }
         let header = *batch.header();
+        self.store.pace_replay(header.batch_size() as u64);
         let mut state = self.state.lock();
         self.moved.wait_while(&mut state, |state| {
             state.bytes >= self.limit || state.batches.len() >= self.most_batches

@@ -107,9 +107,7 @@ impl Store {
         RUN_AHEAD * batch(1).bytes().len() as u64
     }
 
-    pub fn is_congested(&self) -> bool {
-        false
-    }
+    pub fn pace_replay(&self, _: u64) {}
 
     pub fn sample(&self, _: &Batch) {}
 }

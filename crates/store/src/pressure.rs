@@ -1,4 +1,4 @@
-//! Backpressure: when writes and replay must wait for checkpoints or memory, and how background I/O is paced.
+//! The limits on memory and on unsaved log, and how background I/O is paced.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,8 +12,8 @@ use crate::checkpoint::queue::{PRESSED, SMALL_ROOM};
 use crate::{Backlog, Bucket, Error, Shared, Store, cache, checkpoint, options};
 
 impl Store {
-    /// Whether checkpoints or eviction are so far behind that writing more would overrun the memory
-    /// bound, or the process is at that bound. It passes by itself.
+    /// Whether a primary should take no writes: its checkpoints or eviction are too far behind, or
+    /// the process is at its memory bound. It passes by itself.
     pub fn is_congested(&self) -> bool {
         let shared = &self.shared;
         (shared.is_behind()
@@ -23,17 +23,19 @@ impl Store {
             && shared.check_open().is_ok()
     }
 
-    /// Whether replay may install a batch of `bytes`.
+    /// Whether replay may install a batch of `bytes`. Ordinary ones are [paced](Self::pace_replay)
+    /// instead, but a [huge](Self::huge_bytes) one comes all at once.
     ///
-    /// [Congestion](Self::is_congested) counts checkpoints, but one may be far larger than this store
-    /// would make it. So replay also has a limit in bytes. It waits only for a checkpoint that is due,
-    /// since the next is marked further on in the log, and not on a full disk, since a wipe must get in.
-    ///
-    /// Small objects take several times more memory than log, so a huge batch must also fit in the table.
+    /// Small objects take several times more memory than log, so it must fit both in the table and
+    /// beside the log that is not yet saved. It waits only for a checkpoint that is due, since the next
+    /// is marked further on in the log, and not on a full disk, since a wipe must get in.
     pub fn has_room_to_replay(&self, bytes: u64) -> bool {
-        let fits = self.unsaved_bytes() + bytes <= self.shared.options.most_unsaved_bytes()
-            && (bytes < self.huge_bytes() as u64 || !self.shared.would_overflow(bytes));
-        fits || self.shared.queue.due() == 0 || self.is_out_of_space()
+        let fits = self.unsaved_bytes() + bytes <= self.shared.options.usual_unsaved_bytes()
+            && !self.shared.would_overflow(bytes);
+        bytes < self.huge_bytes() as u64
+            || fits
+            || self.shared.queue.due() == 0
+            || self.is_out_of_space()
     }
 
     /// Waits until it [has room](Self::has_room_to_replay), or is closed. Checkpoints hurry meanwhile.
@@ -85,13 +87,6 @@ impl Store {
         {}
     }
 
-    /// How hard writers should be held back so that the store never [stalls](Self::is_congested), from
-    /// 0 while checkpoints and eviction keep up to 1. It moves smoothly, and with no writes it passes.
-    pub fn pressure(&self) -> f64 {
-        let excess = f64::from(self.shared.excess_percent.load(Ordering::Relaxed)) / 100.0;
-        ((self.shared.backlog().max(excess) - PRESSED) / (1.0 - PRESSED)).clamp(0.0, 1.0)
-    }
-
     /// Whether it is short of memory that only a checkpoint can free, and none is due.
     pub fn wants_checkpoint(&self) -> bool {
         self.shared.is_short_of_memory() && self.shared.queue.due() == 0
@@ -112,7 +107,7 @@ impl Store {
     /// About the most disk that checkpoints need for all that is readable. The log may take far less,
     /// since it compresses values together.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.shared.queue.published().saturating_sub(self.shared.queue.saved())
+        self.shared.queue.unsaved_bytes()
     }
 
     /// Tells the store the least `memory` that another member has. Every node has to hold all that

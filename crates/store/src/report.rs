@@ -136,6 +136,8 @@ pub struct Stats {
     pub index_bytes: u64,
     /// The size of the checkpoints that the engine has yet to merge.
     pub compaction_debt_bytes: u64,
+    /// The runs in the engine's fullest partition. Checkpoints wait for compaction at 64.
+    pub most_runs: usize,
     /// Checkpoints that are under way or waiting.
     pub checkpoints_due: usize,
     /// Reads of the engine since the start.

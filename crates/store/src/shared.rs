@@ -11,10 +11,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
 use crate::checkpoint::queue::Queue;
-use crate::{
-    Bucket, Error, Event, Options, cache, checkpoint, expiry, governor, integrity, mvcc, report,
-    txn,
-};
+use crate::{Bucket, Error, Event, Options, cache, expiry, governor, integrity, mvcc, report, txn};
 
 /// What the store's users and its background threads share.
 pub(crate) struct Shared {
@@ -52,7 +49,11 @@ pub(crate) struct Shared {
     /// See [`Store::take_refusal`].
     pub(crate) was_refused: AtomicBool,
     /// The same, for each thread that compacts.
-    pub(crate) compaction_is_out_of_space: [AtomicBool; checkpoint::compaction::THREADS],
+    pub(crate) compaction_is_out_of_space: Box<[AtomicBool]>,
+    /// Compaction's part in the [backpressure](crate::Backpressure), in percent.
+    pub(crate) crowding_percent: AtomicU8,
+    /// The checkpoint under way is written, and waits for compaction.
+    pub(crate) awaits_compaction: AtomicBool,
     /// The checkpoint under way has found the disk full, and is a wipe or comes before one.
     pub(crate) is_wipe_held_up: AtomicBool,
     /// As its owner last said.
@@ -69,6 +70,10 @@ pub(crate) struct Shared {
     pub(crate) is_memory_full: AtomicBool,
     /// Replay is in [`Store::make_room_to_replay`], and waits for a checkpoint.
     pub(crate) is_replay_waiting: AtomicBool,
+    /// When replay last got a turn while it was limited, and until when it counts as slowed. Both count
+    /// from `opened`.
+    pub(crate) replay_paced_at_ns: AtomicU64,
+    pub(crate) replay_slowed_until_ns: AtomicU64,
     pub(crate) fills: report::Counter,
     pub(crate) install_steps: report::Counter,
     pub(crate) evictions: CachePadded<AtomicU64>,

@@ -57,6 +57,7 @@ impl Store {
         let engine = backend.open(dir, key::hasher(options.hash_secret))?;
         let Metadata { mark, recent, .. } = Metadata::load(&*engine, &options.hash_secret)?;
         let budget = options.budget(mark.position);
+        let compactors = checkpoint::compaction::threads();
         let shared = Arc::new(Shared {
             options,
             memory: mvcc::memory::Memory::new(mark.position, options),
@@ -78,7 +79,9 @@ impl Store {
             largest_block_bytes: 0.into(),
             is_out_of_space: false.into(),
             was_refused: false.into(),
-            compaction_is_out_of_space: Default::default(),
+            compaction_is_out_of_space: (0..compactors).map(|_| false.into()).collect(),
+            crowding_percent: 0.into(),
+            awaits_compaction: false.into(),
             is_wipe_held_up: false.into(),
             is_short_of_room: false.into(),
             governor: Mutex::default(),
@@ -88,6 +91,8 @@ impl Store {
             is_short_of_memory: false.into(),
             is_memory_full: false.into(),
             is_replay_waiting: false.into(),
+            replay_paced_at_ns: 0.into(),
+            replay_slowed_until_ns: 0.into(),
             fills: report::Counter::default(),
             install_steps: report::Counter::default(),
             evictions: CachePadded::default(),
@@ -99,7 +104,7 @@ impl Store {
             closed: false.into(),
             on_event: Box::new(on_event),
         });
-        // Bounded by those who heed `is_congested`.
+        // Bounded by those who heed `is_congested` or `pace_replay`.
         let (checkpoints, requests) = crossbeam_channel::unbounded();
         let (checkpoints, threads) = (Some(checkpoints).into(), Mutex::default());
         let (earlier_checkpoints, publishing) = (recent, Mutex::default());
@@ -110,7 +115,7 @@ impl Store {
             let engine = engine.clone();
             store.spawn("evict", move |shared| cache::evict::run(shared, &*engine, thread))?;
         }
-        for thread in 0..checkpoint::compaction::THREADS {
+        for thread in 0..compactors {
             let engine = engine.clone();
             store.spawn("compact", move |shared| {
                 checkpoint::compaction::run(shared, &*engine, thread)
@@ -313,6 +318,7 @@ impl Store {
             live_bytes: engine.live_bytes,
             index_bytes: engine.memory_bytes,
             compaction_debt_bytes: engine.compaction_debt_bytes,
+            most_runs: engine.most_runs,
             checkpoints_due: shared.queue.due(),
             fills: shared.fills.total(),
             evictions: shared.evictions.load(Ordering::Relaxed),

@@ -5,6 +5,7 @@ mod digests;
 mod equivalence;
 mod held;
 mod large;
+mod piled_up;
 mod viral;
 
 use std::collections::BTreeMap;

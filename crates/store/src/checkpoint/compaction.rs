@@ -10,12 +10,26 @@ use super::{LEAST_RATE, NO_SPACE_PAUSE, PATIENCE};
 use crate::{Backlog, Error, Shared};
 
 /// One may be busy with a whole partition for minutes, and the others keep up with checkpoints.
-pub(crate) const THREADS: usize = 3;
+const LEAST_THREADS: usize = 3;
+/// Compaction is up to about one part in this many of a node's work.
+const CORES_A_THREAD: usize = 4;
 const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// The compactions that are due should be done before this many more checkpoints have come.
 const SLACK_CHECKPOINTS: u64 = 4;
 /// Asking the engine for its debt visits every run.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+
+/// How many threads should [`run`].
+pub(crate) fn threads() -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / CORES_A_THREAD).max(LEAST_THREADS)
+}
+
+/// Keeps what others need to know of the engine, and must not ask it for.
+pub(crate) fn note_stats(store: &Shared, stats: &Stats) {
+    store.disk_bytes.store(stats.disk_bytes, Relaxed);
+    store.crowding_percent.store((stats.crowding * 100.0) as u8, Relaxed);
+}
 
 /// Compacts until the store closes. A disk that is short of room has enough for one compaction at a
 /// time, so then only the first thread works.
@@ -30,6 +44,9 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
         ) {
             Ok(()) => {
                 store.underway.note_writing();
+                if store.awaits_compaction.load(Relaxed) {
+                    store.queue.note_merged(bytes);
+                }
                 ControlFlow::Continue(())
             }
             Err(_) => ControlFlow::Break(()),
@@ -39,11 +56,11 @@ pub(crate) fn run(store: &Shared, engine: &dyn Engine, thread: usize) -> Result<
         let is_full = matches!(outcome, Err(abreast_engine::Error::NoSpace));
         store.compaction_is_out_of_space[thread].store(is_full, Relaxed);
         store.was_refused.fetch_or(is_full, Relaxed);
+        if thread == 0 || matches!(outcome, Ok(true)) {
+            note_stats(store, &engine.stats());
+        }
         match outcome {
-            Ok(true) => {
-                store.disk_bytes.store(engine.stats().disk_bytes, Relaxed);
-                store.check_open()?;
-            }
+            Ok(true) => store.check_open()?,
             Ok(false) => store.pause(IDLE_PAUSE)?,
             Err(_) if is_full => store.pause(NO_SPACE_PAUSE)?,
             Err(error) => return Err(error.into()),
@@ -58,12 +75,21 @@ fn backlog(
     measured: &mut Option<(Stats, Instant)>,
 ) -> Backlog {
     measured.take_if(|(_, at)| at.elapsed() > MEASURE_EVERY);
-    let (stats, _) = measured.get_or_insert_with(|| (engine.stats(), Instant::now()));
+    let (stats, _) = measured.get_or_insert_with(|| {
+        let stats = engine.stats();
+        note_stats(store, &stats);
+        (stats, Instant::now())
+    });
+    backlog_of(stats, store.checkpoint_bytes(), store.is_short_of_room.load(Relaxed))
+}
+
+/// What compaction tells the governor.
+fn backlog_of(stats: &Stats, checkpoint_bytes: u64, is_short_of_room: bool) -> Backlog {
     // In both cases writers are waiting, or soon will be.
-    let is_urgent = stats.is_stalled || store.is_short_of_room.load(Relaxed);
+    let is_urgent = stats.is_stalled || is_short_of_room;
     Backlog {
         bytes: stats.compaction_debt_bytes,
-        slack_bytes: if is_urgent { 0 } else { SLACK_CHECKPOINTS * store.checkpoint_bytes() },
+        slack_bytes: if is_urgent { 0 } else { SLACK_CHECKPOINTS * checkpoint_bytes },
         patience: PATIENCE,
         least_rate: LEAST_RATE,
     }

@@ -1,7 +1,9 @@
 //! The checkpoints that are due, and how far behind the store is with them.
 //!
-//! What is not checkpointed cannot be evicted, so the queue has a bound, at which replay and writers
-//! stop: a *write stall*. The store tries never to get there. Its *backlog* is the log that it has yet
+//! What is not checkpointed cannot be evicted, so the queue has a bound, at which a primary's writers
+//! stop: a *write stall*. Replay is only [slowed](crate::backpressure) there.
+//!
+//! The store tries never to get there. Its *backlog* is the log that it has yet
 //! to copy, as a share of the most that it should let pile up. That falls with each shard that is
 //! copied, and not in a step when a checkpoint ends, so whatever it steers moves smoothly too.
 //!
@@ -43,6 +45,8 @@ pub(crate) struct Queue {
     copied: AtomicU64,
     /// What the engine has.
     saved: AtomicU64,
+    /// What compaction has read while checkpoints waited for it. That is progress too.
+    merged: AtomicU64,
 }
 
 impl Queue {
@@ -66,6 +70,10 @@ impl Queue {
         self.copied.fetch_add(bytes, Relaxed);
     }
 
+    pub(crate) fn note_merged(&self, bytes: u64) {
+        self.merged.fetch_add(bytes, Relaxed);
+    }
+
     /// Removes `count` checkpoints, the last of which ends at `place`.
     pub(crate) fn note_saved(&self, count: usize, place: u64) {
         self.copied.store(place, Relaxed);
@@ -78,7 +86,8 @@ impl Queue {
     }
 
     pub(crate) fn progress(&self) -> Option<u64> {
-        (self.due() > 0).then(|| self.copied.load(Relaxed) + self.saved())
+        (self.due() > 0)
+            .then(|| self.copied.load(Relaxed) + self.saved() + self.merged.load(Relaxed))
     }
 
     pub(crate) fn published(&self) -> u64 {
@@ -92,6 +101,10 @@ impl Queue {
     /// The log that no checkpoint covers, not even one that is due.
     pub(crate) fn unrequested_bytes(&self) -> u64 {
         self.published().saturating_sub(self.requested.load(Relaxed))
+    }
+
+    pub(crate) fn unsaved_bytes(&self) -> u64 {
+        self.published().saturating_sub(self.saved())
     }
 
     pub(crate) fn uncopied_bytes(&self) -> u64 {
@@ -118,13 +131,20 @@ impl Queue {
         is_out_of_memory: impl FnOnce() -> bool,
         is_stuck: impl FnOnce() -> bool,
     ) -> bool {
-        let due = self.due();
-        due >= FULL_AT && {
-            let unsaved = self.published().saturating_sub(self.saved());
-            due >= TINY_FULL_AT + (unsaved >> 20) as usize && !is_stuck()
-                || unsaved >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes())
-                || is_out_of_memory()
-        }
+        self.has_piled_up()
+            && (self.has_too_many() && !is_stuck()
+                || self.unsaved_bytes() >= SMALL_ROOM.max(FULL_AT as u64 * usual_bytes())
+                || is_out_of_memory())
+    }
+
+    /// Whether more are due than ever are while checkpoints keep up.
+    pub(crate) fn has_piled_up(&self) -> bool {
+        self.due() >= FULL_AT
+    }
+
+    /// Each costs a pass over all shards, and a version of each hot object, however small it is.
+    pub(crate) fn has_too_many(&self) -> bool {
+        self.due() >= TINY_FULL_AT + (self.unsaved_bytes() >> 20) as usize
     }
 }
 
