@@ -1,6 +1,6 @@
 # Everything is built in the release profile, so that the tests run the code as it is shipped.
 
-.PHONY: up build test test-programs promises lint lint-text tools test-tools
+.PHONY: up build test test-programs next-release promises lint lint-text tools test-tools
 
 STAGE := scripts/stage.sh
 # Where install-nextest.sh puts it, if the machine has none.
@@ -13,7 +13,7 @@ build: tools
 	cargo build --release --locked
 
 # The stages run in turn, since the tests of real nodes are timed.
-test: test-tools test-programs
+test: test-tools test-programs next-release
 	@$(STAGE) "Rust tests" cargo test --release --locked --workspace
 	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
 	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
@@ -21,6 +21,10 @@ test: test-tools test-programs
 
 test-programs: tools
 	cargo test --release --locked --workspace --no-run --quiet
+
+# The second build in the test of rolling upgrades. The test would build it, but beside tests that are timed.
+next-release: tools
+	scripts/build-next-release.py
 
 # Real nodes under load and faults, judged by the promises of tests/promises/PROMISES.md.
 SEED ?= 1
@@ -49,3 +53,4 @@ tools:
 test-tools: tools
 	@scripts/install-packages.sh etcd-server haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch python3 xz-utils
 	@scripts/install-test-clients.sh
+	@scripts/install-nextest.sh

@@ -34,10 +34,14 @@ class Capacity:
 
     @staticmethod
     def of_this_machine(jobs: int | None) -> "Capacity":
-        """Leaves some slack, since many cases are timed, and their costs vary from run to run."""
+        """Keeps the machine under half busy, since many cases are timed.
+
+        A case uses on average a third of the cores of its busiest second, and those seconds seldom coincide.
+        The fewer cases run at once, the less that can be counted on.
+        """
         cores = len(os.sched_getaffinity(0))
         available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
-        return Capacity(jobs or cores, cores * 7 // 8, (available_kib >> 20) * 2 // 3)
+        return Capacity(jobs or cores * 3 // 4, (cores - 2) * 4 // 3, (available_kib >> 20) * 2 // 3)
 
     def holds(self, costs: list[Cost]) -> bool:
         """One case always fits, so that a small machine runs every case too."""
