@@ -1,4 +1,5 @@
 # Everything is built in the release profile, so that the tests run the code as it is shipped.
+# docs/testing.md describes the tests, and quicker ways to run some of them.
 
 .PHONY: up build test test-programs next-release promises lint lint-text tools test-tools
 
@@ -14,7 +15,8 @@ build: tools
 
 # The stages run in turn, since the tests of real nodes are timed.
 test: test-tools test-programs next-release
-	@$(STAGE) "Rust tests" cargo test --release --locked --workspace
+	@$(STAGE) "Rust tests" cargo nextest run --release --locked --workspace
+	@$(STAGE) "doc tests" cargo test --release --locked --workspace --doc --quiet
 	@$(STAGE) "promise checker's tests" python3 -B tests/promises/promise_check.py --self-test
 	@$(STAGE) "bug runner's tests" env -C tests/bugs python3 -B -m unittest runner.test_runner
 	@$(STAGE) "bug scripts" tests/bugs/run target/release/abreast
