@@ -1,37 +1,27 @@
-//! Size-tiered compaction: merges a partition's newest runs into one.
+//! Runs the merges that are [due](super::plan), and puts their outputs in place.
 //!
-//! It has two purposes. Merging runs of about one size keeps their number logarithmic, since a scan
-//! reads a block of each. Merging runs that are a third [garbage](super::garbage) gives that space
-//! back. Data that is only added to is therefore rewritten about once for each elevenfold growth of
-//! the store.
-//!
-//! Partitions are all alike, so each has slightly other thresholds. Otherwise they would all want
-//! the processor and the disk's spare room at the same moment.
+//! The partition with the most runs goes first. The store paces compaction so that some merges are
+//! always waiting, so an order that favoured cheap ones would never get to the largest partition.
 //!
 //! Merging a whole partition can take minutes. So a merge is preempted by any much smaller one that
 //! falls due meanwhile, and checkpoints never wait for a long one, however few threads there are.
 //!
-//! A transfer sends each run once, and so would send again whatever a merge rewrites. Runs that it
-//! [has copied](crate::CopyGuard) are therefore left alone until it ends, and newer runs are merged
-//! among themselves. The exceptions are runs that are nearly all garbage, a disk that is short of
-//! room, and a crowded partition.
-//!
-//! On a disk that is short of room, deletions take some before a merge gives any back. So a partition
-//! is merged whole as soon as they have taken a small part of the [room for them](room_for_deletions).
 //! If a merge finds the disk full, the partition's next is a smaller one, if any is due. If it
 //! keeps failing, it takes turns with [paring](super::paring), which needs less room.
 //!
-//! A run that is [known to be damaged](super::check) goes before all else. It is merged with all the
-//! newer ones, since those say which of its blocks need not be read.
+//! A run that is [known to be damaged](super::check) goes before all else.
 
+use std::cmp::Reverse;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::crowding::CROWDED_RUNS;
 use super::merge::Merge;
 use super::outputs::Outputs;
 use super::paring::Paring;
 use super::partition::Partition;
+use super::plan::Plan;
 use super::run::Run;
 use super::{PARTITIONS, Tree};
 use crate::{Error, Pacer, Result};
@@ -42,103 +32,16 @@ const STEP_BYTES: u64 = 64 << 10;
 const STEPS_A_TURN: u64 = 16;
 /// Those must be this many times smaller than what it has left.
 const PREEMPTION_RATIO: u64 = 8;
-/// The partitions' fanouts lie between this and twice as much.
-const LEAST_FANOUT: f64 = 8.0;
-/// With this many runs, which three full tiers do not reach, the newest third are merged whatever
-/// their sizes. Runs that get steadily smaller fill no tier, and would otherwise pile up until
-/// checkpoints stalled for ever.
-const CROWDED_RUNS: usize = super::STALL_AT_RUNS * 3 / 4;
-/// A merge that makes a transfer send data again must free this many times as much.
-const FREED_PER_RESENT: u64 = 8;
-
-/// On a disk that is short of room, a partition is merged once one part in this many is garbage.
-const SHORT_GARBAGE_RATIO: u64 = 32;
-/// It is merged sooner if newer runs, which have the deletions, have added this share to it.
-const SHORT_DELETIONS_RATIO: u64 = 256;
 /// While there is room, data may grow by this share of a merge to move to the newest dictionary.
 const GROWTH_RATIO: u64 = 16;
 
-/// What deletions may add to a store of `disk_bytes` before their room comes back. It is four times
-/// what makes merges due, since more come while the partitions take their turns.
-pub(super) fn room_for_deletions(disk_bytes: u64) -> u64 {
-    4 * disk_bytes / SHORT_DELETIONS_RATIO
-}
-
-/// A compaction that is due.
-#[derive(Clone, Copy)]
-struct Plan {
-    partition: usize,
-    /// How many of the partition's newest runs it merges.
-    count: usize,
-    /// Their size, and how much of that it is expected to free.
-    bytes: u64,
-    freed_bytes: u64,
-    /// Whether any of them is damaged.
-    mends: bool,
-    /// Whether it is due only for the number of the runs, which it therefore has to lower.
-    must_join: bool,
-}
-
-impl Plan {
-    /// The largest that is due in a partition and `is_allowed`. When the disk `is_short`
-    /// of room, it is worth merging all the runs for much less garbage.
-    fn of(
-        number: usize,
-        partition: &Partition,
-        extent_bytes: u64,
-        is_short: bool,
-        is_allowed: impl Fn(Self) -> bool,
-    ) -> Option<Self> {
-        let stagger = number as f64 / PARTITIONS as f64;
-        let fanout = LEAST_FANOUT * stagger.exp2();
-        let garbage_share = 0.28 + 0.12 * (stagger * 5.0).fract();
-        let runs = &partition.runs;
-        let total: u64 = runs.iter().map(|run| run.about.size).sum();
-        let (mut bytes, mut freed_bytes, mut weight, mut plan) = (0, 0, 0, None);
-        let (mut resent_bytes, mut mends) = (0, false);
-        let idle = runs.iter().take_while(|run| !run.is_compacting.load(Relaxed));
-        for (count, (run, garbage)) in (1..).zip(idle.zip(partition.garbage())) {
-            // A run is padded by half an extent on average, so none counts as smaller than that.
-            let own_weight = run.about.size.max(extent_bytes / 2);
-            (bytes, weight) = (bytes + run.about.size, weight + own_weight);
-            freed_bytes += garbage;
-            if run.copies.load(Relaxed) > 0 {
-                resent_bytes += run.about.size.saturating_sub(*garbage);
-            }
-            let spares_transfers = is_short || resent_bytes * FREED_PER_RESENT <= freed_bytes;
-            // Garbage that is small beside the partition can wait, unless it is very cheap to remove.
-            let share = if freed_bytes > total / 10 { garbage_share } else { 2.0 * garbage_share };
-            let is_wasteful = freed_bytes as f64 > share * bytes as f64;
-            let fills_a_tier = weight as f64 >= fanout * own_weight as f64 && count > 3;
-            let has_garbage = freed_bytes > total / SHORT_GARBAGE_RATIO
-                || freed_bytes.min(bytes - run.about.size) > total / SHORT_DELETIONS_RATIO;
-            let frees_room = is_short && count == runs.len() && has_garbage;
-            let is_crowded = runs.len() >= CROWDED_RUNS && (2..=CROWDED_RUNS / 3).contains(&count);
-            let is_worthwhile = (is_wasteful || fills_a_tier) && spares_transfers;
-            let is_damaged = run.file.is_damaged();
-            mends |= is_damaged;
-            let must_join = !(is_wasteful || frees_room || mends);
-            let this = Self { partition: number, count, bytes, freed_bytes, mends, must_join };
-            if (is_worthwhile || frees_room || is_crowded || is_damaged) && is_allowed(this) {
-                plan = Some(this);
-            }
-        }
-        plan
-    }
-
-    fn output_bytes(self) -> u64 {
-        self.bytes.saturating_sub(self.freed_bytes)
-    }
-
-    /// The runs that it removes, for its size. When the disk `is_short` of room, the bytes.
-    fn worth(self, is_short: bool) -> f64 {
-        (if is_short { self.freed_bytes } else { self.count as u64 }) as f64 / self.bytes as f64
-    }
-}
-
-/// Does the compaction that is most worth its cost, and says whether any was due.
+/// Does the compaction that is most needed, and says whether any was due.
 pub(super) fn compact(tree: &Tree, is_short: bool, pacer: &mut Pacer<'_>) -> Result<bool> {
     let Some(job) = Job::claim(tree, is_short, u64::MAX) else { return Ok(false) };
+    let pacer = &mut |bytes| {
+        tree.toll.pay(bytes);
+        pacer(bytes)
+    };
     job.run(pacer).map(|_| true)
 }
 
@@ -173,7 +76,10 @@ impl<'a> Job<'a> {
         let due = |most| (0..PARTITIONS).filter_map(move |at| plan(at, most));
         // One that has found the disk full lets the others go first, since they may make its room.
         let rank = |plan: &Plan| {
-            (state.disk_full_count[plan.partition], !plan.mends, -plan.worth(is_short))
+            // While the disk is short, room matters more, unless checkpoints are being held up.
+            let least = if is_short { CROWDED_RUNS } else { 0 };
+            let runs = Reverse(current[plan.partition].runs.len().max(least));
+            (state.disk_full_count[plan.partition], !plan.mends, runs, -plan.worth(is_short))
         };
         let best =
             due(most_bytes).min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("no run is empty"));

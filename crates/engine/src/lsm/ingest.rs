@@ -61,6 +61,8 @@ impl Ingest for Checkpoint<'_> {
         tree.save(&mut state, Some(self.metadata.lock().clone()), dictionary.as_ref(), &next)?;
 
         tree.partitions.iter().zip(next).for_each(|(slot, partition)| slot.store(partition));
+        let bytes = changes.iter().flat_map(|change| &change.run).map(|run| run.about.size).sum();
+        tree.toll.charge(bytes, tree.most_mergeable_runs());
         if wipes {
             state.wipes += 1;
             tree.dictionary.store(None);

@@ -14,7 +14,8 @@ const LEAST_THREADS: usize = 3;
 /// Compaction is up to about one part in this many of a node's work.
 const CORES_A_THREAD: usize = 4;
 const IDLE_PAUSE: Duration = Duration::from_millis(50);
-/// The compactions that are due should be done before this many more checkpoints have come.
+/// The compactions that are due should be done before this many more checkpoints have come, or
+/// sooner if the engine says so.
 const SLACK_CHECKPOINTS: u64 = 4;
 /// Asking the engine for its debt visits every run.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
@@ -85,12 +86,15 @@ fn backlog(
 
 /// What compaction tells the governor.
 fn backlog_of(stats: &Stats, checkpoint_bytes: u64, is_short_of_room: bool) -> Backlog {
-    // In both cases writers are waiting, or soon will be.
-    let is_urgent = stats.is_stalled || is_short_of_room;
+    // On a disk that is short, writers are waiting, or soon will be.
+    let slack = if is_short_of_room { 0 } else { stats.slack_checkpoints.min(SLACK_CHECKPOINTS) };
     Backlog {
         bytes: stats.compaction_debt_bytes,
-        slack_bytes: if is_urgent { 0 } else { SLACK_CHECKPOINTS * checkpoint_bytes },
+        slack_bytes: slack * checkpoint_bytes,
         patience: PATIENCE,
         least_rate: LEAST_RATE,
     }
 }
+
+#[cfg(test)]
+mod tests;
