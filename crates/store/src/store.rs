@@ -57,7 +57,7 @@ impl Store {
         let engine = backend.open(dir, key::hasher(options.hash_secret))?;
         let Metadata { mark, recent, .. } = Metadata::load(&*engine, &options.hash_secret)?;
         let budget = options.budget(mark.position);
-        let compactors = checkpoint::compaction::threads();
+        let compactors = checkpoint::compaction::threads(options.memory);
         let shared = Arc::new(Shared {
             options,
             memory: mvcc::memory::Memory::new(mark.position, options),

@@ -5,6 +5,7 @@
 //!
 //! Merging a whole partition can take minutes. So a merge is preempted by any much smaller one that
 //! falls due meanwhile, and checkpoints never wait for a long one, however few threads there are.
+//! A large merge that its pacer does not hold back is [divided among threads](super::slices).
 //!
 //! If a merge finds the disk full, the partition's next is a smaller one, if any is due. If it
 //! keeps failing, it takes turns with [paring](super::paring), which needs less room.
@@ -12,17 +13,19 @@
 //! A run that is [known to be damaged](super::check) goes before all else.
 
 use std::cmp::Reverse;
-use std::ops::ControlFlow;
+use std::convert::Infallible;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use super::crowding::CROWDED_RUNS;
-use super::merge::Merge;
 use super::outputs::Outputs;
 use super::paring::Paring;
 use super::partition::Partition;
 use super::plan::Plan;
 use super::run::Run;
+use super::slices::{self, Progress, Slice};
 use super::{PARTITIONS, Tree};
 use crate::{Error, Pacer, Result};
 
@@ -55,6 +58,11 @@ struct Job<'a> {
     /// What it has yet to read, which counts as the tree's debt, and what it has written.
     unread: u64,
     written: u64,
+    /// How often it has asked its pacer, and what it has read since without saying so.
+    steps: u64,
+    unpaid: u64,
+    /// How long the pacer has held it back in this [round](super::slices).
+    paused: Duration,
 }
 
 impl<'a> Job<'a> {
@@ -93,7 +101,8 @@ impl<'a> Job<'a> {
         let unread = inputs.iter().map(|run| run.about.size).sum();
         tree.unread_bytes.fetch_add(unread, Relaxed);
         let (inputs, older) = (inputs.to_vec(), older.to_vec());
-        Some(Self { tree, is_short, plan, inputs, older, unread, written: 0 })
+        let (written, steps, unpaid, paused) = Default::default();
+        Some(Self { tree, is_short, plan, inputs, older, unread, written, steps, unpaid, paused })
     }
 
     /// Breaks if `pacer` has stopped it.
@@ -137,16 +146,16 @@ impl<'a> Job<'a> {
     fn pare(&mut self, paring: Paring<'_>, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
         // As for a merge, this comes after its files have been begun.
         if self.is_wiped() {
-            return Ok(ControlFlow::Continue(()));
+            return Ok(Continue(()));
         }
-        let (mut charged, mut flow) = (0, ControlFlow::Continue(()));
+        let (mut charged, mut flow) = (0, Continue(()));
         let pared = paring.write(|read, written| {
             if read - charged < STEP_BYTES {
-                return ControlFlow::Continue(());
+                return Continue(());
             }
             self.note_progress(self.unread, written);
             flow = pacer(read - std::mem::replace(&mut charged, read));
-            if self.is_wiped() { ControlFlow::Break(()) } else { flow }
+            if self.is_wiped() { Break(()) } else { flow }
         })?;
         let (mut state, slot) =
             (self.tree.state.lock(), &self.tree.partitions[self.plan.partition]);
@@ -165,40 +174,88 @@ impl<'a> Job<'a> {
     fn merge(&mut self, pacer: &mut Pacer<'_>) -> Result<ControlFlow<()>> {
         let (tree, inputs) = (self.tree, self.inputs.clone());
         let first_hash = crate::hashes_of(self.plan.partition, PARTITIONS).start;
-        let mut merge = Merge::new(&inputs, &tree.hasher, first_hash)?;
         let most = inputs.len() - usize::from(self.plan.must_join);
         let most_growth = if self.is_short { 0 } else { self.plan.bytes / GROWTH_RATIO };
         let mut outputs = Outputs::new(tree, (&inputs, &self.older), most, most_growth)?;
         // A writer that is begun after a wipe would leave the old data in extents that are not stale.
         if self.is_wiped() {
-            return Ok(ControlFlow::Continue(()));
+            return Ok(Continue(()));
         }
-        let (mut charged, mut steps) = (0, 0_u64);
-        while merge.next_key()? {
-            if merge.is_cleared() {
-                outputs.clear_members(merge.key())?;
+        let slices = slices::cut(&inputs, first_hash, &tree.tuning);
+        let (mut rest, mut wanted) = (&slices[..], 0);
+        while let Some((own, later)) = rest.split_first() {
+            let small = later.iter().take(wanted).take_while(|slice| slice.is_small).count();
+            let (helpers, began) = (tree.helpers.take(small), Instant::now());
+            let (others, later) = later.split_at(helpers.count);
+            self.paused = Duration::ZERO;
+            if let Break(flow) = self.merge_round(&inputs, (own, others), &mut outputs, pacer)? {
+                return Ok(flow);
             }
-            while let Some(object) = merge.next_object()? {
-                outputs.put(object)?;
-                merge.let_go();
-                // Blocks that it passed over, as those of a cleared collection, were no work.
-                let work = merge.bytes_read() - charged;
-                if work < STEP_BYTES {
-                    continue;
-                }
-                (charged, steps) = (charged + work, steps + 1);
-                self.note_progress(merge.bytes_left(), outputs.bytes_written());
-                let is_turn_over = steps.is_multiple_of(STEPS_A_TURN);
-                if pacer(work).is_break() || is_turn_over && self.make_way(pacer)?.is_break() {
-                    return Ok(ControlFlow::Break(()));
-                }
-                if self.is_wiped() {
-                    return Ok(ControlFlow::Continue(()));
-                }
-            }
+            // More threads than the pacer keeps busy would only take cores from clients in bursts.
+            let is_held_back = self.paused > began.elapsed() / 2;
+            wanted = if is_held_back { helpers.count.saturating_sub(1) } else { helpers.count + 1 };
+            rest = later;
         }
         self.install(outputs.finish()?);
-        Ok(ControlFlow::Continue(()))
+        Ok(Continue(()))
+    }
+
+    /// Merges its `own` slice, while a helper merges each of the `others` that follow it. Breaks with
+    /// what the job is to return, if that is to end early.
+    fn merge_round(
+        &mut self,
+        inputs: &[Arc<Run>],
+        (own, others): (&Slice, &[Slice]),
+        outputs: &mut Outputs<'a>,
+        pacer: &mut Pacer<'_>,
+    ) -> Result<ControlFlow<ControlFlow<()>>> {
+        let source = (inputs, &self.tree.hasher);
+        std::thread::scope(|scope| {
+            let start_helper = |slice| {
+                let mut part = outputs.part();
+                let help = move || {
+                    let go_on = |_, _: &Outputs<'_>| Ok(Continue::<Infallible>(()));
+                    let Continue(progress) =
+                        Slice::merge(slice, source, &mut part, u64::MAX, go_on)?;
+                    Ok::<_, Error>((part, progress))
+                };
+                std::thread::Builder::new().name("compact".into()).spawn_scoped(scope, help)
+            };
+            let helpers = others.iter().map(start_helper).collect::<Result<Vec<_>, _>>()?;
+            let step = |progress, outputs: &Outputs<'_>| self.step(progress, outputs, pacer);
+            match own.merge(source, outputs, STEP_BYTES, step)? {
+                Continue(progress) => self.unpaid += progress.work,
+                Break(flow) => return Ok(Break(flow)),
+            }
+            for helper in helpers {
+                let (part, progress) = helper.join().expect("a merge's helper panicked")?;
+                outputs.append(part)?;
+                if let Break(flow) = self.step(progress, outputs, pacer)? {
+                    return Ok(Break(flow));
+                }
+            }
+            Ok(Continue(()))
+        })
+    }
+
+    /// Asks the pacer, and now and then makes way for smaller merges. Breaks as a round does.
+    fn step(
+        &mut self,
+        Progress { work, unread }: Progress,
+        outputs: &Outputs<'_>,
+        pacer: &mut Pacer<'_>,
+    ) -> Result<ControlFlow<ControlFlow<()>>> {
+        // Each slice starts a little before the end of the last.
+        self.note_progress(unread.min(self.unread), outputs.bytes_written());
+        self.steps += 1;
+        let began = Instant::now();
+        let is_stopped = pacer(work + std::mem::take(&mut self.unpaid)).is_break();
+        self.paused += began.elapsed();
+        if is_stopped || self.steps.is_multiple_of(STEPS_A_TURN) && self.make_way(pacer)?.is_break()
+        {
+            return Ok(Break(Break(())));
+        }
+        Ok(if self.is_wiped() { Break(Continue(())) } else { Continue(()) })
     }
 
     fn note_progress(&mut self, unread: u64, written: u64) {
@@ -213,10 +270,10 @@ impl<'a> Job<'a> {
         let most_bytes = if self.is_short { 0 } else { self.unread / PREEMPTION_RATIO };
         while let Some(job) = Self::claim(self.tree, self.is_short, most_bytes) {
             if job.run(pacer)?.is_break() {
-                return Ok(ControlFlow::Break(()));
+                return Ok(Break(()));
             }
         }
-        self.tree.reclaim(true, self.is_short).map(ControlFlow::Continue)
+        self.tree.reclaim(true, self.is_short).map(Continue)
     }
 
     fn is_wiped(&self) -> bool {

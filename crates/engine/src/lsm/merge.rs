@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::cmp::Ordering;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -160,15 +161,35 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Moves past its key's objects below `field`, and reads few of the blocks that they fill.
+    fn skip_to(&mut self, field: &[u8]) -> Result<()> {
+        let index = &self.run.index;
+        if self.at == At::Object {
+            // Where the index cannot tell, it starts too early.
+            let blocks = index.blocks_of(self.hash);
+            let Ok(block) =
+                index.locate(blocks, (self.hash, field), |_| Ok::<_, Infallible>(false));
+            self.jump_to(block);
+        }
+        while self.at == At::Object && *self.field < *field {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    /// Goes on with `block`, which starts with its key, unless that is no further than the next.
+    fn jump_to(&mut self, block: usize) {
+        if block > self.ahead.start {
+            self.block.clear();
+            (self.ahead, self.next) = (block..block, Offsets::default());
+        }
+    }
+
     /// Moves past its key's objects, and reads none of the blocks that they fill.
     fn skip_objects(&mut self) -> Result<()> {
         let index = &self.run.index;
         if self.at == At::Object && !index.has_collision(self.hash) {
-            let last = index.blocks_of(self.hash).end - 1;
-            if last > self.ahead.start {
-                self.block.clear();
-                (self.ahead, self.next) = (last..last, Offsets::default());
-            }
+            self.jump_to(index.blocks_of(self.hash).end - 1);
         }
         while self.at == At::Object {
             self.advance()?;
@@ -282,6 +303,14 @@ impl<'a> Merge<'a> {
         self.clearer = self.holders.iter().copied().find(|&at| self.cursors[at].is_cleared);
         self.holders.iter().try_for_each(|&at| self.cursors[at].advance())?;
         Ok(true)
+    }
+
+    /// Passes over the key's header, and its members below `field`. It must come before its objects.
+    pub(super) fn skip_to(&mut self, field: &[u8]) -> Result<()> {
+        self.holders.iter().try_for_each(|&at| match self.clearer {
+            Some(by) if at > by => self.cursors[at].skip_objects(),
+            _ => self.cursors[at].skip_to(field),
+        })
     }
 
     /// The key with its next field, and that object's value unless it is deleted.

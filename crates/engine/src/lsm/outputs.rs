@@ -67,11 +67,22 @@ impl<'a> Outputs<'a> {
         groups.sort_by_key(|group| group.bytes);
         groups.drain(..groups.len().saturating_sub(most.max(1)));
         let writer = |group: &Group| {
-            RunWriter::new(tree, Purpose::Compaction, older).using(group.dictionary.clone())
+            let writer = RunWriter::new(tree, Purpose::Compaction, older);
+            writer.using(group.dictionary.clone()).merging(inputs)
         };
         let writers = groups.iter().map(writer).collect();
         groups.pop();
         Ok(Self { writers, sources: groups.into_iter().map(|group| group.sources).collect() })
+    }
+
+    /// Empty outputs in memory, for objects that are to be [appended](Self::append) to these.
+    pub(super) fn part(&self) -> Self {
+        let writers = self.writers.iter().map(RunWriter::part).collect();
+        Self { writers, sources: self.sources.clone() }
+    }
+
+    pub(super) fn append(&mut self, part: Self) -> Result<()> {
+        self.writers.iter_mut().zip(part.writers).try_for_each(|(writer, part)| writer.append(part))
     }
 
     pub(super) fn clear_members(&mut self, key: Key<'_>) -> Result<()> {

@@ -3,6 +3,11 @@
 
 use std::time::Duration;
 
+/// A merge may take one core in this many.
+const CORES_A_THREAD: usize = 4;
+/// Beyond this many, they would only wait for the one that writes.
+const MOST_MERGE_THREADS: usize = 12;
+
 /// The thresholds of an [LSM tree](super::Lsm). A store may be opened with other ones than it was
 /// written with.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +26,15 @@ pub struct Tuning {
     pub scan_blocks: usize,
     /// How long the pool has more spare extents than it needs before it gives any back.
     pub shrink_delay: Duration,
+    /// The most threads that work on one large merge. All merges share the helpers.
+    pub merge_threads: usize,
+    /// How much of its inputs each of them takes at a time.
+    pub slice_bytes: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             extent_bytes: 128 << 10,
             block_bytes: 896,
@@ -32,6 +42,8 @@ impl Default for Tuning {
             training_bytes: 1 << 20,
             scan_blocks: 64,
             shrink_delay: Duration::from_secs(10),
+            merge_threads: (cores / CORES_A_THREAD).clamp(2, MOST_MERGE_THREADS),
+            slice_bytes: 1 << 20,
         }
     }
 }

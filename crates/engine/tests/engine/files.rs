@@ -17,6 +17,8 @@ pub(crate) const TINY: Tuning = Tuning {
     training_bytes: 2000,
     scan_blocks: 64,
     shrink_delay: Duration::MAX,
+    merge_threads: 1,
+    slice_bytes: 1 << 20,
 };
 
 pub(crate) fn paths_in(vfs: &dyn Vfs, dir: &str) -> Vec<PathBuf> {

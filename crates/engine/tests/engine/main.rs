@@ -5,6 +5,7 @@
 
 mod crowding;
 mod damage;
+mod divided;
 mod faults;
 mod files;
 mod full;

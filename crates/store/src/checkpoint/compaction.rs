@@ -13,6 +13,8 @@ use crate::{Backlog, Error, Shared};
 const LEAST_THREADS: usize = 3;
 /// Compaction is up to about one part in this many of a node's work.
 const CORES_A_THREAD: usize = 4;
+/// A merge has a buffer for each input, which a small node can afford only a few times.
+const MEMORY_A_THREAD: u64 = 256 << 20;
 const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// The compactions that are due should be done before this many more checkpoints have come, or
 /// sooner if the engine says so.
@@ -20,10 +22,10 @@ const SLACK_CHECKPOINTS: u64 = 4;
 /// Asking the engine for its debt visits every run.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
-/// How many threads should [`run`].
-pub(crate) fn threads() -> usize {
+/// How many threads should [`run`] on a node with so much `memory`.
+pub(crate) fn threads(memory: u64) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / CORES_A_THREAD).max(LEAST_THREADS)
+    (cores / CORES_A_THREAD).min((memory / MEMORY_A_THREAD) as usize).max(LEAST_THREADS)
 }
 
 /// Keeps what others need to know of the engine, and must not ask it for.

@@ -62,14 +62,15 @@ struct History {
     /// Those whose commits have failed since. The disk may hold any of them instead.
     in_doubt: Vec<PlainMap>,
     checkpoints: u32,
+    divides_merges: bool,
 }
 
 impl History {
-    fn run(seed: u64) {
+    fn run(seed: u64, divides_merges: bool) {
         let mut rng = StdRng::seed_from_u64(seed);
         let (shape, disk) = (Shape::new(&mut rng), SimDisk::new(seed));
         let (map, in_doubt, checkpoints) = Default::default();
-        let mut history = Self { rng, shape, disk, map, in_doubt, checkpoints };
+        let mut history = Self { rng, shape, disk, map, in_doubt, checkpoints, divides_merges };
         while history.checkpoints < CHECKPOINTS {
             let (engine, map) = history.recover(&history.disk.clone());
             (history.map, history.in_doubt) = (map, Vec::new());
@@ -79,7 +80,12 @@ impl History {
     }
 
     fn backend(&mut self, disk: &SimDisk) -> Lsm {
-        Lsm::with_tuning(disk.vfs(), any_tuning(&mut self.rng))
+        let mut tuning = any_tuning(&mut self.rng);
+        if self.divides_merges {
+            tuning.merge_threads = pick(&[2, 3, 8], &mut self.rng);
+            tuning.slice_bytes = pick(&[100, 1000, 10_000, 100_000], &mut self.rng);
+        }
+        Lsm::with_tuning(disk.vfs(), tuning)
     }
 
     /// Opens the store on `disk`, and says which checkpoint it holds.
@@ -377,8 +383,8 @@ fn follow_scan(engine: &dyn Engine, map: &PlainMap, mut lookup: Lookup) {
     }
 }
 
-#[test]
-fn the_lsm_tree_matches_a_plain_map_through_faults_and_crashes() {
+/// Returns how many seeds it has searched.
+fn search_seeds(divides_merges: bool) -> u64 {
     // Off by default, since 1,000 histories take ten minutes. Set it after a change to the engine,
     // for a wider search. Two, of 1,500 histories in all, found nothing more. See
     // journal/decisions/engine-tests.md.
@@ -391,11 +397,27 @@ fn the_lsm_tree_matches_a_plain_map_through_faults_and_crashes() {
         while let Some(seed) = Some(next_seed.fetch_add(1, Relaxed)).filter(|it| *it < seeds.end) {
             // A panic names its thread.
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn(move || History::run(seed)).unwrap().join().expect("every seed passes");
+            thread
+                .spawn(move || History::run(seed, divides_merges))
+                .unwrap()
+                .join()
+                .expect("every seed passes");
         }
     };
     std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(search))));
+    seeds.end - seeds.start
+}
+
+#[test]
+fn the_lsm_tree_matches_a_plain_map_through_faults_and_crashes() {
+    let seeds = search_seeds(false);
     let counts = COUNTS.lock();
     println!("{counts:?}");
-    assert!(counts.len() == EVENTS || seeds.end - seeds.start < SEEDS.end, "an event never came");
+    assert!(counts.len() == EVENTS || seeds < SEEDS.end, "an event never came");
+}
+
+/// A merge's helpers are not paused with it, so these seeds do not repeat exactly.
+#[test]
+fn so_it_does_with_merges_that_are_divided_among_threads() {
+    search_seeds(true);
 }

@@ -15,6 +15,7 @@ pub(super) fn any_tuning(rng: &mut StdRng) -> Tuning {
         training_bytes: pick(&[2000, 2000, 20_000, 512 << 10], rng),
         scan_blocks: pick(&[0, 1, 4, 64], rng),
         shrink_delay: pick(&[Duration::ZERO, Duration::MAX], rng),
+        ..TINY
     }
 }
 

@@ -64,7 +64,12 @@ fn key_hash(key: &[u8]) -> u64 {
 
 impl Simulation<'_> {
     fn run(load: Load) -> Outcome {
-        let tuning = Tuning { extent_bytes: 4096, training_bytes: usize::MAX, ..Tuning::default() };
+        let tuning = Tuning {
+            extent_bytes: 4096,
+            training_bytes: usize::MAX,
+            merge_threads: 1,
+            ..Tuning::default()
+        };
         let backend = Lsm::with_tuning(SimDisk::new(1).vfs(), tuning);
         let engine = backend.open("/store".as_ref(), Arc::new(key_hash)).unwrap();
         let (governor, bucket, checkpoints, waited_bytes, outcome) = Default::default();
