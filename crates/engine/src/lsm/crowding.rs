@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | any | that partition is merged first |
 //! | from 33 | its [tiers get smaller](most_fanout), and from 38 its [merges narrower](most_inputs) |
-//! | from 40 | compaction has [fewer checkpoints](slack) to finish in, and from 48 goes flat out |
+//! | from 42 | compaction has [fewer checkpoints](slack) to finish in, and from 48 goes flat out |
 //! | over [`CROWDED_RUNS`] | the [level] that holds writers back rises, and checkpoints pay a [`Toll`] |
 //! | [`MOST_RUNS`] | checkpoints wait for a merge of its four newest runs |
 
