@@ -14,5 +14,6 @@ None is possible. Having every node save what it has heard of the others' disks 
 ## Test
 `tests/bugs/data_loss/old_disks_lose_writes_after_watermark.py`, which is expected to fail.
 
-## Cost
-None, since it is open.
+## Narrowed
+Folders that are put back from file copies are now noticed: [the decision](../decisions/copied-folders.md), which also proves that the rest cannot be.
+The script's `files` case passes, and failed on `c0f0f06`. Without `files` it stages a block-level rollback, and still shows the bug.

@@ -14,5 +14,5 @@ None is possible. The third node now notices if it had heard of later states of 
 ## Test
 `tests/bugs/data_loss/old_disks_after_remade_value.py`, which is expected to fail.
 
-## Cost
-None, since it is open.
+## Narrowed
+As [B84](084-writes-after-the-watermark.md#narrowed): file copies are noticed, and the script's `files` case passes. A block-level rollback still shows the bug.

@@ -31,9 +31,23 @@ pub struct Seen {
     /// The latest epoch that was given to the node. An older file encodes without this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub led: Option<Epoch>,
+    /// The process stopped in order, and wrote this last. So the disk has all that it confirmed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stopped: bool,
+    /// The disk is a copy that may lack records which its node has confirmed. It counts as having
+    /// lost data until the node has caught up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_old: bool,
 }
 
 impl Seen {
+    /// Notes that this was found in a copy of the disk of the member `name`. A copy is known to be
+    /// whole only if it is of the member's latest process, after that had stopped.
+    pub fn note_copy(&mut self, config: &Config, name: Name) {
+        let last_start = config.member(name).and_then(|member| member.start_id);
+        self.may_be_old |= !self.stopped || last_start.is_some_and(|id| !self.starts.contains(&id));
+    }
+
     /// Whether `config` is an older state of the cluster than the member `name` has seen here, or
     /// has gone on from one.
     pub fn outdates(&self, config: &Config, name: Name) -> bool {

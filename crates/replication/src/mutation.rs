@@ -115,6 +115,12 @@ pub enum Mutation {
     IgnoreStuckPromise,
     /// Count it, though its log is better than the one that is elected.
     CountAnyStuckLog,
+    /// Take a copy of a disk for the disk itself.
+    #[cfg(feature = "weakenings")]
+    BelieveCopy,
+    /// Take a copy for whole if its node had stopped in order, though it has run again since.
+    #[cfg(feature = "weakenings")]
+    BelieveStoppedCopy,
 }
 
 #[cfg(feature = "weakenings")]
@@ -174,5 +180,7 @@ impl Mutation {
         Self::ForgetDamagedEnd,
         Self::IgnoreStuckPromise,
         Self::CountAnyStuckLog,
+        Self::BelieveCopy,
+        Self::BelieveStoppedCopy,
     ];
 }

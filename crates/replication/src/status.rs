@@ -211,8 +211,8 @@ pub enum Trouble {
     /// Both copies of a write may be gone.
     #[error(
         "there is no primary, and {lost:?} lost data that may have had no other copy: restart \
-         them on the disks that they had. Failing that, accept the loss, which may be any write \
-         after position {after}"
+         them on the disks that they had, and not on copies of their folders. Failing that, accept \
+         the loss with `abreast accept-loss`, which may be any write after position {after}"
     )]
     DisksLost {
         /// The nodes of the sync set that came back with less than they had.

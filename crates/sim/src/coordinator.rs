@@ -17,6 +17,7 @@ pub(crate) struct Coordinator {
     pub(crate) watermark: LogId,
     pub(crate) down: bool,
     pub(crate) full: bool,
+    pub(crate) refuses_watermarks: bool,
     /// Swaps time out, and land so much later.
     pub(crate) delay: Option<Duration>,
     /// An earlier copy of both.
@@ -33,6 +34,7 @@ impl Coordinator {
             watermark,
             down,
             full,
+            refuses_watermarks: false,
             delay,
             has_gone_back,
         }
@@ -70,7 +72,8 @@ impl World {
     }
 
     pub(crate) fn raise_watermark(&mut self, machine: usize, to: LogId) {
-        if !self.is_cut_off(machine) && !self.coordinator.full {
+        let is_refused = self.coordinator.full || self.coordinator.refuses_watermarks;
+        if !self.is_cut_off(machine) && !is_refused {
             self.coordinator.watermark = self.coordinator.watermark.max(to);
             self.counts.watermarks += 1;
             let answer = self.for_process(machine, Step::Input(Input::Watermark(to)));

@@ -51,6 +51,8 @@ pub(crate) struct Disk {
     /// The store is wrong, whatever `health` says.
     pub(crate) is_rotten: bool,
     pub(crate) seen: Seen,
+    /// The next start will find that these are not the files that its node wrote.
+    pub(crate) is_copy: bool,
     /// The next start will find that synced records are missing.
     pub(crate) damaged: bool,
     /// What the log had before it got holes, until the node has all that again, or is trusted.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use abreast_log::{Epoch, EpochId, Outline, Position};
 use abreast_replication::{
-    Halt, Input, Install, LogId, Node, Output, Search, Seen, Stamp, Start, StoreHealth, StorePace,
-    StreamId, Time, Timing,
+    Halt, Input, Install, LogId, Mutation, Node, Output, Search, Seen, Stamp, Start, StoreHealth,
+    StorePace, StreamId, Time, Timing,
 };
 
 use crate::checker::Expectation;
@@ -88,6 +88,14 @@ impl World {
     pub(crate) fn start(&mut self, index: usize) {
         let (clock, floor) = (self.clock(index), self.config().floor);
         let machine = &mut self.machines[index];
+        let is_believed = match self.settings.weakening {
+            Some(Mutation::BelieveCopy) => true,
+            Some(Mutation::BelieveStoppedCopy) => machine.disk.seen.stopped,
+            _ => false,
+        };
+        if std::mem::take(&mut machine.disk.is_copy) && !is_believed {
+            machine.disk.seen.note_copy(&self.coordinator.config, machine.name);
+        }
         let had = machine.disk.loss.iter().flat_map(Outline::ends).map(Into::into).collect();
         let start = Start {
             name: machine.name,

@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use abreast_log::Position;
-use abreast_replication::{Command, Input, StoreHealth, SupportedLevels};
+use abreast_replication::{Command, Input, Seen, StoreHealth, SupportedLevels};
 use rand::Rng;
 
 use crate::World;
 use crate::disk::Disk;
 use crate::driver::{DiskJob, Process, Step};
+use crate::world::Machine;
 
 /// A fault, its end, or a command. Numbers are machines; sets of them have one bit for each.
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// The process dies. Its connections close, and the page cache survives.
     Kill(usize),
+    /// The process stops in order, with no handover, and says so on its disk.
+    Stop(usize),
     /// The machine stops without a word, and some or all of what was not synced is gone.
     PowerCut(usize),
     /// The same, and the disk comes back with less than was synced.
@@ -78,6 +81,8 @@ pub enum Fault {
     CoordinatorDown(bool),
     /// Whether it answers reads and refuses changes, as etcd does at its quota.
     CoordinatorFull(bool),
+    /// From now on it takes swaps, but no watermark.
+    RefuseWatermarks,
     /// From now on swaps time out and land after this long, or no longer do.
     DelaySwaps(Option<Duration>),
     /// The machine has this defect from now on, or none.
@@ -116,6 +121,8 @@ pub enum Loss {
     Empty,
     /// As it was at the last [`Fault::CopyDisk`], and with no sign of that.
     Old,
+    /// The same, but from a copy of its files, which the next start notices.
+    Copied,
     /// With its log cut short by damage that the node notices.
     Damaged,
     /// With up to three records after the checkpoint damaged. The log ends at the first, and what is
@@ -155,6 +162,13 @@ impl World {
             Fault::Kill(machine) => {
                 self.stop(machine);
                 self.close_connections(machine);
+            }
+            Fault::Stop(machine) => {
+                let Machine { process, disk, .. } = &mut self.machines[machine];
+                if let Some(seen) = process.as_ref().and_then(|process| process.node.seen()) {
+                    disk.seen = Seen { stopped: true, ..seen };
+                }
+                self.inject(Fault::Kill(machine));
             }
             Fault::PowerCut(machine) => self.cut_power(machine),
             Fault::LoseDisk(machine, loss) => self.lose_disk(machine, loss),
@@ -228,6 +242,7 @@ impl World {
             Fault::LosePackets(machine, to, from) => self.machines[machine].losses = (to, from),
             Fault::Trickle(machine, pause) => self.machines[machine].trickle = pause,
             Fault::CoordinatorDown(down) => self.coordinator.down = down,
+            Fault::RefuseWatermarks => self.coordinator.refuses_watermarks = true,
             Fault::DelaySwaps(delay) => self.coordinator.delay = delay,
             Fault::CoordinatorFull(full) => self.coordinator.full = full,
             Fault::Impair(machine, defect) => {
@@ -284,6 +299,10 @@ impl World {
         match loss {
             Loss::Empty => machine.disk = Disk::default(),
             Loss::Old => machine.disk = machine.backup.clone(),
+            Loss::Copied => {
+                machine.disk = machine.backup.clone();
+                machine.disk.is_copy = true;
+            }
             Loss::Damaged => {
                 let disk = &mut machine.disk;
                 disk.cut(Position(self.rng.random_range(disk.start.position.0..=disk.synced.0)));

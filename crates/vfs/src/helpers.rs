@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Open, Vfs};
+use crate::{FileId, Open, Vfs};
 
 impl dyn Vfs {
     /// Whether there is a file or folder at `path`. A failure of the disk is not taken for a no.
@@ -25,10 +25,19 @@ impl dyn Vfs {
     /// Creates or replaces a file, durably and atomically: a crash leaves the old one or the new.
     /// It writes a draft with the extension `new`, so two calls for one path must not overlap.
     pub fn write_atomically(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.write_atomically_with(path, |_| bytes)
+    }
+
+    /// The same for a file that records its own id, so that a copy of it can be recognised.
+    pub fn write_atomically_with<B: AsRef<[u8]>>(
+        &self,
+        path: &Path,
+        contents: impl FnOnce(Option<FileId>) -> B,
+    ) -> io::Result<()> {
         let draft = path.with_extension("new");
         let file = self.open(&draft, Open::Write)?;
         file.set_len(0)?;
-        file.write_all_at(bytes, 0)?;
+        file.write_all_at(contents(self.file_id(&draft)).as_ref(), 0)?;
         file.sync()?;
         self.rename(&draft, path)?;
         self.sync_dir(parent(path))

@@ -2,9 +2,13 @@
 """The coordinator loses its value, with the floor and the watermark, and is made anew. Two disks also go back, to a state that
 is no older than the third node has heard of. The first election then loses their later writes without a word.
 Should: the cluster stops and says why, or the write is there.
-usage: old_disks_after_remade_value.py ABREAST   (exit 1: the bug shows)"""
+The disks go back as by a block-level snapshot. With `files` they are put back from file copies, which is noticed.
+usage: old_disks_after_remade_value.py ABREAST [files]   (exit 1: the bug shows)"""
 
 from rewind import *
+
+if "files" in sys.argv:
+    copy = copy_files
 
 
 def shows():

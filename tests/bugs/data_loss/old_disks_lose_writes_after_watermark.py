@@ -2,9 +2,13 @@
 """Writes after the last watermark are lost without a word, if both of their disks go back and no other node had heard from those.
 That is about a second's worth, or, as here, all that was written while the coordinator was down.
 Should: the cluster stops and says why, or the write is there.
-usage: old_disks_lose_writes_after_watermark.py ABREAST   (exit 1: the bug shows)"""
+The disks go back as by a block-level snapshot. With `files` they are put back from file copies, which is noticed.
+usage: old_disks_lose_writes_after_watermark.py ABREAST [files]   (exit 1: the bug shows)"""
 
 from rewind import *
+
+if "files" in sys.argv:
+    copy = copy_files
 
 
 def shows():

@@ -26,9 +26,21 @@ def start(cl, *nodes):
         cl.start(i)
 
 
-def copy(cl, source, target):
+def copy_files(cl, source, target):
+    """A file-level copy, which the store notices."""
     shutil.rmtree(f"{cl.dir}/{target}", ignore_errors=True)
     subprocess.run(["cp", "-a", f"{cl.dir}/{source}", f"{cl.dir}/{target}"], check=True)
+
+
+def copy(cl, source, target):
+    """Stands for a block-level snapshot, which nothing shows to be a copy. The files by which a node's folder and a
+    coordinator's are recognised never change in place, so a hard link keeps both their contents and their identity."""
+    names = [name for name in ("seen.json", "1") if os.path.exists(f"{cl.dir}/{source}/{name}")]
+    for name in names:
+        os.link(f"{cl.dir}/{source}/{name}", f"{cl.dir}/link-{name}")
+    copy_files(cl, source, target)
+    for name in names:
+        os.replace(f"{cl.dir}/link-{name}", f"{cl.dir}/{target}/{name}")
 
 
 def save(cl, value, key="balance"):

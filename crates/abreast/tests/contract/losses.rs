@@ -8,7 +8,7 @@ use std::process::Command;
 use crate::common::{Cluster, cli, run, wait_until};
 
 /// Waits until `status` on `node` has `words`.
-fn wait_for_status(cluster: &Cluster, node: usize, words: &str) {
+pub(crate) fn wait_for_status(cluster: &Cluster, node: usize, words: &str) {
     wait_until(words, || cli(&["status", &cluster.address(node)]).stdout.contains(words));
 }
 
@@ -78,9 +78,19 @@ fn no_loss_is_accepted_while_a_member_is_opening_its_data() {
     wait_for_status(&cluster, backups[0], "accept the loss");
 }
 
-fn copy(from: &Path, to: &Path) {
+/// A file-level copy, which is noticed.
+pub(crate) fn copy_files(from: &Path, to: &Path) {
     drop(fs::remove_dir_all(to));
-    run(Command::new("cp").arg("-r").args([from, to])).success();
+    run(Command::new("cp").arg("-a").args([from, to])).success();
+}
+
+/// Stands for a block-level snapshot: hard links keep the identity of the files that show a copy.
+pub(crate) fn copy(from: &Path, to: &Path) {
+    copy_files(from, to);
+    for name in ["seen.json", "1"].into_iter().filter(|name| to.join(name).exists()) {
+        fs::remove_file(to.join(name)).unwrap();
+        fs::hard_link(from.join(name), to.join(name)).unwrap();
+    }
 }
 
 /// The position of the coordinator's watermark.
@@ -92,7 +102,7 @@ fn watermark(cluster: &Cluster) -> i64 {
 }
 
 /// Sets `a`, and gives the position.
-fn save(cluster: &Cluster, value: &str) -> i64 {
+pub(crate) fn save(cluster: &Cluster, value: &str) -> i64 {
     let mut client = cluster.connect_primary();
     assert_eq!(client.ask(&format!("SET a {value}")), "OK");
     client.ask("POSITION").int()

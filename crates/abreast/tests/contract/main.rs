@@ -8,6 +8,7 @@ mod client_list;
 mod clocks;
 mod cold;
 mod connections;
+mod copied_folders;
 mod damage;
 mod failed_node;
 mod full_disk;

@@ -47,6 +47,9 @@ pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
         let entry = entry?;
         if entry.path().is_dir() {
             copy(&entry.path(), &to.join(entry.file_name()))?;
+        } else if entry.file_name() == "seen.json" {
+            // It keeps its identity, as in a block-level snapshot, so the node cannot tell a copy.
+            fs::hard_link(entry.path(), to.join(entry.file_name()))?;
         } else {
             fs::copy(entry.path(), to.join(entry.file_name()))?;
         }

@@ -69,7 +69,7 @@ pub(crate) fn leave(shared: &Shared) {
             tracing::warn!("the watermark was not raised");
         }
     }
-    if let Some(Err(error)) = seen.map(|seen| remember(shared, seen)) {
+    if let Some(Err(error)) = seen.map(|seen| remember(shared, Seen { stopped: true, ..seen })) {
         tracing::warn!("what this node has seen could not be saved: {error}");
     }
 }

@@ -1,6 +1,7 @@
 //! The data folder: who it belongs to, and what lies where. `docs/formats.md` lists its entries.
 
 pub(crate) mod format;
+mod seen;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -8,13 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use abreast_log::Batch;
-use abreast_replication::{Config, Name, Seen, StoreHealth};
+use abreast_replication::{Config, Name, StoreHealth};
 use abreast_vfs::{File, Open, TempDir, Vfs};
 use abreast_view::HashSecret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::seen::SeenFile;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::recovery::log_repair::{Loss, WayBack};
 use crate::space::ballast;
@@ -100,22 +102,6 @@ impl Label {
         let secret = serde_json::to_string(&self.hash_secret).expect("it is plain data");
         (remains.contains(&owner) || remains.contains(&checksum.to_string()))
             && (remains.contains(&secret) || remains.contains(&self.fingerprint.to_string()))
-    }
-}
-
-/// What [`SEEN`] holds. A changed digit would keep the node from starting, so it has a checksum.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct SeenFile {
-    seen: Seen,
-    /// It covers the cluster's id too.
-    checksum: u64,
-    /// The checksum of the folder's [`Label`], which shows whose the data is if that is lost.
-    label: Option<u64>,
-}
-
-impl SeenFile {
-    fn new(cluster: u64, seen: Seen, label: Option<u64>) -> Self {
-        Self { checksum: checksum_of(&(cluster, &seen)), seen, label }
     }
 }
 
@@ -313,25 +299,6 @@ impl DataDir {
     /// For the store in `dir`, as [`Self::set_lineage`], and through `vfs`, as [`Self::set_coverage`].
     pub(crate) fn set_case(&self, vfs: &Arc<dyn Vfs>, dir: &Path, case: &Case) -> io::Result<()> {
         write_json(vfs, &dir.join(CASE), case)
-    }
-
-    /// The default, if the file is missing, unreadable, damaged or another cluster's.
-    pub(crate) fn seen(&self, cluster: u64) -> Seen {
-        let file = read_json::<SeenFile>(&self.vfs, &self.dir.join(SEEN)).unwrap_or_else(|error| {
-            tracing::warn!("what this node has seen could not be read: {error}");
-            None
-        });
-        let file = file.filter(|file| file.checksum == checksum_of(&(cluster, &file.seen)));
-        file.map(|file| file.seen).unwrap_or_default()
-    }
-
-    /// It writes through `vfs`, since the folder's own waits for room on a full disk.
-    pub(crate) fn set_seen(&self, vfs: &Arc<dyn Vfs>, cluster: u64, seen: Seen) -> io::Result<()> {
-        write_json(
-            vfs,
-            &self.dir.join(SEEN),
-            &SeenFile::new(cluster, seen, self.label.get().copied()),
-        )
     }
 
     /// Reads a file about the store that the node can do without. None if it is missing or damaged.

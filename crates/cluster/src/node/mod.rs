@@ -80,7 +80,7 @@ impl Node {
         let balancers = Balancers::new(&options.dir);
 
         let events = Arc::<Events>::default();
-        let seen = folder.seen(config.cluster);
+        let seen = folder.seen_at_start(&config, name)?;
         let (judge, is_judged) = judge_of(&config, &seen, name);
         let segment_bytes = options.tuning.segment_bytes;
         let recovery = Recovery { folder: &folder, config: &judge, segment_bytes };

@@ -324,6 +324,10 @@ impl Vfs for Retrying<Arc<dyn Vfs>> {
         self.inner.size(path)
     }
 
+    fn file_id(&self, path: &Path) -> Option<abreast_vfs::FileId> {
+        self.inner.file_id(path)
+    }
+
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
         self.inner.list(dir)
     }

@@ -1,7 +1,7 @@
 //! Data from another history, whose epochs and positions would pass for this cluster's.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use abreast_cluster::{Tuning, Url};
@@ -18,9 +18,18 @@ fn start() -> Cluster {
     )
 }
 
+/// Stands for a block-level snapshot: hard links keep the identity of the files that show a copy.
 fn replace(to: &Path, from: &Path) {
     drop(fs::remove_dir_all(to));
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+    let inner = fs::read_dir(to).unwrap().map(|entry| entry.unwrap().file_name().into());
+    for folder in inner.chain([PathBuf::new()]) {
+        for file in ["seen.json", "1"].map(|name| folder.join(name)) {
+            if fs::remove_file(to.join(&file)).is_ok() {
+                fs::hard_link(from.join(&file), to.join(&file)).unwrap();
+            }
+        }
+    }
 }
 
 /// Sets the balance, has it reach every store, and stops every node.

@@ -68,7 +68,19 @@ impl Node {
         };
         let leads = self.config.leader == Some(self.name);
         let led = leads.then_some(self.config.epoch).or(self.evidence.seen.led);
-        Some(Seen { edition, epoch_id, committed: self.held(), holdings, starts, floors, led })
+        let (committed, stopped) = (self.held(), false);
+        let may_be_old = self.evidence.seen.may_be_old && self.lost;
+        Some(Seen {
+            edition,
+            epoch_id,
+            committed,
+            holdings,
+            starts,
+            floors,
+            led,
+            stopped,
+            may_be_old,
+        })
     }
 
     /// Takes up what an earlier process knew of the members' disks, if that was in this history.

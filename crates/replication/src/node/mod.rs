@@ -165,6 +165,7 @@ impl Node {
         let had = start.had.last().map(|end| end.id);
         let open = LogId { position: Position::MAX, ..had.unwrap_or(start.history.end()) };
         let sought = if start.torn { Some(open) } else { had };
+        let lost = start.damaged || start.seen.may_be_old;
         let mut node = Self {
             name: start.name,
             client_address: start.client_address,
@@ -195,7 +196,7 @@ impl Node {
             store,
             footing,
             trusted: false,
-            lost: start.damaged,
+            lost,
             had: start.had,
             sought,
             way_back: start.way_back,

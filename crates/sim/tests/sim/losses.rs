@@ -1,6 +1,8 @@
 //! Stories of more faults than two copies survive. The cluster must stop and say why, and lose no
 //! more than an operator accepts. Random faults keep within that limit, and never get here.
 
+mod copies;
+
 use std::ops::Range;
 use std::time::Duration;
 
