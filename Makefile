@@ -53,6 +53,6 @@ tools:
 # The tests run against a real etcd and HAProxy, compare replies with a real Redis, and open the dashboard.
 # Debian starts a service for each of the first three. The tests start their own, and need none.
 test-tools: tools
-	@scripts/install-packages.sh etcd-server haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch python3 xz-utils
+	@scripts/install-packages.sh etcd-server etcd-client haproxy redis-server chromium e2fsprogs iproute2 libxxhash0 mount openssl patch python3 xz-utils
 	@scripts/install-test-clients.sh
 	@scripts/install-nextest.sh

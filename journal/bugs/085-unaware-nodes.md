@@ -23,3 +23,7 @@ A node knows better only by what it has noted, which lags by up to a second. If 
 and cuts acknowledged writes without a word (`tests/bugs/data_loss/remade_value_cuts_short_history.py restored`, expected to fail).
 It looks just like a backup that comes back from an ordinary failover with a tail that never committed. To stop for it would stop those too, and to tell them apart takes a third durable record before each acknowledgement, as in B84.
 The recipe for a lost value does keep those writes ([B139](139-short-history-cut.md)).
+
+## Narrowed
+An etcd that is restored from a snapshot is now noticed, and so is a `file://` coordinator that is put back from a file copy: [the decision](../decisions/coordinator-recovery.md).
+`etcd_is_restored.py stale` and the `files` cases of both scripts pass, and failed on `c0f0f06`. Without `files` they stage a block-level rollback, for which the argument above still holds.

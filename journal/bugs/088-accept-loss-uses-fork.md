@@ -24,3 +24,7 @@ Both put real data at risk, to guard against four mishaps together and an operat
 
 ## Cost
 None, since it is open.
+
+## Narrowed
+The first leader after a recovery now writes its log's epoch ids back into the value, so the fork's folder is set aside as foreign: [the decision](../decisions/coordinator-recovery.md).
+The ids come from the log that won the election, and not from a folder's copy, which avoids the risk named above. The script passes, and failed on `c0f0f06`. Its mode `unused` still shows the bug.

@@ -1,4 +1,4 @@
-# B247: after the value is made anew, a removal can still leave one sound store (open)
+# B247: after the value is made anew, a removal can still leave one sound store
 
 Found by the tester who attacked [B226](226-removal-leaves-one-store.md)'s fix. No write was lost.
 
@@ -11,10 +11,14 @@ Only the primary has a sound store, as before the command, but n2 can no longer 
 
 `can_spare` always lets a member go that has never started, so that a mistaken `member add` can be undone. It goes by the member's incarnation, and a new value has none for anybody.
 
-## Why it is open
+## Why it stayed open at first
 
 **No fix was tried.** Nothing in a new value tells the two kinds of member apart. Without the exemption, a member that was added by mistake could not be removed while no backup is fit, which may be when it is most in the way.
 
+## Fix
+
+`abreast recover` has replaced the recipe, and keeps which members have started: [the decision](../decisions/coordinator-recovery.md). From a folder with no copy of the value, it counts them all as started.
+
 ## Test
 
-`tests/bugs/data_loss/removal_after_remade_value.py` is expected to fail.
+`tests/bugs/data_loss/removal_after_remade_value.py recover`. Without `recover` it follows the old recipe, and shows the bug as it was.

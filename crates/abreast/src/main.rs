@@ -8,6 +8,7 @@ mod config;
 mod logging;
 mod machine;
 mod node;
+mod recover;
 mod repair;
 mod resident;
 mod security;
@@ -35,6 +36,8 @@ enum Command {
         #[arg(env = "ABREAST_MEMBERS")]
         members: Vec<(String, String)>,
     },
+    /// Rebuilds the coordinator's value from a data folder, if etcd has lost it or gone back.
+    Recover(recover::Args),
     /// Runs one node.
     Node(Box<node::Args>),
     #[command(flatten)]
@@ -71,6 +74,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("Created the cluster. Now start each member with `abreast node`.");
             Ok(ExitCode::SUCCESS)
         }
+        Command::Recover(args) => recover::run(args).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(*args),
         Command::Admin(command) => admin::run(command),
         Command::Backup(command) => backup::run(command).map(|()| ExitCode::SUCCESS),

@@ -115,7 +115,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let structured = args.logging.is_structured();
     let started = Instant::now();
     let Err(error) = serve(args) else { return Ok(ExitCode::SUCCESS) };
-    let error = repair::restart_if_damaged(error, started.elapsed());
+    let error = repair::restart_if_it_helps(error, started.elapsed());
     if structured {
         tracing::error!("{error:#}");
     } else {

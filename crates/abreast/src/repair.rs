@@ -1,4 +1,5 @@
 //! A node that meets damage in its data starts again in place, since it is a start that repairs.
+//! So does one whose coordinator's value has been recovered.
 //!
 //! The process replaces itself. It keeps its id, so whatever supervises it notices nothing, and no
 //! thread or cached byte of the damaged run survives.
@@ -29,8 +30,12 @@ pub(crate) fn yield_to_restart() {
     drop(REPLACING.lock());
 }
 
-/// Returns only if `error` is not damage, or starting again is of no use.
-pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> anyhow::Error {
+/// Returns only if starting again is of no use against `error`.
+pub(crate) fn restart_if_it_helps(error: anyhow::Error, ran_for: Duration) -> anyhow::Error {
+    if error.downcast_ref().is_some_and(abreast_cluster::Error::is_recovery) {
+        tracing::warn!("{error}: starting again");
+        return restart(error, None);
+    }
     if !error.downcast_ref().is_some_and(abreast_cluster::Error::is_damage) {
         return error;
     }
@@ -42,12 +47,17 @@ pub(crate) fn restart_if_damaged(error: anyhow::Error, ran_for: Duration) -> any
             .context("damage keeps coming back: check this disk, and run `abreast verify`");
     }
     tracing::warn!("starting again, to replace the damaged data");
+    restart(error, Some(earlier + 1))
+}
+
+/// Returns only if it fails.
+fn restart(error: anyhow::Error, restarts_for_damage: Option<u32>) -> anyhow::Error {
     // The path keeps the process's name, but an upgrade may have taken it away.
     let path = env::current_exe().ok().filter(|path| path.exists());
     let mut program = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut words = env::args_os();
     program.arg0(words.next().unwrap_or_default()).args(words);
-    program.env(RESTARTS, (earlier + 1).to_string());
+    program.envs(restarts_for_damage.map(|count| (RESTARTS, count.to_string())));
     let _replacing = REPLACING.lock();
     let failure = program.exec();
     error.context(format!("cannot start again ({failure})"))

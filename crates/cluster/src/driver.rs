@@ -121,7 +121,13 @@ impl Driver {
             Output::Send { to, envelope } => self.send(to, envelope),
             Output::ReadConfig => drop(self.coordinator.send(Call::Read)),
             Output::SwapConfig(config) => drop(self.coordinator.send(Call::Swap(config.into()))),
-            Output::Configured(config) => self.peers.configure(shared, &config),
+            Output::ReplaceConfig { expected, config } => {
+                drop(self.coordinator.send(Call::Replace(expected, config.into())));
+            }
+            Output::Configured(config) => {
+                self.peers.configure(shared, &config);
+                shared.evidence.note_config(config);
+            }
             Output::RaiseWatermark(to) => _ = shared.evidence.watermark.send_replace(to),
             Output::Remember(seen) => _ = shared.evidence.seen.send_replace(Some(seen)),
             Output::Ship { to, stream, after } => {

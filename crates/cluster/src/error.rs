@@ -18,7 +18,10 @@ pub enum Error {
     #[error("the cluster already exists")]
     AlreadyExists,
     /// There is none.
-    #[error("there is no cluster at {0}: create one with `abreast init`")]
+    #[error(
+        "there is no cluster at {0}: create one with `abreast init`. If the coordinator has lost its \
+        data, run `abreast recover` instead"
+    )]
     NoCluster(Url),
     /// The list of members makes no sense.
     #[error("a cluster needs at least two members, each with its own name and address")]
@@ -52,10 +55,21 @@ pub enum Error {
     /// The data folder is this cluster's, but the coordinator's value was made again, wrongly.
     #[error(
         "the coordinator's hash_secret is not the one in {}: \
-        see \"etcd has lost its data\" in docs/operations.md",
+        run `abreast recover`",
         .0.display()
     )]
     WrongHashSecret(PathBuf),
+    /// The folder that `recover` was given has no sound `node.json`.
+    #[error("{} is no data folder, or its node.json is damaged: use another member's", .0.display())]
+    NoLabel(PathBuf),
+    /// Or it has no copy of the value, and no list of members with this one was given.
+    #[error(
+        "{} has no copy of the coordinator's value: use another member's folder, or list every \
+        present member, including {}, with --members",
+        .0.display(),
+        .1
+    )]
+    NoConfigCopy(PathBuf, String),
     /// Something was written by an earlier version of the program.
     #[error(
         "{0} is from an earlier version of Abreast, and has been left as it is. Serve it with that \
@@ -99,6 +113,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the coordinator's value was recovered under this process. The next joins it.
+    pub fn is_recovery(&self) -> bool {
+        matches!(self, Self::Halted(Halt::Recovered))
+    }
+
     /// Whether this node's data is at fault. Its next start puts that right.
     pub fn is_damage(&self) -> bool {
         match self {

@@ -5,15 +5,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
-use etcd_client::{Client, Compare, CompareOp, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Client, Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tokio::sync::Mutex;
 
-use crate::{Failure, Swap, Version, Versioned, Watermark};
+use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
 /// How long a read waits for one endpoint, if there are others to try.
 const PATIENCE: Duration = Duration::from_millis(600);
 /// The code that gRPC has for it.
 const PERMISSION_DENIED: i32 = 7;
+/// The codes with which etcd keeps its status to itself: an invalid argument (no user), a denied
+/// permission, an unimplemented call and a failed authentication.
+const STATUS_WITHHELD: [i32; 4] = [3, PERMISSION_DENIED, 12, 16];
 
 /// What TLS to etcd takes, in PEM.
 #[derive(PartialEq, Eq)]
@@ -48,7 +51,7 @@ pub(crate) struct Etcd {
     turn: AtomicUsize,
     /// The connection that answered last. A call takes it, and puts it back only if it answers
     /// again, so that whatever goes wrong, the next call tries the next endpoint afresh.
-    working: Mutex<Option<KvClient>>,
+    working: Mutex<Option<Client>>,
 }
 
 impl std::fmt::Debug for Etcd {
@@ -104,6 +107,49 @@ impl Etcd {
         }
     }
 
+    pub(crate) async fn inspect(
+        &self,
+        written: Option<(Stamp, Version)>,
+    ) -> Result<Inspection, Failure> {
+        let Some((mut stamp, revision)) = self.status().await? else {
+            return Ok(Inspection::default());
+        };
+        let Some(written) = written.filter(|written| stamp.contradicts(revision, *written)) else {
+            return Ok(Inspection { stamp: Some(stamp), is_restored: false });
+        };
+        // A status is one member's, and its two numbers are not read at one moment. So ask again,
+        // after a linearizable read has made that member catch up, and keep the earlier revision.
+        self.read().await?;
+        let mut is_restored = false;
+        if let Some((again, later)) = self.status().await? {
+            (stamp, is_restored) = (again, again.contradicts(revision.min(later), written));
+        }
+        Ok(Inspection { stamp: Some(stamp), is_restored })
+    }
+
+    /// The stamp and the revision of the member that answers. None if it does not tell.
+    async fn status(&self) -> Result<Option<(Stamp, Version)>, Failure> {
+        if self.working.lock().await.is_none() {
+            self.read().await?; // Finds an endpoint that answers.
+        }
+        let mut client = self.take_client().await?;
+        let status = match client.status().await {
+            Err(etcd_client::Error::GRpcStatus(refusal))
+                if STATUS_WITHHELD.contains(&refusal.code().into()) =>
+            {
+                None
+            }
+            // Servers that only imitate etcd have no Raft log.
+            status => Some(status?).filter(|status| status.raft_index() > 0),
+        };
+        *self.working.lock().await = Some(client);
+        Ok(status.and_then(|status| {
+            let (header, raft_index) = (status.header()?, status.raft_index());
+            let stamp = Stamp::Etcd { cluster_id: header.cluster_id(), raft_index };
+            Some((stamp, Version(header.revision().unsigned_abs())))
+        }))
+    }
+
     fn watermark_key(&self, owner: u64) -> String {
         format!("{}/watermark-{owner}", self.key)
     }
@@ -139,12 +185,12 @@ impl Etcd {
         Ok(())
     }
 
-    async fn take_client(&self) -> Result<KvClient, Failure> {
+    async fn take_client(&self) -> Result<Client, Failure> {
         if let Some(client) = self.working.lock().await.take() {
             return Ok(client);
         }
         let turn = self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len();
-        Ok(Client::connect([&self.endpoints[turn]], self.options.clone()).await?.kv_client())
+        Ok(Client::connect([&self.endpoints[turn]], self.options.clone()).await?)
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use abreast_vfs::{Open, Vfs};
 use tokio::task::spawn_blocking;
 
-use crate::{Failure, Swap, Version, Versioned, Watermark};
+use crate::{Failure, Inspection, Stamp, Swap, Version, Versioned, Watermark};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -36,6 +36,17 @@ impl Folder {
     pub(crate) async fn swap(&self, expected: Version, value: Vec<u8>) -> Result<Swap, Failure> {
         let folder = self.clone();
         Ok(spawn_blocking(move || folder.replace(expected, &value)).await??)
+    }
+
+    pub(crate) async fn inspect(
+        &self,
+        written: Option<(Stamp, Version)>,
+    ) -> Result<Inspection, Failure> {
+        let (vfs, first) = (Arc::clone(&self.vfs), self.path_of(Version(1)));
+        let stamp = spawn_blocking(move || vfs.file_id(&first)).await?.map(Stamp::Folder);
+        let is_restored =
+            stamp.zip(written).is_some_and(|(now, then)| now.contradicts(then.1, then));
+        Ok(Inspection { stamp, is_restored })
     }
 
     pub(crate) async fn watermark(&self, owner: u64) -> Result<Watermark, Failure> {

@@ -10,11 +10,13 @@
 
 mod etcd;
 mod file;
+mod stamp;
 mod url;
 
 use std::time::Duration;
 
 pub use etcd::EtcdTls;
+pub use stamp::{Inspection, Stamp};
 pub use url::{Url, UrlError};
 
 /// The longest that a call takes.
@@ -116,6 +118,18 @@ impl Coordinator {
         match &self.backend {
             Backend::File(file) => self.bounded(file.swap(expected, value)).await,
             Backend::Etcd(etcd) => self.bounded(etcd.swap(expected, value)).await,
+        }
+    }
+
+    /// Takes a stamp for the next swap, and tells whether the coordinator has been restored since a
+    /// value was `written` with that stamp and version.
+    pub async fn inspect(
+        &self,
+        written: Option<(Stamp, Version)>,
+    ) -> Result<Inspection, Unreachable> {
+        match &self.backend {
+            Backend::File(file) => self.bounded(file.inspect(written)).await,
+            Backend::Etcd(etcd) => self.bounded(etcd.inspect(written)).await,
         }
     }
 

@@ -8,7 +8,7 @@ use abreast_log::{Epoch, EpochId, Mark, Position};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatLevel, History, LogId, Stamp};
+use crate::{FormatLevel, History, LogId, Recovery, Stamp};
 
 /// Of how many of the latest epochs the coordinator keeps the ids.
 const REMEMBERED_EPOCHS: u64 = 64;
@@ -131,7 +131,7 @@ pub struct Config {
     /// Drawn at random when the cluster is made. The driver keeps it beside the data, and refuses
     /// to run on a directory that has another.
     pub cluster: u64,
-    /// Goes up by one with every swap, so of two copies the higher is the newer.
+    /// Goes up with every swap, so of two copies the higher is the newer.
     pub version: u64,
     /// Never goes down.
     pub epoch: Epoch,
@@ -166,6 +166,9 @@ pub struct Config {
     /// never goes down.
     #[serde(default)]
     pub level: FormatLevel,
+    /// Set from a recovery until a leader takes office.
+    #[serde(default)]
+    pub recovery: Option<Recovery>,
     /// The primary and the backups that may confirm a write. Every committed record is on two of
     /// them. All are members.
     pub sync_set: BTreeSet<Name>,
@@ -199,6 +202,7 @@ impl Config {
             recorded_since: None,
             inherited: Vec::new(),
             outdated_by: BTreeMap::new(),
+            recovery: None,
             level: FormatLevel::default(),
             sync_set: BTreeSet::new(),
             members: Vec::new(),
@@ -210,7 +214,8 @@ impl Config {
         self.members.iter().find(|member| member.name == name)
     }
 
-    pub(crate) fn edition(&self) -> Edition {
+    /// Where this value stands among the cluster's others.
+    pub fn edition(&self) -> Edition {
         Edition { epoch: self.epoch, version: self.version }
     }
 
@@ -276,6 +281,24 @@ impl Config {
         }
     }
 
+    /// Takes the ids of earlier epochs from the whole `log` of the first leader on a blank value.
+    /// That log won the election, so its history is the cluster's, and any other is foreign.
+    pub(crate) fn relearn_epochs(&mut self, log: &History) {
+        if self.is_blank() {
+            let ends = log.points().filter(|end| end.id.position > Position::ZERO);
+            let latest = ends.rev().take(REMEMBERED_OFFICES);
+            self.epoch_ids.extend(latest.map(|end| (end.id.epoch, end.epoch_id)));
+        }
+    }
+
+    /// Whether `epoch` is from before a recovery, and the log that won after that passed over it.
+    /// That log had no gaps, and ids are forgotten oldest first.
+    pub fn has_skipped(&self, epoch: Epoch) -> bool {
+        let is_spanned = self.epoch_ids.keys().next().is_some_and(|oldest| *oldest < epoch);
+        let is_earlier = self.recorded_since.is_some_and(|since| epoch < since);
+        is_spanned && is_earlier && !self.epoch_ids.contains_key(&epoch)
+    }
+
     /// Gives the next epoch to `leader`.
     pub(crate) fn raise_epoch(&mut self, leader: Name, id: EpochId) {
         (self.epoch, self.leader) = (self.epoch.next(), Some(leader));
@@ -304,6 +327,7 @@ impl Config {
 
     /// Notes that the leader whose first record is `first` has taken office.
     pub(crate) fn raise_floor(&mut self, first: LogId) {
+        self.recovery = None;
         let earlier = std::mem::replace(&mut self.floor, first);
         if earlier != LogId::default() {
             self.earlier_floors.push(earlier);

@@ -100,6 +100,8 @@ pub struct Start {
     pub store: StoreHealth,
     /// The last [`Output::Remember`] that reached the disk, or the default.
     pub seen: Seen,
+    /// The last [`Output::Configured`] that reached the disk.
+    pub config_copy: Option<Config>,
     /// Drawn at random. It becomes the id of every epoch that this process raises.
     pub epoch_id: EpochId,
     /// Normally the default.
@@ -145,6 +147,9 @@ pub enum Input {
 
     /// Answers [`Output::ReadConfig`], or a [`Output::SwapConfig`] that found this other value.
     ConfigRead(Config),
+    /// The same, but the coordinator has been restored from a snapshot since this value was written,
+    /// so it may not be the latest. Only [`Output::ReplaceConfig`] changes such a value.
+    ConfigRestored(Config),
     /// Answers a [`Output::SwapConfig`] that took place.
     ConfigSwapped,
     /// Answers either after an error or a timeout, or if the cluster does not exist. A swap may
@@ -221,7 +226,15 @@ pub enum Output {
     /// Store this in the coordinator if the value there has the version before its own. Answer
     /// likewise. **Never retry**: an attempt whose outcome is unknown is `CoordinatorFailed`.
     SwapConfig(Config),
-    /// The config has changed, perhaps in its members or their addresses.
+    /// The same for a value that may be out of date, and whether or not it was restored.
+    ReplaceConfig {
+        /// The version that the value there must have.
+        expected: u64,
+        /// Its version is higher, by any amount.
+        config: Config,
+    },
+    /// The config has changed, perhaps in its members or their addresses. Keep it on disk for
+    /// [`Start::config_copy`], soon. Nothing waits for that.
     Configured(Config),
     /// Raise the coordinator's watermark to this, unless it is higher. It holds up no read or swap,
     /// and a failure needs no answer.
@@ -325,8 +338,14 @@ pub enum Halt {
     #[error("another process has started under this node's name")]
     Superseded,
     /// The coordinator's value was replaced, or restored from an old copy.
-    #[error("the coordinator holds another cluster, or an older state of this one")]
+    #[error(
+        "the coordinator holds another cluster, or an older state of this one. If it was rolled \
+         back, run `abreast recover` on this machine"
+    )]
     WrongCluster,
+    /// See [`Recovery`](crate::Recovery). Start the node again at once.
+    #[error("the coordinator's value was restored or lost, and has been recovered")]
+    Recovered,
     /// This build does not support the cluster's format level.
     #[error(transparent)]
     Level(LevelError),

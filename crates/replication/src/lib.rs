@@ -45,6 +45,7 @@ mod message;
 mod mutation;
 pub mod named;
 mod node;
+mod recovery;
 mod status;
 mod timing;
 
@@ -57,6 +58,7 @@ pub use message::{Envelope, StreamId};
 #[cfg(feature = "weakenings")]
 pub use mutation::Mutation;
 pub use node::Node;
+pub use recovery::Recovery;
 pub use status::{
     Degradation, Footing, MemberStatus, Reach, Reception, Report, Role, Status, StoreHealth,
     Trouble,

@@ -121,6 +121,14 @@ pub enum Mutation {
     /// Take a copy for whole if its node had stopped in order, though it has run again since.
     #[cfg(feature = "weakenings")]
     BelieveStoppedCopy,
+    /// Start on a value that the coordinator has restored from a snapshot.
+    IgnoreRestore,
+    /// Write this node's own config over such a value, though it has no lease.
+    VouchForRestoredValue,
+    /// Keep the members of a recovered value, though this node has a newer copy.
+    IgnoreNewerCopy,
+    /// On a recovered value, elect a log that ends before the old floor.
+    ForgetOldFloor,
 }
 
 #[cfg(feature = "weakenings")]
@@ -182,5 +190,9 @@ impl Mutation {
         Self::CountAnyStuckLog,
         Self::BelieveCopy,
         Self::BelieveStoppedCopy,
+        Self::IgnoreRestore,
+        Self::VouchForRestoredValue,
+        Self::IgnoreNewerCopy,
+        Self::ForgetOldFloor,
     ];
 }

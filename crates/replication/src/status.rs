@@ -238,8 +238,8 @@ pub enum Trouble {
     /// The sync set on record may not be the one that holds the saved writes.
     #[error(
         "the coordinator holds an older state of the cluster than {witnesses:?} have seen, so they \
-         have halted, and there is no primary: make its value anew, as when etcd has lost its \
-         data, and first empty the folder of any node that has served on the older state. If it is those nodes' folders that are wrong, empty them{}",
+         have halted, and there is no primary: run `abreast recover` on one of their machines, and \
+         start them again. If it is their folders that are wrong, empty those{}",
         after.map_or(String::new(), |after| {
             format!(". Failing that, accept the loss, which may be any write after position {after}")
         })
@@ -250,8 +250,15 @@ pub enum Trouble {
         /// See [`Trouble::loss_after`]. None unless it has stopped the cluster.
         after: Option<Position>,
     },
+    /// See [`Recovery`](crate::Recovery).
+    #[error(
+        "the coordinator was restored from a snapshot, or `abreast recover` was run, so it is not \
+         known which nodes have the newest writes: start every member. If one is gone for good, \
+         run `abreast accept-loss`"
+    )]
+    Recovering,
     /// A primary was elected that lacked saved writes, and a node that has them has come back. Or the
-    /// value was made anew, and the best log cannot be shown to have them.
+    /// value was recovered, and the best log cannot be shown to have them.
     #[error(
         "there is no primary: {holders:?} hold saved writes that the others have gone on without, \
          from old disks or an old state of the coordinator. Accept the loss, which may be any \
@@ -301,7 +308,7 @@ pub enum Trouble {
     /// The last request to the coordinator failed.
     #[error(
         "the coordinator does not answer: a primary keeps serving, but until it is back no node \
-         can start and there can be no failover"
+         can start and there can be no failover. If etcd has lost its data, run `abreast recover`"
     )]
     NoCoordinator,
     /// The coordinator answers reads, but the watermark stands still.

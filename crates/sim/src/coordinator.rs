@@ -23,6 +23,17 @@ pub(crate) struct Coordinator {
     /// An earlier copy of both.
     snapshot: (Config, LogId),
     pub(crate) has_gone_back: bool,
+    /// It has gone back in a way that shows, and the value has not been replaced since.
+    pub(crate) is_restored: bool,
+}
+
+/// A value to be stored.
+#[derive(Debug)]
+pub(crate) struct Swap {
+    pub(crate) expected: u64,
+    pub(crate) config: Config,
+    /// It may replace a value that was restored.
+    pub(crate) is_replacement: bool,
 }
 
 impl Coordinator {
@@ -37,6 +48,7 @@ impl Coordinator {
             refuses_watermarks: false,
             delay,
             has_gone_back,
+            is_restored: false,
         }
     }
 
@@ -47,6 +59,12 @@ impl Coordinator {
     pub(crate) fn restore(&mut self) {
         (self.config, self.watermark) = self.snapshot.clone();
         self.has_gone_back = true;
+    }
+
+    /// It loses all that it has, and `abreast recover` is run on a folder with this copy.
+    pub(crate) fn recover(&mut self, copy: &Config) {
+        (self.config, self.watermark) = (copy.recovered(None), LogId::default());
+        self.is_restored = false;
     }
 
     pub(crate) fn strip(&mut self) {
@@ -81,8 +99,9 @@ impl World {
         }
     }
 
-    pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Config>) {
-        if let Some(next) = swap.as_ref().filter(|next| next.sync_set != self.config().sync_set) {
+    pub(crate) fn ask_coordinator(&mut self, machine: usize, swap: Option<Swap>) {
+        let next = swap.as_ref().map(|swap| &swap.config);
+        if let Some(next) = next.filter(|next| next.sync_set != self.config().sync_set) {
             self.ambush_backups(next);
         }
         let cut_off = self.is_cut_off(machine);
@@ -101,14 +120,14 @@ impl World {
         }
     }
 
-    pub(crate) fn reach_coordinator(
-        &mut self,
-        waiting: Option<(usize, u32)>,
-        swap: Option<Config>,
-    ) {
+    pub(crate) fn reach_coordinator(&mut self, waiting: Option<(usize, u32)>, swap: Option<Swap>) {
         let answer = match swap {
             Some(_) if self.coordinator.full => Input::CoordinatorFailed,
-            Some(config) if config.version == self.config().version + 1 => {
+            Some(Swap { expected, config, is_replacement })
+                if expected == self.config().version
+                    && (is_replacement || !self.coordinator.is_restored) =>
+            {
+                self.coordinator.is_restored = false;
                 trace!(self, "coordinator: {config:?}");
                 let before = std::mem::replace(&mut self.coordinator.config, config);
                 self.counts.unknown_swaps += u64::from(waiting.is_none());
@@ -117,6 +136,7 @@ impl World {
                 }
                 Input::ConfigSwapped
             }
+            _ if self.coordinator.is_restored => Input::ConfigRestored(self.config().clone()),
             _ => Input::ConfigRead(self.config().clone()),
         };
         if let Some((machine, run)) = waiting {

@@ -65,7 +65,7 @@ pub(crate) struct Disk {
     pub(crate) aside: Vec<Record>,
     /// The next start will not be able to tell whose data this is, unless it reaches the floor.
     pub(crate) unproven: bool,
-    /// Read only by the weakening that takes its promise from the disk.
+    /// Its copy of the coordinator's value.
     pub(crate) config: Option<Config>,
 }
 

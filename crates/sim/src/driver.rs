@@ -10,6 +10,7 @@ use abreast_replication::{
 };
 
 use crate::checker::Expectation;
+use crate::coordinator::Swap;
 use crate::disk::{Record, State};
 use crate::settings::ms;
 use crate::world::Event;
@@ -110,6 +111,7 @@ impl World {
             way_back: machine.disk.way_back,
             store: machine.disk.health,
             seen: machine.disk.seen.clone(),
+            config_copy: machine.disk.config.clone(),
             epoch_id: EpochId((index as u64) << 32 | u64::from(machine.run)),
             timing: Timing::default(),
         };
@@ -255,7 +257,16 @@ impl World {
         match output {
             Output::Send { to, envelope } => self.send(machine, to, envelope),
             Output::ReadConfig => self.ask_coordinator(machine, None),
-            Output::SwapConfig(config) => self.ask_coordinator(machine, Some(config)),
+            Output::SwapConfig(config) => {
+                let swap = Swap { expected: config.version - 1, config, is_replacement: false };
+                self.ask_coordinator(machine, Some(swap));
+            }
+            Output::ReplaceConfig { expected, config } => {
+                self.ask_coordinator(
+                    machine,
+                    Some(Swap { expected, config, is_replacement: true }),
+                );
+            }
             Output::Configured(config) => self.machines[machine].disk.config = Some(config),
             Output::RaiseWatermark(to) => self.raise_watermark(machine, to),
             Output::Remember(seen) => {

@@ -89,9 +89,13 @@ pub enum Fault {
     Impair(usize, Option<Defect>),
     /// Copies what the coordinator holds.
     CopyValue,
-    /// The coordinator goes back to that copy.
+    /// The coordinator goes back to that copy, with no sign of it.
     RestoreValue,
-    /// The coordinator loses its value, and an operator makes it anew as docs/operations.md says.
+    /// The same, but in a way that it notices, as after `etcdctl snapshot restore`.
+    RestoreSnapshot,
+    /// The coordinator loses its value, and an operator runs `abreast recover` on this machine.
+    Recover(usize),
+    /// The same, but the operator makes a value with nothing but the members, as release 0.2 had it.
     RemakeValue,
     /// The value is as a build leaves it that keeps no record of losses or earlier floors.
     StripValue,
@@ -163,13 +167,7 @@ impl World {
                 self.stop(machine);
                 self.close_connections(machine);
             }
-            Fault::Stop(machine) => {
-                let Machine { process, disk, .. } = &mut self.machines[machine];
-                if let Some(seen) = process.as_ref().and_then(|process| process.node.seen()) {
-                    disk.seen = Seen { stopped: true, ..seen };
-                }
-                self.inject(Fault::Kill(machine));
-            }
+            Fault::Stop(machine) => self.stop_in_order(machine),
             Fault::PowerCut(machine) => self.cut_power(machine),
             Fault::LoseDisk(machine, loss) => self.lose_disk(machine, loss),
             Fault::CopyDisk(index) => {
@@ -186,11 +184,7 @@ impl World {
                 let name = self.machines[index].name;
                 (0..self.machines.len()).for_each(|other| self.give(other, Input::Opening(name)));
             }
-            Fault::Twin(machine) => {
-                self.machines[machine].retired = true;
-                let twin = self.add_machine(self.machines[machine].name);
-                self.machines[twin].shown = self.machines[machine].shown;
-            }
+            Fault::Twin(machine) => self.start_twin(machine),
             Fault::Pause(machine) => {
                 if let Some(process) = &mut self.machines[machine].process {
                     process.paused.get_or_insert_default();
@@ -229,10 +223,7 @@ impl World {
                 self.close_connections(machine);
             }
             Fault::Corrupt(machine) => self.corrupt(machine),
-            Fault::Rot(machine) => {
-                let disk = &mut self.machines[machine].disk;
-                (disk.checkpoint.digest, disk.is_rotten) = (disk.checkpoint.digest ^ 1, true);
-            }
+            Fault::Rot(machine) => self.rot(machine),
             Fault::Condemn(machine) => self.condemn(machine),
             Fault::CutOneWay(from, to) => self.network.cuts.push((from, to)),
             Fault::Isolate(set) => self.network.cuts.extend([(set, !set), (!set, set)]),
@@ -253,6 +244,11 @@ impl World {
             }
             Fault::CopyValue => self.coordinator.take_snapshot(),
             Fault::RestoreValue => self.coordinator.restore(),
+            Fault::RestoreSnapshot => {
+                self.coordinator.restore();
+                self.coordinator.is_restored = true;
+            }
+            Fault::Recover(machine) => self.recover_value(machine),
             Fault::RemakeValue => self.coordinator.remake(),
             Fault::StripValue => self.coordinator.strip(),
             Fault::Command(machine, command) => self.command(machine, command),
@@ -261,6 +257,30 @@ impl World {
                 self.carry_out(machine);
             }
         }
+    }
+
+    fn stop_in_order(&mut self, machine: usize) {
+        let Machine { process, disk, .. } = &mut self.machines[machine];
+        if let Some(seen) = process.as_ref().and_then(|process| process.node.seen()) {
+            disk.seen = Seen { stopped: true, ..seen };
+        }
+        self.inject(Fault::Kill(machine));
+    }
+
+    fn rot(&mut self, machine: usize) {
+        let disk = &mut self.machines[machine].disk;
+        (disk.checkpoint.digest, disk.is_rotten) = (disk.checkpoint.digest ^ 1, true);
+    }
+
+    fn recover_value(&mut self, machine: usize) {
+        let copy = self.machines[machine].disk.config.as_ref();
+        self.coordinator.recover(copy.expect("a node has run on that disk"));
+    }
+
+    fn start_twin(&mut self, machine: usize) {
+        self.machines[machine].retired = true;
+        let twin = self.add_machine(self.machines[machine].name);
+        self.machines[twin].shown = self.machines[machine].shown;
     }
 
     fn give(&mut self, machine: usize, input: Input) {

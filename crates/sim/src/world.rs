@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::checker::Checker;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Swap};
 use crate::disk::Disk;
 use crate::driver::{Process, Step};
 use crate::network::Network;
@@ -66,7 +66,7 @@ pub(crate) enum Event {
     /// A read or swap reaches the coordinator, from a process that is still waiting or not.
     Coordinator {
         waiting: Option<(usize, u32)>,
-        swap: Option<Config>,
+        swap: Option<Swap>,
     },
     Clients,
     Fault(Fault),

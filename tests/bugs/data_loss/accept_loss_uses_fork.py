@@ -4,7 +4,7 @@ after its value was made anew, it cannot be told from that of a member that was 
 `accept-loss` goes on with it, and serves a value that this cluster never had. `status` says that it could not be checked.
   unused  No node has run on the new value. Nothing that is left then says which of the two histories was the fork.
 Should: the fork's value is never served.
-usage: accept_loss_uses_fork.py ABREAST [unused]   (exit 1: the bug shows)"""
+usage: accept_loss_uses_fork.py ABREAST [unused] [recover]   (exit 1: the bug shows)"""
 
 from rewind import *
 

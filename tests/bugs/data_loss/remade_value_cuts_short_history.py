@@ -3,8 +3,9 @@
 n0's disk is lost, etcd is restored, and n0 and n1 elect a primary (B85). The operator follows "etcd has lost its data".
 n2 has every write on a sound disk, but had not yet noted them as committed, so they are cut with no trouble in `status`.
 Should: the cluster loses nothing, or it stops and says that there are two histories, and names a position before those writes.
-usage: remade_value_cuts_short_history.py ABREAST [restored|damaged] [control]   (exit 1: the bug shows)
+usage: remade_value_cuts_short_history.py ABREAST [restored [files]|damaged] [control] [recover]   (exit 1: the bug shows)
 With `restored` the value is not made anew, and n2 just comes back: it knows no better either (B85).
+With `files` the coordinator is put back from a file copy, which is noticed, and not as by a block-level snapshot.
 With `damaged` n2's log also has a flipped bit from before the histories part.
 With `control` the power cut comes 2 s later."""
 
@@ -12,6 +13,9 @@ import glob
 import re
 
 from rewind import *
+
+if "files" in sys.argv:
+    copy = copy_files
 
 
 def shows():
@@ -38,7 +42,7 @@ def shows():
     shutil.rmtree(f"{cl.dir}/n0")
     copy(cl, "snapshot", "coord")
     start(cl, 0, 1)
-    assert cl.primary() is not None
+    assert cl.primary() is not None or "files" in sys.argv
     if "restored" not in sys.argv:
         stop(cl, 0, 1)
         remake_value(cl)

@@ -2,7 +2,8 @@
 """n2 is down with a sound store, and n1's is suspect. The coordinator's value is made anew, so it no longer shows that n2 has ever started.
 `member remove` of n2 then goes through, and leaves one sound store.
 Should: it is refused "unless another backup is healthy and has a sound store, even if the member is down". With `control` the value stays.
-usage: removal_after_remade_value.py ABREAST [control]   (exit 1: the bug shows; 2: the scene could not be set)"""
+With `recover` it is rebuilt by `abreast recover`, which has replaced the recipe.
+usage: removal_after_remade_value.py ABREAST [control|recover]   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The coordinator and two disks go back, and n2 and n3 serve history B on the old state. n0 and n1, which have history A, then halt.
 The operator wants A, and follows that trouble's row in docs/operations.md, which this script reads. If the row does not have the value
-made anew, accepting the loss goes on from the emptied folders, with no data at all. Should: history A is served.
+recovered, accepting the loss goes on from the emptied folders, with no data at all. Should: history A is served.
 usage: two_histories_recipe_keeps_neither.py ABREAST   (exit 1: the bug shows; 2: the scene could not be set)"""
 
 from rewind import *
@@ -28,8 +28,8 @@ def shows():
     start(cl, 2, 3), save(cl, "B"), start(cl, 0, 1)
     cl.p[0].wait(30), cl.p[1].wait(30), stop(cl, 2, 3)
     shutil.rmtree(f"{cl.dir}/n2"), shutil.rmtree(f"{cl.dir}/n3")
-    if "anew" in RECIPE:
-        remake_value(cl)
+    if "abreast recover" in RECIPE:
+        recover(cl)
     start(cl, 0, 1, 2, 3), time.sleep(4)
     print(cl.cli("accept-loss", 2, "--yes")[1].splitlines()[-1])
     start(cl, *[i for i in range(4) if not cl.alive(i)])

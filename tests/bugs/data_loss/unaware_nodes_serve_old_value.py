@@ -5,9 +5,13 @@ has seen a later value, so they elect a primary and serve old data.
   epoch   The true history had one election since. The others' epoch then has the same number, so the nodes that hold the
           acknowledged write took it for a fork's, moved it to kept/, and joined. Nothing stopped.
 Should: no node shows the old value; with `epoch`, once all have started.
-usage: unaware_nodes_serve_old_value.py ABREAST stale|epoch   (exit 1: the bug shows)"""
+The coordinator goes back as by a block-level snapshot. With `files` it is put back from a file copy, which is noticed.
+usage: unaware_nodes_serve_old_value.py ABREAST stale|epoch [files]   (exit 1: the bug shows)"""
 
 from rewind import *
+
+if "files" in sys.argv:
+    copy = copy_files
 
 
 def shows():

@@ -45,13 +45,13 @@ class Conn:
 class Cluster:
     """A node whose RSS passes `oom_mib` is killed by pid, as the kernel's OOM killer would."""
 
-    def __init__(s, binary, base, n=3, memory="64MiB", oom_mib=1024, extra=()):
+    def __init__(s, binary, base, n=3, memory="64MiB", oom_mib=1024, extra=(), url=None):
         s.bin, s.base, s.n, s.memory, s.oom, s.extra = binary, base, n, memory, oom_mib, list(extra)
         # The runner measures and removes this folder. A script that mounts a disk on /dev/shm hides it.
         scratch = os.environ.get("ABREAST_SCRATCH", "/dev/shm")
         os.makedirs(scratch, exist_ok=True)
         s.dir = tempfile.mkdtemp(dir=scratch)
-        s.url = f"file://{s.dir}/coord"
+        s.url = url or f"file://{s.dir}/coord"
         s.p, s.peak, s.ooms, s.done = {}, [0] * n, [], False
         atexit.register(s.close)
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

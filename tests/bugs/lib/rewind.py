@@ -65,8 +65,18 @@ def wait_for_sync_set(cl, *nodes):
         time.sleep(0.1)
 
 
+def recover(cl, node=0):
+    """Runs `abreast recover` on that node's folder, as docs/operations.md says."""
+    members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
+    subprocess.run([cl.bin, "recover", "--coordinator", cl.url, "--dir", f"{cl.dir}/n{node}", "--members", members], check=True)
+
+
 def remake_value(cl):
-    """The steps of docs/operations.md, on a coordinator that is a folder."""
+    """The coordinator loses its value. It is recovered if the script has the argument `recover`. Otherwise it is made by
+    hand, as release 0.2 had operators do: such values must still work."""
+    if "recover" in sys.argv:
+        shutil.rmtree(f"{cl.dir}/coord")
+        return recover(cl)
     shutil.rmtree(f"{cl.dir}/coord")
     members = ",".join(f"n{i}=127.0.0.1:{cl.base + 10 + i}" for i in range(cl.n))
     subprocess.run([cl.bin, "init", "--coordinator", cl.url, "--members", members], check=True, capture_output=True)

@@ -73,7 +73,7 @@ fn each_cluster_hashes_in_its_own_way_and_tells_nobody_how() {
     }
 }
 
-/// Follows "etcd has lost its data" in docs/operations.md, and at first forgets the secret.
+/// Makes the value by hand, as release 0.2 had operators do, and at first forgets the secret.
 #[test]
 fn the_secret_outlives_the_coordinator() {
     let mut cluster = Cluster::start(2);

@@ -5,41 +5,32 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::common::{Cluster, cli, run, wait_until};
+use crate::common::{Cluster, Finished, cli, run, wait_until};
 
 /// Waits until `status` on `node` has `words`.
 pub(crate) fn wait_for_status(cluster: &Cluster, node: usize, words: &str) {
     wait_until(words, || cli(&["status", &cluster.address(node)]).stdout.contains(words));
 }
 
-/// Runs the commands of "etcd has lost its data" in docs/operations.md as they are printed, with an
-/// `etcdctl` that works on the coordinator's folder.
-fn remake_value(cluster: &Cluster, size: usize) {
-    let manual = include_str!("../../../../docs/operations.md");
-    let (_, section) = manual.split_once("### etcd has lost its data").unwrap();
-    let recipe = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
-    let recipe = recipe.replace("/var/lib/abreast", cluster.node_dir(0).to_str().unwrap());
-    let tools = r#"
-        set -eo pipefail
-        abreast() { "$ABREAST" "$@" --coordinator "file://$FOLDER" --members "$MEMBERS"; }
-        etcdctl() { case $1 in get) cat "$FOLDER/1";; put) cat > "$FOLDER/2";; esac; }
-    "#;
-    let folder = cluster.dir().join("coordinator");
-    fs::remove_dir_all(&folder).unwrap();
-    let members: Vec<_> = (0..size).map(|node| cluster.member(node)).collect();
-    let mut shell = Command::new("bash");
-    shell.args(["-c", &[tools, &recipe].concat()]).env("FOLDER", folder);
-    run(shell.env("ABREAST", env!("CARGO_BIN_EXE_abreast")).env("MEMBERS", members.join(",")))
-        .success();
+/// Runs `abreast recover` on the folder of `node`.
+pub(crate) fn recover(cluster: &Cluster, node: usize, more: &[&str]) -> Finished {
+    let (url, dir) = (cluster.coordinator(), cluster.node_dir(node));
+    cli(&[&["recover", "--coordinator", &url, "--dir", dir.to_str().unwrap()], more].concat())
+}
+
+pub(crate) fn lose_value(cluster: &Cluster) {
+    // In one step, since running nodes write there.
+    fs::rename(cluster.dir().join("coordinator"), cluster.dir().join("lost")).unwrap();
 }
 
 #[test]
-fn after_the_recipe_for_a_lost_value_two_empty_disks_still_stop_the_cluster() {
+fn after_the_recovery_of_a_lost_value_two_empty_disks_still_stop_the_cluster() {
     let mut cluster = Cluster::start(3);
     cluster.kill(2);
     assert_eq!(cluster.connect_primary().ask("SET a saved"), "OK");
     (0..2).for_each(|node| cluster.kill(node));
-    remake_value(&cluster, 3);
+    lose_value(&cluster);
+    recover(&cluster, 0, &[]).success();
     // So only the floor can show it.
     drop(fs::remove_file(cluster.node_dir(2).join("seen.json")));
 
@@ -141,7 +132,7 @@ fn two_old_disks_stop_the_cluster_after_a_power_cut_or_a_clean_stop() {
 }
 
 #[test]
-fn a_node_halts_on_an_older_value_of_the_same_epoch_and_the_recipe_mends_it() {
+fn a_node_halts_on_an_older_value_of_the_same_epoch_and_recover_mends_it() {
     let mut cluster = Cluster::start(3);
     let (folder, snapshot) = (cluster.dir().join("coordinator"), cluster.dir().join("snapshot"));
     let backups = cluster.backups();
@@ -163,7 +154,7 @@ fn a_node_halts_on_an_older_value_of_the_same_epoch_and_the_recipe_mends_it() {
     cluster.start_node(ignorant);
     wait_for_status(&cluster, ignorant, "the coordinator holds an older state");
     cluster.kill(ignorant);
-    remake_value(&cluster, 3);
+    recover(&cluster, witness, &[]).success();
     cluster.start_all();
     assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
 }
@@ -203,7 +194,8 @@ fn a_node_of_later_epochs_stops_a_cluster_on_an_old_value_until_the_loss_is_acce
     cluster.start_node(2);
     cluster.wait_ready();
     assert_eq!(cluster.connect_primary().ask("GET a"), "fork");
-    assert!(cluster.node_dir(2).join("kept").exists());
+    // The log that it set aside moves there a moment after the node has caught up.
+    wait_until("its data is kept", || cluster.node_dir(2).join("kept").exists());
     cluster.admin("verify", &[]).success();
 }
 
@@ -248,6 +240,7 @@ fn a_node_whose_epoch_an_old_value_has_used_again_keeps_its_data_and_stops_the_c
     });
     cluster.start_node(2);
     cluster.wait_ready();
-    assert!(cluster.node_dir(2).join("kept").exists());
+    // The log that it set aside moves there a moment after the node has caught up.
+    wait_until("its data is kept", || cluster.node_dir(2).join("kept").exists());
     cluster.admin("verify", &[]).success();
 }

@@ -19,6 +19,7 @@ mod old_formats;
 mod operating;
 mod positions;
 mod records;
+mod recover;
 mod refusals;
 mod released_data;
 mod rolling_upgrade;

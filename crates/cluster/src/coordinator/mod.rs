@@ -1,18 +1,20 @@
 //! The cluster's [`Config`] and its [`HashSecret`] in the coordinator, as JSON that a person can read.
 
+mod client;
+pub(crate) mod recover;
 pub(crate) mod watermark;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use abreast_coordinator::{Coordinator, Swap, Version, Versioned, Watermark};
-use abreast_log::{Epoch, Position};
-use abreast_replication::{Config, Input, LogId, Member, SupportedLevels};
+use abreast_coordinator::{Coordinator, Stamp, Swap, Version, Versioned};
+use abreast_replication::{Config, Input, Member, SupportedLevels};
 use abreast_view::HashSecret;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::data_dir::format;
+use self::client::{Client, Found};
+use crate::data_dir::{DataDir, format};
 use crate::runtime::worker::block_on;
 use crate::{Error, Url};
 
@@ -24,6 +26,8 @@ pub(crate) struct Stored {
     format: u32,
     /// Never changes. It is kept out of the config, which nodes send to each other.
     pub(crate) hash_secret: HashSecret,
+    /// Shows if the coordinator is restored from a snapshot. Release 0.2 wrote none.
+    stamp: Option<Stamp>,
     pub(crate) config: Config,
 }
 
@@ -38,6 +42,8 @@ impl Stored {
 pub(crate) enum Call {
     Read,
     Swap(Box<Config>),
+    /// With the version that it expects.
+    Replace(u64, Box<Config>),
 }
 
 /// Creates a cluster of `members`, each a name and a peer address. The first starts as primary.
@@ -68,8 +74,12 @@ pub(crate) fn ensure_vacant(url: &Url) -> Result<(), Error> {
 }
 
 pub(crate) fn create(url: Url, config: Config, hash_secret: HashSecret) -> Result<(), Error> {
-    let stored = Stored { format: FORMAT, hash_secret, config };
-    match block_on(Coordinator::new(url.clone()).create(stored.encode()))? {
+    let coordinator = Coordinator::new(url.clone());
+    let create = async {
+        let stamp = coordinator.inspect(None).await?.stamp;
+        coordinator.create(Stored { format: FORMAT, hash_secret, stamp, config }.encode()).await
+    };
+    match block_on(create)? {
         Swap::Done(_) => Ok(()),
         Swap::Conflict(found) => match decode(&url, found) {
             Err(old @ Error::OldFormat(_)) => Err(old),
@@ -78,13 +88,25 @@ pub(crate) fn create(url: Url, config: Config, hash_secret: HashSecret) -> Resul
     }
 }
 
+/// What a starting node judges its data by: the config as its first swap will leave it, and the hash
+/// secret. Also gives the folder's copy of the config. Blocks, as [`first_read`] waits.
+pub(crate) fn read_at_start(
+    url: &Url,
+    folder: &DataDir,
+) -> Result<(Config, HashSecret, Option<Config>), Error> {
+    let Found { stored, inspection, .. } = block_on(first_read(url))?;
+    let copy = folder.config_copy(stored.config.cluster);
+    let amended = stored.config.amended(inspection.is_restored, copy.as_ref());
+    Ok((amended.unwrap_or(stored.config), stored.hash_secret, copy))
+}
+
 /// Reads the value, for as long as it takes the coordinator to answer.
-pub(crate) async fn first_read(url: &Url) -> Result<Stored, Error> {
-    let coordinator = Coordinator::new(url.clone());
+pub(crate) async fn first_read(url: &Url) -> Result<Found, Error> {
+    let mut client = Client::new(url);
     loop {
-        match coordinator.read().await {
-            Ok(found) => return decode(url, found).map(|(_, stored)| stored),
-            Err(error) => tracing::warn!("{error}; trying again"),
+        match client.read().await {
+            Err(Error::Coordinator(error)) => tracing::warn!("{error}; trying again"),
+            found => return found,
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -96,12 +118,13 @@ pub(crate) async fn serve(
     mut calls: mpsc::UnboundedReceiver<Call>,
     tell: impl Fn(Input),
 ) {
-    let mut client = Client { coordinator: Coordinator::new(url.clone()), url, seen: None };
+    let mut client = Client::new(&url);
     let (mut failing, mut is_starting) = (false, true);
     while let Some(call) = calls.recv().await {
         let mut answer = match call {
-            Call::Read => client.read().await.map(|(_, read)| Input::ConfigRead(read.config)),
-            Call::Swap(config) => client.swap(*config).await,
+            Call::Read => client.read().await.map(Found::into_input),
+            Call::Swap(config) => client.swap(config.version - 1, *config, false).await,
+            Call::Replace(expected, config) => client.swap(expected, *config, true).await,
         };
         // After a read too, so that no swap is repeated for want of it.
         if is_starting && answer.is_ok() {
@@ -118,53 +141,6 @@ pub(crate) async fn serve(
         }
         failing = answer.is_err();
         tell(answer.unwrap_or(Input::CoordinatorFailed));
-    }
-}
-
-struct Client {
-    coordinator: Coordinator,
-    url: Url,
-    /// The last value seen, which saves a read before most swaps.
-    seen: Option<(Version, Stored)>,
-}
-
-impl Client {
-    async fn read(&mut self) -> Result<(Version, Stored), Error> {
-        let found = decode(&self.url, self.coordinator.read().await?)?;
-        Ok(self.seen.insert(found).clone())
-    }
-
-    /// That of the cluster whose value was last seen.
-    async fn watermark(&mut self) -> Result<LogId, Error> {
-        let cluster = match &self.seen {
-            Some((_, stored)) => stored.config.cluster,
-            None => self.read().await?.1.config.cluster,
-        };
-        let Watermark(epoch, position) = self.coordinator.watermark(cluster).await?;
-        Ok(LogId { epoch: Epoch(epoch), position: Position(position) })
-    }
-
-    async fn swap(&mut self, new: Config) -> Result<Input, Error> {
-        let precedes = |Stored { config: old, .. }: &Stored| {
-            (old.cluster, old.version + 1) == (new.cluster, new.version)
-        };
-        let (expected, old) = match self.seen.take() {
-            Some(seen) if precedes(&seen.1) => seen,
-            _ => self.read().await?,
-        };
-        if !precedes(&old) {
-            return Ok(Input::ConfigRead(old.config));
-        }
-        let new = Stored { config: new, ..old };
-        match self.coordinator.swap(expected, new.encode()).await? {
-            Swap::Done(version) => {
-                self.seen = Some((version, new));
-                Ok(Input::ConfigSwapped)
-            }
-            Swap::Conflict(found) => {
-                Ok(Input::ConfigRead(self.seen.insert(decode(&self.url, found)?).1.config.clone()))
-            }
-        }
     }
 }
 

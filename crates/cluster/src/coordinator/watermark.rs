@@ -1,11 +1,12 @@
 //! Writes what shows that disks or the coordinator have gone back: the coordinator's watermark, and
-//! what this node has seen. Each has a task of its own, so that no write or election waits for it.
+//! what this node has seen, with its copy of the value. Each has a task of its own, so that no write or election waits for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use abreast_coordinator::{Coordinator, Unreachable, Watermark};
-use abreast_replication::{Input, LogId, Seen};
+use abreast_replication::{Config, Input, LogId, Seen, Trouble};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::runtime::shared::Shared;
@@ -20,6 +21,20 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Evidence {
     pub(crate) watermark: watch::Sender<LogId>,
     pub(crate) seen: watch::Sender<Option<Seen>>,
+    /// It is saved together with `seen`.
+    config: Mutex<Option<Arc<Config>>>,
+    saved_config: Mutex<Option<Arc<Config>>>,
+}
+
+impl Evidence {
+    pub(crate) fn note_config(&self, config: Config) {
+        let is_recovering = config.recovery.is_some();
+        let before = self.config.lock().replace(Arc::new(config));
+        if is_recovering && before.is_none() {
+            tracing::warn!("{}", Trouble::Recovering);
+        }
+        self.seen.send_modify(|_| {});
+    }
 }
 
 pub(crate) async fn keep_raising_watermark(shared: &Arc<Shared>) {
@@ -83,5 +98,13 @@ async fn raise_watermark(
 }
 
 fn remember(shared: &Shared, seen: Seen) -> std::io::Result<()> {
-    shared.folder.set_seen(&shared.options.storage.vfs, shared.identity.cluster, seen)
+    let vfs = &shared.options.storage.vfs;
+    shared.folder.set_seen(vfs, shared.identity.cluster, seen)?;
+    let config = shared.evidence.config.lock().clone();
+    let mut saved = shared.evidence.saved_config.lock();
+    if let Some(config) = config.filter(|config| saved.as_ref() != Some(config)) {
+        shared.folder.set_config_copy(vfs, &config)?;
+        *saved = Some(config);
+    }
+    Ok(())
 }

@@ -531,6 +531,19 @@ fn the_first_records_of_leaders_that_failed_leave_a_log_proven() {
 }
 
 #[test]
+fn a_log_that_went_on_in_an_epoch_which_a_recovered_history_lacks_is_set_aside() {
+    let (mut member, disk) = long_absent();
+    member.config.recorded_since = Some(Epoch(100));
+    for (position, kept) in [(7, 7), (8, 3)] {
+        let end = Mark { epoch: Epoch(2), epoch_id: EpochId(2), ..mark(position) };
+        let empty = Batch::new([RecordBuilder::default().record()], end, Point::Plain);
+        member.start(&disk.vfs()).unwrap().writer.append(&[empty]).unwrap();
+        let node = member.start(&disk.vfs()).unwrap();
+        assert_eq!((node.writer.end().position, node.proven), (Position(kept), true));
+    }
+}
+
+#[test]
 fn a_copy_takes_the_place_of_unproven_data_whole() {
     let (mut member, disk) = stopped_node();
     member.config.epoch_ids.clear();

@@ -1,5 +1,6 @@
 //! The data folder: who it belongs to, and what lies where. `docs/formats.md` lists its entries.
 
+mod config_copy;
 pub(crate) mod format;
 mod seen;
 
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::config_copy::Remains;
 use self::seen::SeenFile;
 use crate::digests::{Case, Coverage, Lineage, Verdict};
 use crate::recovery::log_repair::{Loss, WayBack};
@@ -28,6 +30,7 @@ const FORMATS: RangeInclusive<u32> = format::since(7);
 const OWNER: &str = "node.json";
 const LOCK: &str = "lock";
 const SEEN: &str = "seen.json";
+const CONFIG_COPY: &str = "coordinator.json";
 const LOG: &str = "log";
 const DAMAGED_LOG: &str = "log.damaged";
 /// Which records the log had, before it was ended at its damage.
@@ -535,6 +538,7 @@ fn strange_entry(vfs: &Arc<dyn Vfs>, dir: &Path) -> io::Result<Option<PathBuf>> 
             LOCK if vfs.size(&dir.join(LOCK))? == 0 => continue,
             OWNER | SEEN | "seen.new" | LOSS | "loss.new" | ballast::FILE if has_lock => continue,
             RESTORED | "restored.new" | balancer::FILE if has_lock => continue,
+            CONFIG_COPY | "coordinator.new" if has_lock => continue,
             "node.new" | "lost+found" => continue,
             hidden if hidden.starts_with('.') => continue,
             _ => return Ok(Some(entry.into())),

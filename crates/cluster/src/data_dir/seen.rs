@@ -5,6 +5,7 @@
 //! present one in place. A file that never changed would do for neither `cp` nor `rsync`.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use abreast_replication::{Config, Name, Seen};
@@ -16,7 +17,7 @@ use super::{DataDir, SEEN, checksum_of, read_json};
 /// A changed digit would keep the node from starting, so it has a checksum.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SeenFile {
-    seen: Seen,
+    pub(super) seen: Seen,
     /// It covers the cluster's id too.
     checksum: u64,
     /// The checksum of the folder's label, which shows whose the data is if that is lost.
@@ -25,15 +26,27 @@ pub(super) struct SeenFile {
     file: Option<FileId>,
 }
 
+impl SeenFile {
+    pub(super) fn read(vfs: &Arc<dyn Vfs>, dir: &Path, cluster: u64) -> Option<Self> {
+        let file = read_json::<Self>(vfs, &dir.join(SEEN)).unwrap_or_else(|error| {
+            tracing::warn!("what this node has seen could not be read: {error}");
+            None
+        });
+        file.filter(|file| file.checksum == checksum_of(&(cluster, &file.seen)))
+    }
+}
+
 impl DataDir {
     /// The default, if the file is missing, unreadable, damaged or another cluster's.
     pub(crate) fn seen(&self, cluster: u64) -> Seen {
-        self.seen_file(cluster).map(|file| file.seen).unwrap_or_default()
+        SeenFile::read(&self.vfs, &self.dir, cluster).map(|file| file.seen).unwrap_or_default()
     }
 
     /// The same for a node that is starting. If the folder is a copy, this records what that means.
     pub(crate) fn seen_at_start(&self, config: &Config, name: Name) -> io::Result<Seen> {
-        let Some(SeenFile { mut seen, file: written, .. }) = self.seen_file(config.cluster) else {
+        let Some(SeenFile { mut seen, file: written, .. }) =
+            SeenFile::read(&self.vfs, &self.dir, config.cluster)
+        else {
             return Ok(Seen::default());
         };
         let found = self.vfs.file_id(&self.dir.join(SEEN));
@@ -57,13 +70,5 @@ impl DataDir {
         vfs.write_atomically_with(&self.dir.join(SEEN), |file| {
             serde_json::to_vec(&SeenFile { seen, checksum, label, file }).expect("plain data")
         })
-    }
-
-    fn seen_file(&self, cluster: u64) -> Option<SeenFile> {
-        let file = read_json::<SeenFile>(&self.vfs, &self.dir.join(SEEN)).unwrap_or_else(|error| {
-            tracing::warn!("what this node has seen could not be read: {error}");
-            None
-        });
-        file.filter(|file| file.checksum == checksum_of(&(cluster, &file.seen)))
     }
 }

@@ -71,8 +71,8 @@ impl Node {
         let listener = listener::bind(&options.peer_listen)
             .map_err(|error| Error::Listen(options.peer_listen.clone(), error.into()))?;
         let doorman = listener::Doorman::post(&listener, options.peer_tls.clone())?;
-        let coordinator::Stored { config, hash_secret, .. } =
-            block_on(coordinator::first_read(&options.coordinator))?;
+        let (config, hash_secret, config_copy) =
+            coordinator::read_at_start(&options.coordinator, &folder)?;
         config.member(name).ok_or(Halt::NotMember)?;
         let levels = SupportedLevels::THIS_BUILD;
         levels.check(config.level).map_err(Halt::Level)?;
@@ -104,6 +104,7 @@ impl Node {
             way_back: folder.way_back()?.is_some(),
             store: folder.health()?,
             seen,
+            config_copy,
             epoch_id: EpochId(rand::random()),
             timing: options.tuning.timing,
         };

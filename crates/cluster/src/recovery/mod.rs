@@ -141,7 +141,7 @@ impl Recovery<'_> {
     }
 
     /// What is too new to be checked shows that the coordinator has gone back, and halts the state
-    /// machine, or that an operator has made its value anew.
+    /// machine, or that its value was recovered.
     fn origin_of(&self, mark: Mark) -> Origin {
         match self.config.has_written(mark) {
             Some(true) => Origin::Own,
@@ -166,7 +166,11 @@ impl Recovery<'_> {
             }
             end = before;
         }
-        Ok(self.origin_of(end))
+        // Two records show that the epoch had a primary, which it had not in this history.
+        let is_foreign = self.config.has_skipped(end.epoch)
+            && mark_at(writer, Position(end.position.0 - 1))?
+                .is_some_and(|it| it.epoch == end.epoch);
+        Ok(if is_foreign { Origin::Foreign } else { self.origin_of(end) })
     }
 
     /// Damage after the checkpoint ends the log, which has a loss on record from then on.

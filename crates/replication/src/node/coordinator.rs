@@ -6,9 +6,14 @@
 //!
 //! A start is a swap too. It gives the process its [`Incarnation`], which voids whatever was said
 //! under its name before, and the current epoch as its promise, whatever its disk says.
+//!
+//! A coordinator that was restored from a snapshot may have lost swaps. A primary with a lease knows
+//! that no later epoch has served, and only it changes the sync set, so it writes its own config
+//! back. Failing that, the value is [recovered](crate::Recovery).
 
 use super::{Node, Phase, State};
 use crate::mutation::Mutation;
+use crate::recovery::GAP;
 use crate::{Config, Halt, Incarnation, Output, Time};
 
 #[derive(Debug, Default)]
@@ -32,7 +37,8 @@ pub(super) struct Coordinator {
 enum Request {
     /// A read, begun when this version was known.
     Read(u64),
-    Swap(Box<Config>),
+    /// A swap of the value with this version.
+    Swap(u64, Box<Config>),
 }
 
 impl Coordinator {
@@ -46,7 +52,7 @@ impl Coordinator {
     }
 
     pub(super) fn is_swapping(&self) -> bool {
-        matches!(self.request, Some(Request::Swap(_)))
+        matches!(self.request, Some(Request::Swap(..)))
     }
 }
 
@@ -79,8 +85,13 @@ impl Node {
 
     fn request_swap(&mut self, mut config: Config) {
         config.version += 1;
-        self.coordinator.request = Some(Request::Swap(Box::new(config.clone())));
+        self.coordinator.request = Some(Request::Swap(config.version - 1, config.clone().into()));
         self.outbox.push_back(Output::SwapConfig(config));
+    }
+
+    fn request_replacement(&mut self, expected: u64, config: Config) {
+        self.coordinator.request = Some(Request::Swap(expected, config.clone().into()));
+        self.outbox.push_back(Output::ReplaceConfig { expected, config });
     }
 
     fn take_request(&mut self, failed: bool) -> Request {
@@ -94,7 +105,7 @@ impl Node {
 
     pub(super) fn on_coordinator_failed(&mut self) {
         self.coordinator.failed_at = Some(self.now);
-        if let Request::Swap(_) = self.take_request(true) {
+        if let Request::Swap(..) = self.take_request(true) {
             self.coordinator.refused = (self.coordinator.refused.0 + 1, self.now);
         }
     }
@@ -106,21 +117,54 @@ impl Node {
     }
 
     pub(super) fn on_config_read(&mut self, config: Config) {
-        let known = match self.take_request(false) {
-            Request::Read(version) => version,
-            Request::Swap(attempt) => attempt.version - 1,
-        };
+        let (Request::Read(known) | Request::Swap(known, _)) = self.take_request(false);
+        let has_gone_back = config.version < known
+            || (config.version > self.config.version && config.epoch < self.config.epoch);
         if self.phase == Phase::Starting {
-            self.announce_start(config);
-        } else if config.cluster != self.config.cluster || config.version < known {
+            self.announce_start(config, false);
+        } else if config.cluster != self.config.cluster {
+            self.halt(Halt::WrongCluster);
+        } else if self.is_dismissed_by(&config) {
+            self.halt(Halt::Recovered);
+        } else if has_gone_back {
             self.halt(Halt::WrongCluster);
         } else {
             self.adopt(config);
         }
     }
 
+    pub(super) fn on_config_restored(&mut self, restored: Config) {
+        if self.phase == Phase::Running && restored.cluster != self.config.cluster {
+            return self.on_config_read(restored);
+        }
+        let vouches = self.has_lease() || self.is_weakened(Mutation::VouchForRestoredValue);
+        if self.primary().is_some() && !vouches {
+            // It is left to the primary, which need not stop anybody for it.
+            return self.on_coordinator_failed();
+        }
+        self.take_request(false);
+        if self.phase == Phase::Starting {
+            self.announce_start(restored, true);
+        } else if vouches && restored.edition() <= self.config.edition() {
+            // The versions that follow its own may have been used, by swaps that are lost.
+            let config = Config { version: self.config.version + GAP, ..self.config.clone() };
+            self.request_replacement(restored.version, config);
+        } else {
+            self.request_replacement(restored.version, restored.recovered(Some(&self.config)));
+        }
+    }
+
+    /// Whether `config` was recovered after this process had started.
+    fn is_dismissed_by(&self, config: &Config) -> bool {
+        match config.member(self.name).and_then(|member| member.incarnation) {
+            Some(incarnation) => incarnation == Incarnation::DISMISSED,
+            // It may come from a copy that is older than this member.
+            None => config.recovery.is_some(),
+        }
+    }
+
     pub(super) fn on_config_swapped(&mut self) {
-        let Request::Swap(config) = self.take_request(false) else { panic!("that was a read") };
+        let Request::Swap(_, config) = self.take_request(false) else { panic!("that was a read") };
         (self.coordinator.swapped, self.coordinator.refused.0) = (config.version, 0);
         if self.phase != Phase::Starting {
             self.adopt(*config);
@@ -131,7 +175,15 @@ impl Node {
         }
     }
 
-    fn announce_start(&mut self, mut config: Config) {
+    fn announce_start(&mut self, found: Config, is_restored: bool) {
+        let copy =
+            self.config_copy.as_ref().filter(|_| !self.is_weakened(Mutation::IgnoreNewerCopy));
+        let amended = match is_restored && self.is_weakened(Mutation::IgnoreRestore) {
+            false => found.amended(is_restored, copy),
+            true => Some(found.clone()),
+        };
+        let replaces = amended.is_some().then_some(found.version);
+        let mut config = amended.unwrap_or(found);
         if let Err(error) = self.levels.check(config.level)
             && !self.is_weakened(Mutation::StartAtAnyLevel)
         {
@@ -146,7 +198,7 @@ impl Node {
         if let Some(later) = later {
             return match config.outdated_by.insert(self.name, later) {
                 Some(said) if said == later => self.halt(Halt::WrongCluster),
-                _ => self.request_swap(config),
+                _ => self.request_first_swap(replaces, config),
             };
         }
         config.outdated_by.remove(&self.name);
@@ -156,7 +208,19 @@ impl Node {
         member.client_address = Some(self.client_address.clone());
         // The epoch was given to an earlier process, whose records this disk may have forgotten.
         config.leader.take_if(|leader| *leader == self.name);
-        self.request_swap(config);
+        self.request_first_swap(replaces, config);
+    }
+
+    fn request_first_swap(&mut self, replaces: Option<u64>, config: Config) {
+        match replaces {
+            None => self.request_swap(config),
+            Some(expected) => {
+                self.request_replacement(
+                    expected,
+                    Config { version: config.version + 1, ..config },
+                );
+            }
+        }
     }
 
     /// Joins the cluster as the process that `config` names.
@@ -164,7 +228,7 @@ impl Node {
         let incarnation = config.member(self.name).and_then(|member| member.incarnation);
         self.incarnation = incarnation.expect("the start has been announced");
         self.phase = Phase::Running;
-        self.config = config;
+        (self.config, self.config_copy) = (config, None);
         self.lost |= self.config.sync_set.contains(&self.name) && self.log.end() < self.floor();
         self.recall_holdings();
         self.watch.heard = self.now;
@@ -176,8 +240,11 @@ impl Node {
 
     /// Moves on to `config`, if it is newer. This is the fence: see [`Node::step_down`].
     pub(super) fn adopt(&mut self, config: Config) {
-        if config.version <= self.config.version {
+        if config.version <= self.config.version || config.epoch < self.config.epoch {
             return;
+        }
+        if self.is_dismissed_by(&config) {
+            return self.halt(Halt::Recovered);
         }
         match config.member(self.name) {
             None => return self.halt(Halt::NotMember),

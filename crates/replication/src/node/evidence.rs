@@ -12,7 +12,7 @@
 //!   committed record unless an operator has accepted a loss since. If a primary was elected
 //!   without one, the node *dissents*, and nobody leads while they hear that.
 //!
-//! A value that was made anew has no record of either, and the logs may be of two histories. Its
+//! A value that was [recovered](crate::Recovery) has no record of either, and the logs may be of two histories. Its
 //! first election hears every member, and so compares the logs themselves, by their [`Descent`].
 
 use abreast_log::Position;
@@ -21,7 +21,7 @@ use super::elect::Voice;
 use super::{Node, State};
 use crate::message::Descent;
 use crate::mutation::Mutation;
-use crate::{Config, Edition, LogId, Name, Output, Report, Seen, Time, Trouble};
+use crate::{Config, Edition, History, LogId, Name, Output, Report, Seen, Time, Trouble};
 
 const REMEMBERED_STARTS: usize = 64;
 
@@ -115,7 +115,8 @@ impl Node {
 
     /// The record that the next leader's log must reach.
     pub(super) fn saved(&self) -> LogId {
-        let committed = self.last_committed();
+        let recovery = self.config.recovery.filter(|_| !self.is_weakened(Mutation::ForgetOldFloor));
+        let committed = self.last_committed().max(recovery.map(|it| it.floor).unwrap_or_default());
         self.config.loss_since(committed.epoch).map_or(committed, |loss| loss.kept.min(committed))
     }
 
@@ -148,17 +149,21 @@ impl Node {
                 history.push(end);
             }
         }
-        let floors = match self.is_weakened(Mutation::ForgetFloors) {
-            false => self.evidence.seen.floors.as_slice(),
-            true => &[],
-        };
         let committed = self.held().position.max(history.surely_committed());
         // What another node wrote has been on two disks, though the other may be lost. In a new
         // cluster, whose sync set has only one, nothing has been acknowledged.
         let received = history.end_without(self.evidence.seen.led);
         let counts = self.config.sync_set.len() > 1 && !self.is_weakened(Mutation::CutReceived);
         let committed = if counts { committed.max(received) } else { committed };
-        Some(Descent { history: history.untrimmed(floors), committed })
+        Some(Descent { history: self.untrimmed(&history), committed })
+    }
+
+    /// This node's `log`, with what its disk remembers of the epochs that were trimmed from it.
+    pub(super) fn untrimmed(&self, log: &History) -> History {
+        match self.is_weakened(Mutation::ForgetFloors) {
+            false => log.untrimmed(&self.evidence.seen.floors),
+            true => log.untrimmed(&[]),
+        }
     }
 
     /// On a blank value: the `voices` with saved records in whose place a log that could be elected

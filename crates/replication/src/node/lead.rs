@@ -152,7 +152,9 @@ impl Node {
         if !sync_set.is_empty() && self.log.durable >= first.position {
             sync_set.insert(self.name);
             let log = self.proven_history().cloned().unwrap_or_default();
+            let whole_log = self.untrimmed(&log);
             self.swap(|config| {
+                config.relearn_epochs(&whole_log);
                 config.inherit(&log);
                 config.raise_floor(first);
                 config.sync_set = sync_set;

@@ -82,6 +82,8 @@ pub struct Node {
     /// The newest that this process has seen; empty while starting. Its epoch is this node's
     /// promise: no stream and no leadership of an older one outlives its adoption.
     config: Config,
+    /// See [`Start::config_copy`].
+    config_copy: Option<Config>,
     coordinator: Coordinator,
     /// Every other member of `config`.
     peers: Vec<Peer>,
@@ -177,6 +179,7 @@ impl Node {
             phase: Phase::Starting,
             incarnation: Incarnation::default(),
             config: Config::empty(),
+            config_copy: start.config_copy,
             coordinator: Coordinator::default(),
             peers: Vec::new(),
             holdings: Holdings::new(),
@@ -239,6 +242,7 @@ impl Node {
             Input::StreamFailed(stream) => self.on_stream_failed(stream),
             Input::StreamProgress(stream) => self.on_progress(stream),
             Input::ConfigRead(config) => self.on_config_read(config),
+            Input::ConfigRestored(config) => self.on_config_restored(config),
             Input::ConfigSwapped => self.on_config_swapped(),
             Input::CoordinatorFailed => self.on_coordinator_failed(),
             Input::Watermark(watermark) => self.note_watermark(watermark),

@@ -2,6 +2,7 @@
 //! more than an operator accepts. Random faults keep within that limit, and never get here.
 
 mod copies;
+mod recovery;
 
 use std::ops::Range;
 use std::time::Duration;

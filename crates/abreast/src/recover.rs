@@ -1,0 +1,53 @@
+//! `abreast recover`.
+
+use std::path::PathBuf;
+
+use abreast_cluster::{RecoverOutcome, Storage};
+use anstream::println;
+
+use crate::security::Coordinator;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Any member's data folder. It is only read, and its node may be running.
+    #[arg(long, env = "ABREAST_DIR")]
+    dir: PathBuf,
+    #[command(flatten)]
+    coordinator: Coordinator,
+    /// Each member's name and peer address. Used only if the folder has no copy of the value.
+    #[arg(long, value_name = "NAME=HOST:PORT,…", env = "ABREAST_MEMBERS")]
+    #[arg(value_delimiter = ',', value_parser = crate::parse_member)]
+    members: Vec<(String, String)>,
+    /// Recover even if the value shows no sign of being out of date. Every node restarts.
+    #[arg(long)]
+    force: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    let Args { dir, coordinator, members, force } = args;
+    let url = coordinator.url()?;
+    let members = match abreast_cluster::recover(&Storage::default(), &dir, &url, members, force)? {
+        RecoverOutcome::NotNeeded => {
+            println!(
+                "Nothing was changed: the coordinator's value is no older than this folder's copy. \
+                 If you know that it was rolled back, add --force."
+            );
+            return Ok(());
+        }
+        RecoverOutcome::UnderWay(members) => {
+            println!("Nothing was changed: the coordinator's value has already been recovered.");
+            members
+        }
+        RecoverOutcome::Recovered(members) => {
+            println!("Recovered the coordinator's value.");
+            members
+        }
+    };
+    println!(
+        "Start every member that is stopped: {}, and any that was added since this folder was last \
+         used. Running nodes restart by themselves.\n\
+         There is no primary until all have started. `abreast status` shows who is missing.",
+        members.join(", ")
+    );
+    Ok(())
+}

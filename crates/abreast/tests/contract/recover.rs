@@ -1,0 +1,104 @@
+//! `abreast recover`.
+
+use std::fs;
+
+use crate::common::{Cluster, cli, run, wait_until};
+use crate::losses::{lose_value, recover, save, wait_for_status};
+
+fn members(cluster: &Cluster, size: usize) -> String {
+    (0..size).map(|node| cluster.member(node)).collect::<Vec<_>>().join(",")
+}
+
+fn stop_all(cluster: &mut Cluster) {
+    cluster.running().into_iter().for_each(|node| _ = cluster.terminate(node));
+}
+
+#[test]
+fn running_nodes_restart_in_place_on_a_recovered_value() {
+    let mut cluster = Cluster::start(3);
+    save(&cluster, "saved");
+    assert!(recover(&cluster, 1, &[]).success().contains("Nothing was changed"));
+    cluster.kill(2);
+    lose_value(&cluster);
+    wait_for_status(&cluster, 0, "run `abreast recover`");
+    assert!(run(&mut cluster.node_command(2)).failure().contains("run `abreast recover`"));
+    save(&cluster, "later");
+
+    assert!(recover(&cluster, 1, &[]).success().contains("n0, n1, n2"));
+    for node in 0..2 {
+        wait_for_status(&cluster, node, "start every member");
+        assert!(cluster.log(node).contains("start every member"));
+    }
+    assert!(recover(&cluster, 0, &[]).success().contains("already been recovered"));
+    cluster.start_all();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "later");
+    cluster.admin("verify", &[]).success();
+
+    assert!(recover(&cluster, 0, &["--force"]).success().contains("Recovered"));
+    let has_restarted = |node| cluster.log(node).contains("has been recovered: starting again");
+    wait_until("the third node has restarted", || has_restarted(2));
+    cluster.wait_ready();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "later");
+}
+
+#[test]
+fn a_stale_folder_will_do_though_a_member_was_added_since() {
+    let mut cluster = Cluster::start(3);
+    cluster.terminate(2);
+    cli(&["member", "add", &cluster.address(0), &cluster.member(3)]).success();
+    cluster.start_node(3);
+    cluster.wait_ready();
+    cluster.terminate(1);
+    save(&cluster, "later");
+    cluster.terminate(3);
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.node_dir(0)).unwrap();
+    lose_value(&cluster);
+
+    assert!(!recover(&cluster, 2, &[]).success().contains("n3"));
+    // It is no member of that value, but its folder knows better.
+    cluster.start_node(3);
+    wait_for_status(&cluster, 3, "start every member");
+    cluster.start_all();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "later");
+}
+
+#[test]
+fn a_folder_without_a_sound_copy_of_the_value_needs_the_list_of_members() {
+    let mut cluster = Cluster::start(2);
+    save(&cluster, "saved");
+    stop_all(&mut cluster);
+    lose_value(&cluster);
+    // Release 0.2 kept none.
+    fs::remove_file(cluster.node_dir(0).join("coordinator.json")).unwrap();
+    let copy = cluster.node_dir(1).join("coordinator.json");
+    fs::write(&copy, fs::read_to_string(&copy).unwrap().replace("127.0.0.1", "127.0.0.2")).unwrap();
+    for node in 0..2 {
+        assert!(recover(&cluster, node, &[]).failure().contains("--members"));
+    }
+    assert!(recover(&cluster, 0, &["--members", "x=a:1,y=a:2"]).failure().contains("including n0"));
+    recover(&cluster, 0, &["--members", &members(&cluster, 2)]).success();
+    cluster.start_all();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
+}
+
+#[test]
+fn another_clusters_value_is_replaced_only_if_no_node_has_used_it() {
+    let (mut cluster, other) = (Cluster::start(2), Cluster::start(2));
+    save(&cluster, "saved");
+    stop_all(&mut cluster);
+    let dir = cluster.node_dir(0);
+    let words = ["recover", "--force", "--coordinator", &other.coordinator(), "--dir"];
+    assert!(
+        cli(&[&words[..], &[dir.to_str().unwrap()]].concat()).failure().contains("another cluster")
+    );
+    assert!(recover(&cluster, 7, &[]).failure().contains("is no data folder"));
+    assert!(!cluster.node_dir(7).exists());
+
+    lose_value(&cluster);
+    cli(&["init", "--coordinator", &cluster.coordinator(), "--members", &members(&cluster, 2)])
+        .success();
+    recover(&cluster, 0, &[]).success();
+    cluster.start_all();
+    assert_eq!(cluster.connect_primary().ask("GET a"), "saved");
+}

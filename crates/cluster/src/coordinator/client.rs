@@ -1,0 +1,101 @@
+//! Reads and swaps the value, and notices when the coordinator has been restored from a snapshot.
+
+use abreast_coordinator::{Coordinator, Inspection, Swap, Version, Watermark};
+use abreast_log::{Epoch, Position};
+use abreast_replication::{Config, Input, LogId};
+
+use super::{Stored, decode};
+use crate::{Error, Url};
+
+/// The value as it was found.
+#[derive(Clone)]
+pub(crate) struct Found {
+    pub(super) version: Version,
+    pub(crate) stored: Stored,
+    pub(crate) inspection: Inspection,
+}
+
+impl Found {
+    pub(super) fn into_input(self) -> Input {
+        match self.inspection.is_restored {
+            true => Input::ConfigRestored(self.stored.config),
+            false => Input::ConfigRead(self.stored.config),
+        }
+    }
+}
+
+pub(super) struct Client {
+    coordinator: Coordinator,
+    url: Url,
+    /// The last value seen, which saves a read before most swaps.
+    seen: Option<Found>,
+}
+
+impl Client {
+    pub(super) fn new(url: &Url) -> Self {
+        Self { coordinator: Coordinator::new(url.clone()), url: url.clone(), seen: None }
+    }
+
+    pub(super) async fn read(&mut self) -> Result<Found, Error> {
+        let (version, stored) = decode(&self.url, self.coordinator.read().await?)?;
+        let found = self.inspect(version, stored).await?;
+        let was_restored = self.seen.as_ref().is_some_and(|seen| seen.inspection.is_restored);
+        if found.inspection.is_restored && !was_restored {
+            tracing::warn!(
+                "the coordinator {} was restored from a snapshot or a copy, so its value may be out \
+                 of date",
+                self.url
+            );
+        }
+        Ok(self.seen.insert(found).clone())
+    }
+
+    async fn inspect(&self, version: Version, stored: Stored) -> Result<Found, Error> {
+        let inspection = self.coordinator.inspect(stored.stamp.map(|it| (it, version))).await?;
+        Ok(Found { version, stored, inspection })
+    }
+
+    /// That of the cluster whose value was last seen.
+    pub(super) async fn watermark(&mut self) -> Result<LogId, Error> {
+        let cluster = match &self.seen {
+            Some(seen) => seen.stored.config.cluster,
+            None => self.read().await?.stored.config.cluster,
+        };
+        let Watermark(epoch, position) = self.coordinator.watermark(cluster).await?;
+        Ok(LogId { epoch: Epoch(epoch), position: Position(position) })
+    }
+
+    /// Stores `new` in the place of the config whose version is `expected`. One that was restored
+    /// is left alone, unless this `is_replacement`.
+    pub(super) async fn swap(
+        &mut self,
+        expected: u64,
+        new: Config,
+        is_replacement: bool,
+    ) -> Result<Input, Error> {
+        let precedes = |found: &Found| {
+            (found.stored.config.cluster, found.stored.config.version) == (new.cluster, expected)
+                && (is_replacement || !found.inspection.is_restored)
+        };
+        // A restore keeps the value's revision, so the swap alone would not notice one.
+        let seen = match self.seen.take().filter(precedes) {
+            Some(seen) => Some(self.inspect(seen.version, seen.stored).await?),
+            None => None,
+        };
+        let old = match seen.filter(precedes) {
+            Some(seen) => seen,
+            None => self.read().await?,
+        };
+        if !precedes(&old) {
+            return Ok(old.into_input());
+        }
+        let stored = Stored { config: new, stamp: old.inspection.stamp, ..old.stored };
+        match self.coordinator.swap(old.version, stored.encode()).await? {
+            Swap::Done(version) => {
+                self.seen = Some(Found { version, stored, inspection: Inspection::default() });
+                Ok(Input::ConfigSwapped)
+            }
+            Swap::Conflict(_) => self.read().await.map(Found::into_input),
+        }
+    }
+}

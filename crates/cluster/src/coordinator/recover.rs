@@ -1,0 +1,112 @@
+//! `abreast recover`: rebuilds the coordinator's value from a member's data folder.
+//!
+//! Any member's folder will do. [`Recovery`](abreast_replication::Recovery) says why.
+
+use std::path::Path;
+
+use abreast_coordinator::{Coordinator, Swap, Version};
+use abreast_replication::{Config, Incarnation};
+
+use super::client::Client;
+use super::{FORMAT, Stored, first_config};
+use crate::data_dir::Remains;
+use crate::runtime::worker::block_on;
+use crate::{Error, Storage, Url};
+
+/// What [`recover`] did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoverOutcome {
+    /// It wrote a value with these members, all of whom must now start.
+    Recovered(Vec<String>),
+    /// Nothing, since an earlier recovery is waiting for some of these members.
+    UnderWay(Vec<String>),
+    /// Nothing, since the value shows no sign of being out of date.
+    NotNeeded,
+}
+
+/// Rebuilds the value at `url`, if it is missing or out of date or `force` is set, from the data
+/// folder `dir`. That is only read, and its node may be running. `members` is used only if neither
+/// the folder nor the coordinator lists them. Blocks, as [`init`](super::init) does.
+pub fn recover(
+    storage: &Storage,
+    dir: &Path,
+    url: &Url,
+    members: Vec<(String, String)>,
+    force: bool,
+) -> Result<RecoverOutcome, Error> {
+    let remains = Remains::read(&storage.vfs, dir)?;
+    block_on(async {
+        // Nodes that are starting swap the value too.
+        loop {
+            if let Some(outcome) = attempt(&remains, dir, url, &members, force).await? {
+                return Ok(outcome);
+            }
+        }
+    })
+}
+
+/// None if the value has changed meanwhile.
+async fn attempt(
+    remains: &Remains,
+    dir: &Path,
+    url: &Url,
+    members: &[(String, String)],
+    force: bool,
+) -> Result<Option<RecoverOutcome>, Error> {
+    let found = match Client::new(url).read().await {
+        Err(Error::NoCluster(_)) => None,
+        found => Some(found?),
+    };
+    let expected = found.as_ref().map_or(Version::ABSENT, |found| found.version);
+    let (own, other): (Vec<_>, Vec<_>) =
+        found.iter().partition(|found| found.stored.config.cluster == remains.cluster);
+    // `init` is the first thing that an operator may try. Its value is no loss if it is unused.
+    let is_used = |config: &Config| config.members.iter().any(|it| it.incarnation.is_some());
+    if other.iter().any(|found| is_used(&found.stored.config)) {
+        return Err(Error::WrongCluster(dir.to_owned()));
+    }
+    let mut config = match own.first() {
+        Some(found) => {
+            let config = &found.stored.config;
+            let is_current = !found.inspection.is_restored
+                && found.stored.hash_secret == remains.hash_secret
+                && config.outdated_by.is_empty()
+                && !remains.seen.outdates(config, remains.name);
+            match (is_current && !force, config.recovery) {
+                (true, Some(_)) => return Ok(Some(RecoverOutcome::UnderWay(names(config)))),
+                (true, None) => return Ok(Some(RecoverOutcome::NotNeeded)),
+                (false, _) => config.clone(),
+            }
+        }
+        None => remains.config.clone().map_or_else(|| listed(remains, dir, members), Ok)?,
+    };
+    // A folder's copy may be missing, or lag behind the edition that it has noted.
+    config.outdated_by.entry(remains.name).or_insert(remains.seen.edition);
+    let config = config.recovered(remains.config.as_ref());
+    let (coordinator, names) = (Coordinator::new(url.clone()), names(&config));
+    let stamp = coordinator.inspect(None).await?.stamp;
+    let stored = Stored { format: FORMAT, hash_secret: remains.hash_secret, stamp, config };
+    Ok(match coordinator.swap(expected, stored.encode()).await? {
+        Swap::Done(_) => Some(RecoverOutcome::Recovered(names)),
+        Swap::Conflict(_) => None,
+    })
+}
+
+/// Stands in for the copy that a folder of release 0.2 lacks.
+fn listed(remains: &Remains, dir: &Path, members: &[(String, String)]) -> Result<Config, Error> {
+    if members.iter().all(|(name, _)| name != remains.name.as_str()) {
+        return Err(Error::NoConfigCopy(dir.to_owned(), remains.name.to_string()));
+    }
+    let mut config = Config {
+        cluster: remains.cluster,
+        level: remains.level,
+        ..first_config(members.to_vec())?
+    };
+    // Any of them may have started, and so may hold data.
+    config.members.iter_mut().for_each(|it| it.incarnation = Some(Incarnation::DISMISSED));
+    Ok(config)
+}
+
+fn names(config: &Config) -> Vec<String> {
+    config.members.iter().map(|member| member.name.to_string()).collect()
+}

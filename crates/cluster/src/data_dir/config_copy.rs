@@ -1,0 +1,63 @@
+//! `coordinator.json`: the node's copy of the coordinator's value, from which a lost one is rebuilt.
+//! The rest of that value, the hash secret, is in the folder's label.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use abreast_replication::{Config, FormatLevel, Name, Seen};
+use abreast_vfs::Vfs;
+use abreast_view::HashSecret;
+use serde::{Deserialize, Serialize};
+
+use super::seen::SeenFile;
+use super::{CONFIG_COPY, DataDir, Label, OWNER, checksum_of, read_json, write_json};
+use crate::Error;
+
+#[derive(Serialize, Deserialize)]
+struct ConfigFile {
+    /// Untyped, so that the checksum holds when a later release adds fields to [`Config`].
+    config: serde_json::Value,
+    checksum: u64,
+}
+
+/// What a data folder knows of its cluster.
+pub(crate) struct Remains {
+    pub(crate) cluster: u64,
+    pub(crate) name: Name,
+    pub(crate) level: FormatLevel,
+    pub(crate) hash_secret: HashSecret,
+    pub(crate) seen: Seen,
+    pub(crate) config: Option<Config>,
+}
+
+impl Remains {
+    /// It takes no lock and changes nothing. Each file is replaced atomically.
+    pub(crate) fn read(vfs: &Arc<dyn Vfs>, dir: &Path) -> Result<Self, Error> {
+        let label = Label::read(vfs, &dir.join(OWNER))?;
+        let Label { owner, hash_secret, .. } = label.ok_or_else(|| Error::NoLabel(dir.into()))?;
+        let (cluster, name, level) = (owner.cluster, owner.name, FormatLevel(owner.format));
+        let seen = SeenFile::read(vfs, dir, cluster).map(|file| file.seen).unwrap_or_default();
+        Ok(Self { cluster, name, level, hash_secret, seen, config: read_copy(vfs, dir, cluster) })
+    }
+}
+
+impl DataDir {
+    /// None if the file is missing, unreadable, damaged or another cluster's.
+    pub(crate) fn config_copy(&self, cluster: u64) -> Option<Config> {
+        read_copy(&self.vfs, &self.dir, cluster)
+    }
+
+    /// It writes through `vfs`, since the folder's own waits for room on a full disk.
+    pub(crate) fn set_config_copy(&self, vfs: &Arc<dyn Vfs>, config: &Config) -> io::Result<()> {
+        let config = serde_json::to_value(config)?;
+        let file = ConfigFile { checksum: checksum_of(&config), config };
+        write_json(vfs, &self.dir.join(CONFIG_COPY), &file)
+    }
+}
+
+fn read_copy(vfs: &Arc<dyn Vfs>, dir: &Path, cluster: u64) -> Option<Config> {
+    let file = read_json::<ConfigFile>(vfs, &dir.join(CONFIG_COPY)).ok()??;
+    let config = (file.checksum == checksum_of(&file.config)).then_some(file.config)?;
+    serde_json::from_value(config).ok().filter(|config: &Config| config.cluster == cluster)
+}

@@ -1,0 +1,98 @@
+//! Rebuilding a value that the coordinator has lost, or has restored from a snapshot.
+//!
+//! An old value may name the wrong sync set, give out used epochs, and be of either of two
+//! histories. So a recovered one claims nothing about the logs: it is [blank](Config::is_blank), with
+//! every member in its sync set. Its first election then hears all members and compares their logs.
+//!
+//! What it does keep is who the members are. Every node has a copy of the value on its disk, and one
+//! that starts with a newer copy [amends](Config::amended) the recovered value. By the time that
+//! every member has started, the newest copy has been taken, whichever the recovery began with.
+
+use abreast_log::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, Edition, Incarnation, LogId, Member};
+
+/// How far a recovery skips ahead in epochs and versions, to pass any that it does not know of.
+pub(crate) const GAP: u64 = 1_000_000;
+
+/// The state of a value that was recovered, until a leader takes office.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The newest copy that has been found. The members are taken from it.
+    pub basis: Edition,
+    /// The highest floor of any copy. No log below it is elected, unless a loss is accepted.
+    pub floor: LogId,
+}
+
+impl Incarnation {
+    /// Stands for the processes from before a recovery. They count for nothing, and must restart.
+    pub const DISMISSED: Self = Self(0);
+}
+
+impl Config {
+    /// The value to go on with, if this one may be out of date. `other` is a second copy.
+    pub fn recovered(&self, other: Option<&Self>) -> Self {
+        let other = other.filter(|other| other.cluster == self.cluster).unwrap_or(self);
+        let newest = if other.origin().basis > self.origin().basis { other } else { self };
+        let basis = newest.origin().basis;
+        let floor = self.origin().floor.max(other.origin().floor);
+        let known = self.outdated_by.values().chain(other.outdated_by.values()).chain([&basis]);
+        let skipped = known.map(|edition| (edition.epoch.0 + GAP, edition.version + GAP));
+        let used = [self, other].map(|config| (config.epoch.0 + 1, config.version + 1));
+        let (epoch, version) =
+            skipped.chain(used).fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+        let mut members = newest.members.clone();
+        for member in &mut members {
+            member.incarnation = member.incarnation.and(Some(Incarnation::DISMISSED));
+        }
+        Self {
+            version,
+            epoch: Epoch(epoch),
+            epoch_ids: Default::default(),
+            leader: None,
+            floor: LogId::default(),
+            earlier_floors: Vec::new(),
+            accepted_loss: None,
+            losses: Default::default(),
+            recorded_since: None,
+            inherited: Vec::new(),
+            outdated_by: Default::default(),
+            recovery: Some(Recovery { basis, floor }),
+            level: self.level.max(other.level),
+            sync_set: members.iter().map(|member| member.name).collect(),
+            members,
+            ..newest.clone()
+        }
+    }
+
+    /// What a starting node must put in this value's place, if anything. `is_restored` if the
+    /// coordinator has noticed a restore. `copy` is the value on that node's disk.
+    pub fn amended(&self, is_restored: bool, copy: Option<&Self>) -> Option<Self> {
+        if is_restored {
+            return Some(self.recovered(copy));
+        }
+        let recovery = self.recovery?;
+        let is_newer = |copy: &&Self| {
+            copy.cluster == self.cluster
+                && (copy.origin().basis > recovery.basis || copy.edition() > self.edition())
+        };
+        let mut amended = self.recovered(Some(copy.filter(is_newer)?));
+        // Those that have started since the recovery need not do so again.
+        for started in
+            self.members.iter().filter(|it| it.incarnation > Some(Incarnation::DISMISSED))
+        {
+            for member in amended.members.iter_mut().filter(|it| it.name == started.name) {
+                let (peer_address, doubt) =
+                    (member.peer_address.clone(), member.doubt.max(started.doubt));
+                *member = Member { peer_address, doubt, ..started.clone() };
+            }
+        }
+        Some(amended)
+    }
+
+    /// What a recovery from this value alone would be based on.
+    fn origin(&self) -> Recovery {
+        self.recovery.unwrap_or(Recovery { basis: self.edition(), floor: self.floor })
+    }
+}

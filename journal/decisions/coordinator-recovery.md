@@ -1,0 +1,78 @@
+# Noticing a restored coordinator, and recovering its value
+
+## The problem
+
+The coordinator's value says which nodes hold the saved writes. Three bugs came from an old or lost one.
+
+- B85: etcd is restored and one disk is lost. The old sync set elects a primary and serves old data.
+- B88: the manual recipe for a lost value forgot the epochs' ids, so a fork's folder passed for one that was long away.
+- B247: it also forgot which members had started.
+
+The recipe was seven lines of shell and Python, needed every node stopped, and trusted the operator's list of members.
+
+## Noticing a restore
+
+| signal | verdict |
+| --- | --- |
+| etcd's cluster id | Not enough: a restore with the same token and addresses keeps it (tried on 3.4). Used as well, since it catches a move to another etcd. |
+| the revision | A snapshot keeps it. |
+| the Raft term | A restore resets it to 2, which a young etcd has anyway. |
+| the Raft index | It fell from 54 to 4 in the trial. But on a shared etcd other users' writes soon take it past the index of our last swap. |
+| index minus revision, stored as one number (the first design) | It gives false alarms. etcd reports the *committed* index with the *applied* revision, so on a busy etcd the stored number is too high by whatever was in flight. A lagging member also reports an older, lower one. |
+| the index before the swap, against the key's own revision (chosen) | Both errors lean to the safe side. The entry that wrote the value came after that index, and every later revision took a further entry. |
+
+A member whose revision is below the value's is ignored. A suspicion is confirmed by a second status, after a linearizable read.
+A restore keeps the key's revision, so a compare-and-swap from a cached read would succeed and hide it. Hence each swap first asks for the status too.
+That is one more local round trip to etcd for each swap and each poll, and none on a write's path.
+
+If etcd withholds its status, nothing is noticed, and nothing stops. Only etcd 3.4 was tried.
+
+## What to do then
+
+| option | verdict |
+| --- | --- |
+| Stop elections until an operator runs a command (the first design) | Safe. But the value rarely changes, so most snapshots hold the current one, and the cluster can find that out itself. |
+| Always recover the value | It restarts every node of a cluster that was serving, and stops one that has a member down. Release 0.2 rode that out. |
+| A primary with a lease writes its own value back; anybody else recovers (chosen) | No gap while there is a primary, and no operator while every member can start. |
+
+The primary's version jumps, since lost swaps may have used the next ones. A node that had adopted a lost, later epoch halts when it reads the lower one.
+
+## What a recovered value keeps
+
+The first design took the members' newest copy whole: epoch ids, floor and sync set. Two things are wrong with that.
+
+- The newest copy may be of the wrong one of two histories. Its epoch ids would then have every node of the right one set its data aside as foreign.
+- A node saves its copy after it has adopted a value, so even the newest can lag, and name an old sync set.
+
+So a recovered value keeps only what no election can find out: the members, with their doubts and whether they have started, the format level, and the floor as a lower bound.
+Otherwise it is blank, and the rules for blank values, which already compare every member's log, choose the history.
+The winner then writes the ids of its own log's epochs back. An epoch between two of those is known to have had no primary, so two records of it are foreign. That mends B88 wherever the true history has run since.
+
+To fetch the copies over the network, the command would need the nodes running without a value, their secrets, and a new kind of call. Instead it reads one folder, and each node amends the value at its start if its own copy is newer.
+The first election waits for every member, so it sees the newest copy anyway.
+
+The recipe took its epoch from the clock. A wrong clock would break that, so the command adds a million to the highest that it knows, and a node that knows a higher one amends it.
+
+## Not built: waiting for every member whenever a disk is lost
+
+That would also catch a rollback of etcd's own disks, if the lost disk is noticed. A prototype passed B85's `stale` case with it.
+But that state is the same, bit for bit, as this one: a member died long ago, the power fails, and one of the other two disks is lost. Nothing is missing there, and the cluster promises to restart unattended (P39, P59).
+The rule would trade that likelier case for a rollback that the manual now warns against, and `abreast recover --force` gives the same wait to an operator who has done one.
+`a_power_cut_and_a_lost_disk_need_no_operator_though_a_member_is_long_gone` pins the choice.
+
+## What remains, and why nothing can close it
+
+- **B85.** Roll back etcd's disks, Raft log and all, and lose the primary's disk. What the old sync set and etcd hold is exactly what they would hold had nothing happened since the snapshot but the loss of that disk.
+  They must go on in that case, so they go on in this one.
+- **B88.** Let two histories part, lose the value, and have one folder left at the next election. The state is the same whichever history is called the true one, and if the folder is the true one's it has the last copy of saved writes (B7).
+  The folder on which `recover` was run is no evidence, since it can be of either history.
+- A member that was added after every surviving copy was written, and is not started, is not waited for. Nothing that is left names it. The command's output says to start such members.
+
+## Tests
+
+| test | shows |
+| --- | --- |
+| `sim/tests/sim/losses/recovery.rs` | `IgnoreRestore`, `VouchForRestoredValue`, `IgnoreNewerCopy` and `ForgetOldFloor` each lose a saved write on all 20 seeds. Of 300 random schedules of restores, recoveries and faults, 283 had a recovery, none lost a write, and one stopped for an uncommitted tail that looked like a second history. |
+| `tests/bugs/data_loss/etcd_is_restored.py` | A real restore, with the nodes stopped and serving. And no alarm in 18 rounds of restarts, leader changes, lag, compaction, defragmentation and replaced members, beside another user's writes. |
+| `contract/recover.rs` | The command: under running nodes, from a stale folder, with no copy, and on another cluster's key. |
+| the `recover` cases of B107, B139 and B140 | The command joins no two histories. Their cases with a value made by hand remain, since such values exist. |

@@ -1,0 +1,206 @@
+#!/usr/bin/env python3
+"""A real etcd is restored from a snapshot, with its old addresses and token. Or it only lives its ordinary life.
+  stale     The snapshot names an old sync set, one disk is lost, and the two nodes of that set start first (B85).
+            Should: they wait and say why. Once every member has started, nothing is lost, with no operator.
+  serving   The nodes keep running, and one is down. Should: the primary goes on in its epoch, and can fail over later.
+  ordinary  An etcd of three, busy with another user's writes, is restarted, changes its leader, has a member lag, is
+            compacted and defragmented, and has every member replaced. Should: no node takes any of that for a restore.
+usage: etcd_is_restored.py ABREAST stale|serving|ordinary   (exit 1: the bug shows; needs etcd and etcdctl)"""
+
+import atexit
+import base64
+import http.client
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+from cluster import Cluster
+from rewind import judge, save, served, start, stop
+
+CLIENT_PORT, PEER_PORT = 2379, 2479
+
+
+def wait_until(holds: Callable[[], object]) -> None:
+    end = time.time() + 60
+    while not holds():
+        assert time.time() < end
+        time.sleep(0.1)
+
+
+class Etcd:
+    def __init__(self, size: int) -> None:
+        self.size, self.dir = size, tempfile.mkdtemp(dir="/dev/shm")
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.endpoints = ",".join(f"127.0.0.1:{CLIENT_PORT + i}" for i in range(size))
+        atexit.register(self.close)
+        self.start(*range(size))
+
+    def identity(self, i: int) -> list[str]:
+        members = ",".join(f"e{n}=http://127.0.0.1:{PEER_PORT + n}" for n in range(self.size))
+        own = [
+            f"--name=e{i}",
+            f"--data-dir={self.dir}/e{i}",
+            f"--initial-advertise-peer-urls=http://127.0.0.1:{PEER_PORT + i}",
+        ]
+        return [*own, f"--initial-cluster={members}"]
+
+    def start(self, *members: int, state: str = "new") -> None:
+        for i in members:
+            client = f"http://127.0.0.1:{CLIENT_PORT + i}"
+            urls = [
+                f"--listen-client-urls={client}",
+                f"--advertise-client-urls={client}",
+                f"--listen-peer-urls=http://127.0.0.1:{PEER_PORT + i}",
+            ]
+            words = ["etcd", *self.identity(i), *urls, f"--initial-cluster-state={state}"]
+            self.processes[i] = subprocess.Popen(words, stderr=subprocess.DEVNULL)
+        wait_until(lambda: self.ctl("endpoint", "health") is not None)
+
+    def kill(self, *members: int) -> None:
+        for i in members:
+            self.processes[i].kill()
+            self.processes[i].wait()
+
+    def ctl(self, *words: str) -> str | None:
+        done = subprocess.run(
+            ["etcdctl", f"--endpoints={self.endpoints}", *words], capture_output=True, text=True, check=False
+        )
+        return done.stdout if done.returncode == 0 else None
+
+    def do(self, *words: str) -> None:
+        wait_until(lambda: self.ctl(*words) is not None)
+
+    def status(self, i: int) -> Any:
+        wait_until(lambda: self.ctl("endpoint", "health") is not None)
+        return json.loads(self.ctl("endpoint", "status", "-w", "json") or "")[i]["Status"]
+
+    def config(self) -> Any:
+        return json.loads(self.ctl("get", "/abreast/test", "--print-value-only") or "")["config"]
+
+    def snapshot(self) -> None:
+        self.do("snapshot", "save", f"{self.dir}/snapshot")
+
+    def restore(self) -> None:
+        self.kill(0)
+        shutil.rmtree(f"{self.dir}/e0")
+        self.do("snapshot", "restore", f"{self.dir}/snapshot", *self.identity(0))
+        self.start(0)
+
+    def close(self) -> None:
+        self.kill(*self.processes)
+        shutil.rmtree(self.dir)
+
+
+def cluster_on(etcd: Etcd, size: int) -> Cluster:
+    cl = Cluster(sys.argv[1], 27120, n=size, url=f"etcd://{etcd.endpoints}/test")
+    cl.ready()
+    save(cl, "old")
+    return cl
+
+
+def wait_for_sync_set(etcd: Etcd, *nodes: int) -> None:
+    wait_until(lambda: etcd.config()["sync_set"] == [f"n{i}" for i in nodes])
+
+
+def stale() -> bool:
+    cl = cluster_on(etcd := Etcd(1), 4)
+    stop(cl, 2, 3)
+    wait_for_sync_set(etcd, 0, 1)
+    stop(cl, 1)
+    etcd.snapshot()
+    start(cl, 2, 3)
+    wait_for_sync_set(etcd, 0, 2, 3)
+    save(cl, "new")
+    stop(cl, 0, 2, 3)
+    shutil.rmtree(f"{cl.dir}/n0")
+    etcd.restore()
+    start(cl, 0, 1)
+    print("the first two serve:", early := served(cl, 8))
+    print(status := cl.cli("status", 1)[1])
+    start(cl, 2, 3)
+    print("all four serve:", late := served(cl, 30))
+    is_explained = "restored from a snapshot" in status and "restored from a snapshot" in cl.log(0, 99) + cl.log(1, 99)
+    return bool(early is not None or not is_explained or late != b"new")
+
+
+def serving() -> bool:
+    cl = cluster_on(etcd := Etcd(1), 4)
+    etcd.snapshot()
+    stop(cl, 3)
+    assert cl.cli("switchover", cl.primary())[0] == 0
+    wait_for_sync_set(etcd, 0, 1, 2)
+    save(cl, "new")
+    before = etcd.config()
+    etcd.restore()
+    wait_until(lambda: etcd.config()["version"] >= before["version"] or not all(map(cl.alive, range(3))))
+    after = etcd.config()
+    if any(after[field] != before[field] for field in ("epoch", "members", "sync_set")):
+        return True
+    stop(cl, cl.primary())
+    return bool(served(cl, 30) != b"new")
+
+
+def write_as_another_user(port: int) -> None:
+    body = json.dumps({"key": base64.b64encode(b"other").decode()})
+    while True:
+        try:
+            connection = http.client.HTTPConnection("127.0.0.1", port, timeout=2)
+            while True:
+                connection.request("POST", "/v3/kv/put", body)
+                connection.getresponse().read()
+                time.sleep(0.002)
+        except (OSError, http.client.HTTPException):
+            time.sleep(0.1)
+
+
+def ordinary() -> bool:
+    cl = cluster_on(etcd := Etcd(3), 3)
+    for i in range(3):
+        threading.Thread(target=write_as_another_user, args=(CLIENT_PORT + i,), daemon=True).start()
+
+    def restart() -> None:
+        etcd.kill(0, 1, 2)
+        etcd.start(0, 1, 2)
+
+    def member_id(i: int) -> str:
+        return format(etcd.status(i)["header"]["member_id"], "x")
+
+    def lag(i: int) -> None:
+        etcd.processes[i].send_signal(signal.SIGSTOP)
+        time.sleep(2)
+        etcd.processes[i].send_signal(signal.SIGCONT)
+
+    def replace(i: int) -> None:
+        etcd.do("member", "remove", member_id(i))
+        etcd.kill(i)
+        shutil.rmtree(f"{etcd.dir}/e{i}")
+        etcd.do("member", "add", f"e{i}", f"--peer-urls=http://127.0.0.1:{PEER_PORT + i}")
+        etcd.start(i, state="existing")
+
+    events: list[Callable[[int], None]] = [
+        lambda _: restart(),
+        lambda i: etcd.do("move-leader", member_id(i)),
+        lag,
+        lambda i: etcd.do("compact", str(etcd.status(i)["header"]["revision"])),
+        lambda _: etcd.do("defrag"),
+        replace,
+    ]
+    for event in events:
+        for i in range(3):
+            event(i)
+            # A start and a failover each ask etcd whether it was restored.
+            stop(cl, primary := cl.primary(60))
+            start(cl, primary)
+            cl.ready(60)
+    print("epoch:", epoch := etcd.config()["epoch"])
+    return bool(epoch > 1000 or any("restored from" in cl.log(i, 10**6) for i in range(3)) or served(cl) != b"old")
+
+
+judge({"stale": stale, "serving": serving, "ordinary": ordinary}[sys.argv[2]])
