@@ -7,19 +7,13 @@ use smallvec::SmallVec;
 
 use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, Outcome, SYNTAX, error, formatted};
 
-/// A command's name and then its arguments, of which there are as many as its arity allows.
-pub(crate) type Args<'a> = &'a [&'a [u8]];
+/// Some of a request's words.
+pub(crate) type Rest<'a> = &'a [&'a [u8]];
 
 /// Arguments that can be gone through any number of times, though they may not be in a list.
 pub trait Words<'a>: ExactSizeIterator<Item = &'a [u8]> + Clone {}
 
 impl<'a, T: ExactSizeIterator<Item = &'a [u8]> + Clone> Words<'a> for T {}
-
-/// The arguments from this one on.
-#[inline]
-pub(crate) fn from<'a>(args: Args<'a>, first: usize) -> impl Words<'a> {
-    args[first..].iter().copied()
-}
 
 /// The words two by two, unless one would be left over.
 #[inline]
@@ -37,12 +31,12 @@ pub fn keyword(arg: &[u8]) -> SmallVec<[u8; 16]> {
 }
 
 /// Takes the next argument, which an option requires.
-pub(crate) fn value<'a>(rest: &mut Args<'a>) -> Outcome<&'a [u8]> {
+pub(crate) fn value<'a>(rest: &mut Rest<'a>) -> Outcome<&'a [u8]> {
     rest.split_off_first().copied().ok_or(SYNTAX)
 }
 
 /// The command's name, as errors spell it.
-pub(crate) fn name(args: Args) -> String {
+pub(crate) fn name(args: Rest) -> String {
     String::from_utf8_lossy(args[0]).to_lowercase()
 }
 
@@ -101,11 +95,11 @@ pub(crate) fn span(start: i64, stop: i64, len: usize) -> Range<usize> {
     if start < end { start as usize..end as usize } else { 0..0 }
 }
 
-/// The arguments of `LMPOP` and `ZMPOP`: the keys, the name of an end, and a count.
-pub(crate) fn multi_pop<'a, End>(
-    args: Args<'a>,
+/// The arguments of `LMPOP` and `ZMPOP`: the places of the keys, the name of an end, and a count.
+pub(crate) fn multi_pop<End>(
+    args: Rest,
     end: fn(&[u8]) -> Outcome<End>,
-) -> Outcome<(Args<'a>, End, usize)> {
+) -> Outcome<(Range<usize>, End, usize)> {
     let (keys, mut rest) = args[2..].split_at_checked(key_count(args[1])?).ok_or(SYNTAX)?;
     let end = end(value(&mut rest)?)?;
     let mut count = None;
@@ -115,5 +109,5 @@ pub(crate) fn multi_pop<'a, End>(
         }
         count = Some(at_least(1, value(&mut rest)?, "ERR count should be greater than 0")?);
     }
-    Ok((keys, end, count.unwrap_or(1)))
+    Ok((2..2 + keys.len(), end, count.unwrap_or(1)))
 }

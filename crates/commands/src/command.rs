@@ -1,18 +1,17 @@
 //! A row of the table, and how it is run.
 
 use abreast_resp::Reply;
-use abreast_view::{HashSecret, Interrupted, View};
+use abreast_view::{Interrupted, View};
 
-use crate::args::{Args, Words};
 use crate::failure::{Failure, Outcome, arity_text};
 use crate::flags::{Flags, Permission};
-use crate::handlers::streamed;
 use crate::key_spec::KeySpec;
-use crate::layout::{Hint, stored_key};
+use crate::layout::{Hint, Key, stored_key};
 use crate::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
+use crate::request::{Args, keep_hash};
 use crate::server_command::ServerCommand;
 
-pub(crate) type Handler = fn(&mut dyn View, Args, &mut Reply) -> Outcome;
+pub(crate) type Handler = fn(&mut dyn View, &Args, &mut Reply) -> Outcome;
 
 /// What a command needs in order to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,61 +100,61 @@ impl Command {
         matches!(self.keys, KeySpec::Whole)
     }
 
-    /// Passes on each key that `args` name, perhaps more than once.
+    /// Passes on the place and the name of each key in `args`, which it must accept. A key may come
+    /// more than once.
     #[inline]
-    pub fn keys<'a>(&self, args: &[&'a [u8]], each: impl FnMut(&'a [u8])) {
-        self.keys_among(args.iter().copied(), each);
-    }
-
-    #[inline]
-    fn keys_among<'a>(&self, mut args: impl Words<'a>, mut each: impl FnMut(&'a [u8])) {
-        let mut listed = smallvec::SmallVec::<[_; 8]>::new();
-        if let KeySpec::Found { .. } = self.keys {
-            listed.extend(args.clone());
-        }
-        let mut next = 0;
-        self.keys.places(&listed, args.len(), |place| {
-            each(args.nth(place - next).expect("places are in order, and exist"));
-            next = place + 1;
+    pub fn key_names<'a>(&self, args: &Args<'a>, mut each: impl FnMut(usize, &'a [u8])) {
+        let (mut unlisted, mut next) = (args.words_from(args[..].len()), args[..].len());
+        self.keys.places(args, args.len(), |place| {
+            let name = args.get(place).copied().unwrap_or_else(|| {
+                let skipped = place - std::mem::replace(&mut next, place + 1);
+                unlisted.nth(skipped).expect("a streamed command's keys are in order")
+            });
+            each(place, name);
         });
     }
 
-    /// The same keys as the store knows them, which is how to lock or prefetch them.
+    /// Passes on a handle for each of those keys, which is how to lock them.
     #[inline]
-    pub fn stored_keys(&self, args: &[&[u8]], mut each: impl FnMut(&[u8])) {
-        self.keys(args, |name| each(&stored_key(name)));
+    pub fn keys(&self, args: &Args<'_>, mut each: impl FnMut(&Key<'_>)) {
+        self.key_names(args, |place, name| each(&args.key_at(place, name)));
     }
 
-    /// As [`stored_keys`](Self::stored_keys), for any command, with no list of its arguments.
+    /// The same, and it adds their hashes to `hashes`, for [`Args::with_hashes`].
     #[inline]
-    pub fn stored_keys_streamed<'a>(&self, args: impl Words<'a>, mut each: impl FnMut(&[u8])) {
-        self.keys_among(args, |name| each(&stored_key(name)));
-    }
-
-    /// Passes on a stored key and a field for the first members that it will probably touch, if its
-    /// collection is a large one, or for where it will start to scan. It must accept `args`.
-    #[inline]
-    pub fn likely_members(
+    pub fn hash_keys(
         &self,
-        secret: &HashSecret,
-        args: &[&[u8]],
-        mut each: impl FnMut(&[u8], &[u8]),
+        args: &Args<'_>,
+        hashes: &mut Vec<u64>,
+        mut each: impl FnMut(&Key<'_>),
     ) {
+        let first = hashes.len();
+        self.key_names(args, |place, name| {
+            let key = args.key_at(place, name);
+            keep_hash(hashes, first, place, &key);
+            each(&key);
+        });
+    }
+
+    /// Passes on those keys as they are stored, without hashing them.
+    #[inline]
+    pub fn stored_keys(&self, args: &Args<'_>, mut each: impl FnMut(&[u8])) {
+        self.key_names(args, |_, name| each(&stored_key(name, args.context())));
+    }
+
+    /// Passes on a field for the first members of its first key that it will probably touch, if that is
+    /// a large collection, or for where it will start to scan. It must accept `args`.
+    #[inline]
+    pub fn likely_members(&self, args: &Args<'_>, each: impl FnMut(&[u8])) {
         if let Some(hint) = self.hint {
-            hint.fields(secret, args, |field| each(&stored_key(args[1]), field));
+            hint.fields(&args.context().secret, args, each);
         }
     }
 
     /// The same for every member that `args` name. It may take an option for a member.
-    pub fn named_members(
-        &self,
-        secret: &HashSecret,
-        args: &[&[u8]],
-        mut each: impl FnMut(&[u8], &[u8]),
-    ) {
+    pub fn named_members(&self, args: &Args<'_>, each: impl FnMut(&[u8])) {
         if let Some(hint) = self.hint {
-            let key = stored_key(args[1]);
-            hint.members(secret, args, |field| each(&key, field));
+            hint.members(&args.context().secret, args, each);
         }
     }
 
@@ -173,49 +172,24 @@ impl Command {
     pub fn run(
         &self,
         view: &mut dyn View,
-        args: &[&[u8]],
+        args: &Args<'_>,
         reply: &mut Reply,
     ) -> Result<(), Interrupted> {
         let Action::Data(handler) = self.action else {
             panic!("the server answers its own commands")
         };
-        self.run_by(args.iter().copied(), reply, |reply| handler(view, args, reply))
-    }
-
-    /// As [`run`](Self::run), for a request that has too many arguments to list.
-    ///
-    /// # Panics
-    /// Unless it is [`Flags::STREAMED`].
-    pub fn run_streamed<'a>(
-        &self,
-        view: &mut dyn View,
-        args: impl Words<'a>,
-        reply: &mut Reply,
-    ) -> Result<(), Interrupted> {
-        self.run_by(args.clone(), reply, |reply| {
-            streamed::run(self.name, view, args.skip(1), reply)
-        })
-    }
-
-    #[inline]
-    fn run_by<'a>(
-        &self,
-        args: impl Words<'a>,
-        reply: &mut Reply,
-        handler: impl FnOnce(&mut Reply) -> Outcome,
-    ) -> Result<(), Interrupted> {
         if !self.accepts(args.len()) {
             wrong_arity(self.name, reply);
             return Ok(());
         }
         let mut longest_key = 0;
-        self.keys_among(args, |key| longest_key = longest_key.max(key.len()));
+        self.key_names(args, |_, key| longest_key = longest_key.max(key.len()));
         if longest_key > MAX_KEY_BYTES {
             reply.error(KEY_TOO_LONG);
             return Ok(());
         }
         let start = reply.mark();
-        let outcome = handler(reply);
+        let outcome = handler(view, args, reply);
         // Replies and writes do not fail when they go over the memory budget: they are left out.
         let Err(failure) = abreast_budget::step().map_err(Failure::from).and(outcome) else {
             return Ok(());

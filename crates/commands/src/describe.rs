@@ -2,7 +2,7 @@
 
 use abreast_resp::Reply;
 
-use crate::args::{Args, keyword};
+use crate::args::{Rest, keyword};
 use crate::command::{Access, Command, unknown_subcommand, wrong_arity};
 use crate::flags::Flags;
 use crate::glob::Glob;
@@ -104,7 +104,7 @@ fn info(command: &Command, reply: &mut Reply) {
     command.subcommands.iter().for_each(|subcommand| info(subcommand, reply));
 }
 
-fn docs(names: Args, reply: &mut Reply) {
+fn docs(names: Rest, reply: &mut Reply) {
     let commands: Vec<_> = match names {
         [] => Command::all().collect(),
         _ => names.iter().filter_map(|name| by_full_name(name)).collect(),
@@ -119,7 +119,7 @@ fn docs(names: Args, reply: &mut Reply) {
     }
 }
 
-fn get_keys(request: Args, reply: &mut Reply) {
+fn get_keys(request: Rest, reply: &mut Reply) {
     let Some(command) = Command::of(request.iter().copied()) else {
         return reply.error("ERR Invalid command specified");
     };
@@ -130,7 +130,7 @@ fn get_keys(request: Args, reply: &mut Reply) {
         return reply.error("ERR Invalid number of arguments specified for command");
     }
     let mut keys = Vec::new();
-    command.keys(request, |key| keys.push(key));
+    command.keys.places(request, request.len(), |place| keys.push(request[place]));
     if keys.is_empty() {
         return reply.error("ERR Invalid arguments specified for command");
     }
@@ -138,7 +138,7 @@ fn get_keys(request: Args, reply: &mut Reply) {
     keys.into_iter().for_each(|key| reply.bulk(key));
 }
 
-fn list(filter: Args, reply: &mut Reply) {
+fn list(filter: Rest, reply: &mut Reply) {
     let (kind, wanted) = match filter {
         [] => (keyword(b"pattern"), b"*".to_vec()),
         [by, kind, wanted] if by.eq_ignore_ascii_case(b"filterby") => {

@@ -7,6 +7,7 @@
 
 mod args;
 mod command;
+mod context;
 mod describe;
 mod failure;
 mod flags;
@@ -18,14 +19,17 @@ mod layout;
 pub mod limits;
 mod lookup;
 mod reference;
+mod request;
 mod server_command;
 mod table;
 
 pub use args::{Words, keyword};
 pub use command::{Access, Command, unknown_command, unknown_subcommand, wrong_arity};
+pub use context::{Context, Database};
 pub use describe::describe;
 pub use flags::{Flags, Permission};
 pub use glob::Glob;
-pub use layout::{deadline, key_name, likely_deadline, stored_key};
+pub use layout::{Key, deadline, key_name, likely_deadline, stored_key};
 pub use reference::reference_page;
+pub use request::{Args, Unlisted};
 pub use server_command::{ClientCommand, ServerCommand, Subscription};

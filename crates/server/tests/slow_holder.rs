@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use abreast_cluster::Storage;
-use abreast_commands::stored_key;
 use abreast_store::IoMode;
 use common::start;
 
@@ -25,7 +24,7 @@ fn requests_behind_one_slow_holder_take_no_blocking_thread() {
     let service = nodes[0].service().unwrap();
     for (command, reply) in [("INCR hot", ":1"), ("EXISTS hot", ":1")] {
         let mut scope = service.store.lock_set();
-        scope.add(&stored_key(b"hot"));
+        scope.add(b"hot");
         let sequencer = service.sequencer.as_deref().unwrap();
         let holder = service.store.begin(sequencer, scope, 0, IoMode::Blocking).unwrap();
         std::thread::scope(|threads| {

@@ -27,7 +27,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use abreast_view::{
-    Direction, Expiry, HEADER, Interrupted, RESERVED_PREFIX, Totals, View, is_reserved,
+    Direction, Expiry, HEADER, HashedKey, Interrupted, RESERVED_PREFIX, Totals, View, is_reserved,
 };
 
 use crate::key::{Key, SHARDS};
@@ -177,9 +177,10 @@ pub(crate) fn sweep(
     start: Place,
 ) -> Result<Swept, Interrupted> {
     let (index, now_ms) = (shard.key(), view.now_ms());
+    let index = HashedKey::new(view.hash_secret(), &index);
     let (mut due, mut first, mut has_more, mut bytes) = (Vec::new(), None, false, 0);
     let range = (Included(&start.0.to_be_bytes()[..]), Unbounded);
-    view.scan(&index, range, Direction::Forward, &mut |field, value| {
+    view.read_members(index, range, Direction::Forward, &mut |field, value| {
         let place = Place::of_field(field);
         first.get_or_insert(place);
         bytes += field.len();
@@ -192,12 +193,12 @@ pub(crate) fn sweep(
         ControlFlow::Continue(())
     })?;
     for (field, has_members) in &due {
-        let key = &field[size_of::<Place>()..];
+        let key = HashedKey::new(view.hash_secret(), &field[size_of::<Place>()..]);
         if *has_members {
-            view.clear_members(key);
+            view.erase_members(key);
         }
-        view.delete(key, HEADER);
-        view.delete(&index, field);
+        view.erase(key, HEADER);
+        view.erase(index, field);
         view.add_to_totals(Totals { keys: -1, expiring: -1 });
     }
     Ok(Swept { keys: due.len(), has_more, first: first.unwrap_or(Place::END) })

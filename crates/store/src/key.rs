@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use abreast_engine::{MAX_PARTITIONS, RESERVED_HASH};
-use abreast_view::HashSecret;
+use abreast_view::{HashSecret, HashedKey};
 
 use crate::expiry::IndexShard;
 
@@ -31,12 +31,7 @@ pub(crate) struct Key<'a> {
 impl<'a> Key<'a> {
     #[inline]
     pub(crate) fn new(secret: &HashSecret, bytes: &'a [u8]) -> Self {
-        let hash = match (secret.hash_key(bytes), IndexShard::of_reserved_key(bytes)) {
-            (hash, None) => hash,
-            // A shard's part of the expiry index lies in that shard.
-            (hash, Some(IndexShard(shard))) => first_hash(shard) | u64::from(Tag::of(hash).bits()),
-        };
-        Self { bytes, hash: hash.min(RESERVED_HASH - 1) }
+        HashedKey::new(secret, bytes).into()
     }
 
     /// Under [`HashSecret::PUBLIC`].
@@ -53,6 +48,18 @@ impl<'a> Key<'a> {
     #[inline]
     pub(crate) fn tag(self) -> Tag {
         Tag::of(self.hash)
+    }
+}
+
+impl<'a> From<HashedKey<'a>> for Key<'a> {
+    #[inline]
+    fn from(key: HashedKey<'a>) -> Self {
+        let hash = match (key.hash(), IndexShard::of_reserved_key(key.bytes())) {
+            (hash, None) => hash,
+            // A shard's part of the expiry index lies in that shard.
+            (hash, Some(IndexShard(shard))) => first_hash(shard) | u64::from(Tag::of(hash).bits()),
+        };
+        Self { bytes: key.bytes(), hash: hash.min(RESERVED_HASH - 1) }
     }
 }
 

@@ -53,9 +53,48 @@ impl HashSecret {
         hasher.finish128().into()
     }
 
+    /// Eight bytes that mark the stored keys of databases other than 0. No client could guess them,
+    /// so no key that was stored before there were databases has them.
+    pub fn database_tag(&self) -> [u8; 8] {
+        hasher(self.digests).hash(b"databases").to_be_bytes()
+    }
+
     /// Tells this secret from any other, without revealing it.
     pub fn fingerprint(&self) -> u64 {
         hasher(self.digests).hash(String::from(*self).as_bytes())
+    }
+}
+
+/// A stored key with its hash. A request works the hash out once, and every layer below reuses it.
+#[derive(Clone, Copy, Debug)]
+pub struct HashedKey<'a> {
+    bytes: &'a [u8],
+    hash: u64,
+}
+
+impl<'a> HashedKey<'a> {
+    /// Hashes a key.
+    #[inline]
+    pub fn new(secret: &HashSecret, bytes: &'a [u8]) -> Self {
+        Self { bytes, hash: secret.hash_key(bytes) }
+    }
+
+    /// `hash` must be what [`Self::hash`] gave for the same bytes, under the store's secret.
+    #[inline]
+    pub fn with_known_hash(bytes: &'a [u8], hash: u64) -> Self {
+        Self { bytes, hash }
+    }
+
+    /// The key as it is stored.
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Its [keyed hash](HashSecret::hash_key).
+    #[inline]
+    pub fn hash(self) -> u64 {
+        self.hash
     }
 }
 

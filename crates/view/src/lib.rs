@@ -3,7 +3,11 @@
 //! Each key holds an ordered map from *fields* to values, all plain bytes. The empty field,
 //! [`HEADER`], is special: a key exists exactly when it has one. The other fields are the key's
 //! *members*. What the bytes mean is up to the commands.
+//!
+//! The interface leaves the store free to avoid work: keys arrive [hashed](HashedKey), values are
+//! lent where they lie, and a new value is given in parts that the store joins in its own buffer.
 
+mod by_name;
 mod hash;
 mod map;
 pub mod prefetch;
@@ -12,7 +16,8 @@ use std::ops::{Bound, ControlFlow};
 
 use abreast_budget::OverBudget;
 pub use abreast_log::Totals;
-pub use hash::HashSecret;
+pub use by_name::ByName;
+pub use hash::{HashSecret, HashedKey};
 pub use map::MapView;
 
 /// The field that says what a key is. It is empty.
@@ -89,6 +94,9 @@ pub enum Direction {
 /// A range of fields, lower bound first. It is empty if the bounds are the wrong way round.
 pub type FieldRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
+/// Is lent a value. The value may be under a lock, so it should be quick, and must not block.
+pub type Borrower<'a> = dyn FnMut(&[u8]) + 'a;
+
 /// Is given each field and value that a scan finds, and says whether to go on.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
@@ -124,13 +132,24 @@ pub trait View {
     /// notes the answer, and is run again if it is no longer true when it takes its position.
     fn has_passed(&mut self, deadline_ms: u64) -> bool;
 
-    /// Replaces the contents of `value` with an object's, and says whether there is one.
-    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted>;
+    /// The time that [`has_passed`](Self::has_passed) goes by, for a [`Borrower`], which cannot call that.
+    fn expiry_time_ms(&self) -> u64 {
+        self.now_ms()
+    }
+
+    /// Lends an object's value to `take`, if there is one, and says whether there is. It may be
+    /// interrupted even after it has lent the value.
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted>;
 
     /// Visits the members of `key` within `range`, in order. The header is not a member.
-    fn scan(
+    fn read_members(
         &mut self,
-        key: &[u8],
+        key: HashedKey<'_>,
         range: FieldRange<'_>,
         direction: Direction,
         visit: &mut Visitor<'_>,
@@ -159,15 +178,15 @@ pub trait View {
         0
     }
 
-    /// Sets an object.
-    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]);
+    /// Sets an object to the bytes of `parts`, laid end to end.
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]);
 
     /// Deletes an object.
-    fn delete(&mut self, key: &[u8], field: &[u8]);
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]);
 
     /// Deletes all of a key's members, at a cost that does not depend on their number, and leaves
     /// its header. No scan has to step over them.
-    fn clear_members(&mut self, key: &[u8]);
+    fn erase_members(&mut self, key: HashedKey<'_>);
 
     /// Deletes everything, and sets the totals to zero.
     fn clear_all(&mut self);
@@ -177,5 +196,5 @@ pub trait View {
 
     /// Records that a key's expiry has changed. Every change must be recorded, the key's deletion
     /// included, since the store deletes the key once the last recorded deadline has passed.
-    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>);
+    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>);
 }

@@ -6,7 +6,8 @@ use std::ops::Bound::{Excluded, Included};
 use abreast_log::{Record, Write};
 
 use crate::{
-    Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, Totals, View, Visitor,
+    Borrower, ByName, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted,
+    Totals, View, Visitor,
 };
 
 /// All the data, in one ordered map.
@@ -20,7 +21,7 @@ pub struct MapView {
     pub clock_offset_ms: u64,
     /// What [`View::totals`] answers.
     pub totals: Totals,
-    /// What [`View::update_expiry`] was last told of each key. Nothing acts on it.
+    /// What [`View::record_expiry`] was last told of each key. Nothing acts on it.
     pub expiries: BTreeMap<Vec<u8>, Expiry>,
 }
 
@@ -52,6 +53,12 @@ impl MapView {
     }
 }
 
+/// A key's bytes. A wrong hash would do no harm here, but a store would lose the key.
+fn checked(key: HashedKey<'_>) -> &[u8] {
+    assert_eq!(key.hash(), HashSecret::PUBLIC.hash_key(key.bytes()), "a key has another's hash");
+    key.bytes()
+}
+
 impl View for MapView {
     fn hash_secret(&self) -> &HashSecret {
         &HashSecret::PUBLIC
@@ -69,14 +76,19 @@ impl View for MapView {
         deadline_ms <= self.now_ms
     }
 
-    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        let found = self.objects.get(key).and_then(|fields| fields.get(field));
-        Ok(found.inspect(|found| value.clone_from(found)).is_some())
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        let found = self.objects.get(checked(key)).and_then(|fields| fields.get(field));
+        Ok(found.inspect(|found| take(found)).is_some())
     }
 
-    fn scan(
+    fn read_members(
         &mut self,
-        key: &[u8],
+        key: HashedKey<'_>,
         range: FieldRange<'_>,
         direction: Direction,
         visit: &mut Visitor<'_>,
@@ -87,7 +99,7 @@ impl View for MapView {
         {
             return Ok(());
         }
-        let fields = self.objects.get(key).map(|fields| fields.range::<[u8], _>(range));
+        let fields = self.objects.get(checked(key)).map(|fields| fields.range::<[u8], _>(range));
         let mut members = fields.unwrap_or_default().filter(|(field, _)| *field != HEADER);
         let _ = match direction {
             Direction::Forward => members.try_for_each(|(field, value)| visit(field, value)),
@@ -120,16 +132,16 @@ impl View for MapView {
         true
     }
 
-    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
-        self.edit(key, |fields| drop(fields.insert(field.to_vec(), value.to_vec())));
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
+        self.edit(checked(key), |fields| drop(fields.insert(field.to_vec(), parts.concat())));
     }
 
-    fn delete(&mut self, key: &[u8], field: &[u8]) {
-        self.edit(key, |fields| drop(fields.remove(field)));
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
+        self.edit(checked(key), |fields| drop(fields.remove(field)));
     }
 
-    fn clear_members(&mut self, key: &[u8]) {
-        self.edit(key, |fields| fields.retain(|field, _| field == HEADER));
+    fn erase_members(&mut self, key: HashedKey<'_>) {
+        self.edit(checked(key), |fields| fields.retain(|field, _| field == HEADER));
     }
 
     fn clear_all(&mut self) {
@@ -142,8 +154,8 @@ impl View for MapView {
         self.totals = self.totals + change;
     }
 
-    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>) {
-        assert_eq!(self.expiries.remove(key), old, "a change of expiry went unrecorded");
-        self.expiries.extend(new.map(|new| (key.to_vec(), new)));
+    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
+        assert_eq!(self.expiries.remove(checked(key)), old, "a change of expiry went unrecorded");
+        self.expiries.extend(new.map(|new| (key.bytes().to_vec(), new)));
     }
 }

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound::{Excluded, Included};
 
-use abreast_commands::Command;
+use abreast_commands::{Args, Command, Context};
 use abreast_log::{RecordBuilder, Totals, Write};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::Digest;
-use abreast_view::{Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, View, Visitor};
+use abreast_view::{
+    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, View,
+    Visitor,
+};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 type Bytes = Box<[u8]>;
@@ -30,7 +33,11 @@ impl Model {
     pub(super) fn run(&mut self, args: &[&[u8]], record: &mut RecordBuilder) {
         let command = Command::find(args[0]).expect("the workload's commands exist");
         let mut reply = std::mem::take(&mut self.reply);
-        let done = command.run(self, args, &mut Reply::new(&mut reply, Protocol::Resp2));
+        let done = command.run(
+            self,
+            &Args::new(args, &Context::PUBLIC),
+            &mut Reply::new(&mut reply, Protocol::Resp2),
+        );
         assert!(done.is_ok() && reply[0] != b'-', "the workload's commands succeed");
         reply.clear();
         self.reply = reply;
@@ -85,13 +92,18 @@ impl View for Model {
         false
     }
 
-    fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        Ok(self.value(key, field).inspect(|value| (*value).clone_into(out)).is_some())
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        Ok(self.value(key.bytes(), field).inspect(|value| take(value)).is_some())
     }
 
-    fn scan(
+    fn read_members(
         &mut self,
-        key: &[u8],
+        key: HashedKey<'_>,
         range: FieldRange<'_>,
         direction: Direction,
         visit: &mut Visitor<'_>,
@@ -99,7 +111,7 @@ impl View for Model {
         if let (Included(low) | Excluded(low), Included(high) | Excluded(high)) = range {
             assert!(low < high, "the workload's commands scan no empty range");
         }
-        let members = self.members.get(key).map(|members| members.range::<[u8], _>(range));
+        let members = self.members.get(key.bytes()).map(|members| members.range::<[u8], _>(range));
         let mut members = members.unwrap_or_default();
         let _ = match direction {
             Direction::Forward => members.try_for_each(|(field, value)| visit(field, value)),
@@ -120,27 +132,30 @@ impl View for Model {
         true
     }
 
-    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
         self.written.push(field.into());
         if field == HEADER {
-            self.headers.insert(key.into(), value.into());
+            self.headers.insert(key.bytes().into(), parts.concat().into());
         } else {
-            self.members.entry(key.into()).or_default().insert(field.into(), value.into());
+            self.members
+                .entry(key.bytes().into())
+                .or_default()
+                .insert(field.into(), parts.concat().into());
         }
     }
 
-    fn delete(&mut self, key: &[u8], field: &[u8]) {
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
         self.written.push(field.into());
         if field == HEADER {
-            self.headers.remove(key);
-        } else if let Some(members) = self.members.get_mut(key) {
+            self.headers.remove(key.bytes());
+        } else if let Some(members) = self.members.get_mut(key.bytes()) {
             members.remove(field);
         }
     }
 
-    fn clear_members(&mut self, key: &[u8]) {
+    fn erase_members(&mut self, key: HashedKey<'_>) {
         self.cleared = true;
-        self.members.remove(key);
+        self.members.remove(key.bytes());
     }
 
     fn clear_all(&mut self) {
@@ -149,7 +164,7 @@ impl View for Model {
 
     fn add_to_totals(&mut self, _: Totals) {}
 
-    fn update_expiry(&mut self, _: &[u8], _: Option<Expiry>, _: Option<Expiry>) {
+    fn record_expiry(&mut self, _: HashedKey<'_>, _: Option<Expiry>, _: Option<Expiry>) {
         unreachable!("{ONE_KEY}")
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use abreast_commands::Command;
+use abreast_commands::{Args, Command, Context};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, Store};
 
@@ -43,7 +43,8 @@ impl<'a> Readers<'a> {
             read.commands(workload.data(), &mut |args: &[&[u8]]| {
                 let command = Command::find(args[0]).expect("the workload's commands exist");
                 let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-                answered &= command.run(&mut snapshot, args, reply).is_ok();
+                answered &=
+                    command.run(&mut snapshot, &Args::new(args, &Context::PUBLIC), reply).is_ok();
             });
             reads += u64::from(answered);
             out.clear();

@@ -14,7 +14,7 @@ use abreast_log::{Position, Write};
 use abreast_store::IoMode;
 use abreast_vfs::Vfs;
 use abreast_vfs::sim::{Outcome, Restart, SimDisk, crash_during_recovery};
-use abreast_view::{HEADER, View};
+use abreast_view::{ByName, HEADER};
 use parking_lot::Mutex;
 
 use super::{DIR, Member, SEGMENT_BYTES, eventually, storage};

@@ -191,6 +191,11 @@ impl Node {
         self.shared.events.services.changes.subscribe()
     }
 
+    /// What the cluster hashes keys with. It never changes.
+    pub fn hash_secret(&self) -> &abreast_view::HashSecret {
+        &self.shared.hash_secret
+    }
+
     /// The time that keys expire by.
     pub fn clock(&self) -> &ClusterClock {
         &self.shared.clock

@@ -11,7 +11,7 @@ use abreast_coordinator::Coordinator;
 use abreast_log::Position;
 use abreast_replay::Hook;
 use abreast_store::{ExportedFile, IoMode};
-use abreast_view::{HEADER, View};
+use abreast_view::{ByName, HEADER};
 use parking_lot::{Condvar, Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};

@@ -10,9 +10,10 @@ use abreast_view::View;
 use hashbrown::HashTable;
 
 use super::{Shown, answer};
-use crate::args::{self, Args, at_least, float, integer, key_count, keyword, value};
+use crate::args::{self, Rest, at_least, float, integer, key_count, keyword, value};
 use crate::failure::{Outcome, SYNTAX, error, formatted};
-use crate::layout::{Entry, Kind, Map, Rows, Score};
+use crate::layout::{Entry, Key, Kind, Map, Rows, Score};
+use crate::request::Args;
 
 pub(crate) const UNION: u8 = 0;
 pub(crate) const INTER: u8 = 1;
@@ -123,7 +124,12 @@ struct Query<'k> {
 
 impl<'k> Query<'k> {
     /// Opens sources, which must be sets or of this `kind`.
-    fn open(view: &mut dyn View, operation: u8, keys: Args<'k>, kind: Kind) -> Outcome<Self> {
+    fn open(
+        view: &mut dyn View,
+        operation: u8,
+        keys: impl ExactSizeIterator<Item = Key<'k>>,
+        kind: Kind,
+    ) -> Outcome<Self> {
         let (mut sources, mut charge) = (Vec::new(), Charge::default());
         charge.reserve(&mut sources, keys.len())?;
         for key in keys {
@@ -138,7 +144,7 @@ impl<'k> Query<'k> {
     }
 
     /// Reads a sorted-set command, from its number of keys on.
-    fn parse(view: &mut dyn View, operation: u8, args: Args<'k>, usage: Use) -> Outcome<Self> {
+    fn parse(view: &mut dyn View, operation: u8, args: &Args<'k>, usage: Use) -> Outcome<Self> {
         let mut rest = &args[if usage == Use::Store { 2 } else { 1 }..];
         let count @ 1.. = integer(value(&mut rest)?)? else {
             let name = args::name(args);
@@ -146,13 +152,14 @@ impl<'k> Query<'k> {
                 "ERR at least 1 input key is needed for '{name}' command"
             )));
         };
-        let keys = rest.split_off(..count as usize).ok_or(SYNTAX)?;
+        let first = args.len() - rest.len();
+        let keys = args.keys(first..first + rest.split_off(..count as usize).ok_or(SYNTAX)?.len());
         let mut query = Self::open(view, operation, keys, Kind::SortedSet)?;
         query.parse_options(rest, usage)?;
         Ok(query)
     }
 
-    fn parse_options(&mut self, mut rest: Args, usage: Use) -> Outcome {
+    fn parse_options(&mut self, mut rest: Rest, usage: Use) -> Outcome {
         let scored = self.operation != DIFF && usage != Use::Count;
         while let Some(option) = rest.split_off_first() {
             match &keyword(option)[..] {
@@ -196,7 +203,7 @@ impl<'k> Query<'k> {
         self.sources[0].each(view, |view, member, _| {
             for other in &self.sources[1..] {
                 abreast_budget::step()?;
-                if other.map.get(view, member)?.is_none() {
+                if !other.map.contains(view, member)? {
                     return Ok(true);
                 }
             }
@@ -237,8 +244,9 @@ impl<'k> Query<'k> {
             for other in &self.sources[1..] {
                 // A packed source is searched without the view, which would otherwise do this.
                 abreast_budget::step()?;
-                match (other.map.get(view, member)?, self.operation) {
-                    (Some(value), INTER) => score = (self.aggregate)(score, other.weigh(&value)),
+                let weigh = |value: Option<&[u8]>| value.map(|value| other.weigh(value));
+                match (other.map.get(view, member, weigh)?, self.operation) {
+                    (Some(weighed), INTER) => score = (self.aggregate)(score, weighed),
                     (None, DIFF) => {}
                     _ => return Ok(true),
                 }
@@ -283,24 +291,24 @@ impl<'k> Query<'k> {
     }
 }
 
-fn limit(rest: &mut Args) -> Outcome<usize> {
+fn limit(rest: &mut Rest) -> Outcome<usize> {
     at_least(0, value(rest)?, "ERR LIMIT can't be negative")
 }
 
-pub(crate) fn sets<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let (rows, _) = Query::open(view, OP, &args[1..], Kind::Set)?.run(view)?;
+pub(crate) fn sets<const OP: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let (rows, _) = Query::open(view, OP, args.keys(1..args.len()), Kind::Set)?.run(view)?;
     reply.set(rows.len());
     rows.members().for_each(|member| reply.bulk(member));
     Ok(())
 }
 
-pub(crate) fn sstore<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let (rows, _) = Query::open(view, OP, &args[2..], Kind::Set)?.run(view)?;
-    Map::store(view, args[1], Kind::Set, &rows)?;
+pub(crate) fn sstore<const OP: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let (rows, _) = Query::open(view, OP, args.keys(2..args.len()), Kind::Set)?.run(view)?;
+    Map::store(view, args.key(1), Kind::Set, &rows)?;
     answer(reply, rows.len())
 }
 
-pub(crate) fn sintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn sintercard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (keys, mut rest) = (args[2..].split_at_checked(key_count(args[1])?))
         .ok_or(error("ERR Number of keys can't be greater than number of args"))?;
     let mut max = 0;
@@ -310,22 +318,23 @@ pub(crate) fn sintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> 
         }
         max = limit(&mut rest)?;
     }
-    let query = Query { limit: max, ..Query::open(view, INTER, keys, Kind::Set)? };
+    let query =
+        Query { limit: max, ..Query::open(view, INTER, args.keys(2..2 + keys.len()), Kind::Set)? };
     answer(reply, query.count_intersection(view)?)
 }
 
-pub(crate) fn zsets<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zsets<const OP: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let mut query = Query::parse(view, OP, args, Use::Show)?;
     Shown::with_scores(query.with_scores).rows(reply, &query.run_sorted(view)?);
     Ok(())
 }
 
-pub(crate) fn zstore<const OP: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zstore<const OP: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let rows = Query::parse(view, OP, args, Use::Store)?.run_sorted(view)?;
-    Map::store(view, args[1], Kind::SortedSet, &rows)?;
+    Map::store(view, args.key(1), Kind::SortedSet, &rows)?;
     answer(reply, rows.len())
 }
 
-pub(crate) fn zintercard(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zintercard(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     answer(reply, Query::parse(view, INTER, args, Use::Count)?.count_intersection(view)?)
 }

@@ -4,10 +4,11 @@ use abreast_resp::Reply;
 use abreast_view::{ClockAccuracy, View};
 
 use super::answer;
-use crate::args::{self, Args, integer, keyword};
+use crate::args::{self, Rest, integer, keyword};
 use crate::command::{QUOTED_BYTES, clipped};
 use crate::failure::{Outcome, error, formatted};
-use crate::layout::Entry;
+use crate::layout::{Entry, Head};
+use crate::request::Args;
 
 /// One of the four ways to state a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,7 +28,7 @@ impl Clock {
     pub(super) fn deadline(
         self,
         view: &mut dyn View,
-        args: Args,
+        args: &Args,
         time: &[u8],
         min: i64,
     ) -> Outcome<u64> {
@@ -53,10 +54,10 @@ impl Clock {
         (if self.from_now { view.count_from_ms() } else { view.clock_offset_ms() }) as i64
     }
 
-    fn set(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+    fn set(self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
         let condition = Condition::parse(&args[3..])?;
         let deadline = self.deadline(view, args, args[2], i64::MIN)?;
-        let mut entry = Entry::load(view, args[1])?;
+        let mut entry = Entry::load(view, args.key(1))?;
         let allowed = entry.exists() && condition.allows(entry.deadline, deadline);
         if allowed {
             entry.slim_header(view);
@@ -65,16 +66,16 @@ impl Clock {
         answer(reply, allowed)
     }
 
-    fn read(self, view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-        let entry = Entry::load(view, args[1])?;
-        if self.from_now && entry.deadline.is_some() {
+    fn read(self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+        let head = Head::load(view, args.key(1))?;
+        if self.from_now && head.deadline().is_some() {
             view.require_clock(ClockAccuracy::Lagging);
         }
         let (origin, unit) = (self.origin_ms(view) as u64, self.unit_ms as u64);
-        reply.integer(match entry.deadline {
+        reply.integer(match head.deadline() {
             Some(deadline) => i64::try_from((deadline.saturating_sub(origin) + unit / 2) / unit)
                 .unwrap_or(i64::MAX),
-            None if entry.exists() => -1,
+            None if head.exists() => -1,
             None => -2,
         });
         Ok(())
@@ -90,7 +91,7 @@ struct Condition {
 }
 
 impl Condition {
-    fn parse(options: Args) -> Outcome<Self> {
+    fn parse(options: Rest) -> Outcome<Self> {
         let mut this = Self::default();
         for option in options {
             match &keyword(option)[..] {
@@ -123,40 +124,40 @@ impl Condition {
     }
 }
 
-pub(crate) fn expire(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn expire(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::SECONDS.set(view, args, reply)
 }
 
-pub(crate) fn pexpire(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn pexpire(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::MILLISECONDS.set(view, args, reply)
 }
 
-pub(crate) fn expireat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn expireat(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::UNIX_SECONDS.set(view, args, reply)
 }
 
-pub(crate) fn pexpireat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn pexpireat(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::UNIX_MILLISECONDS.set(view, args, reply)
 }
 
-pub(crate) fn ttl(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn ttl(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::SECONDS.read(view, args, reply)
 }
 
-pub(crate) fn pttl(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn pttl(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::MILLISECONDS.read(view, args, reply)
 }
 
-pub(crate) fn expiretime(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn expiretime(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::UNIX_SECONDS.read(view, args, reply)
 }
 
-pub(crate) fn pexpiretime(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn pexpiretime(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     Clock::UNIX_MILLISECONDS.read(view, args, reply)
 }
 
-pub(crate) fn persist(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let mut entry = Entry::load(view, args[1])?;
+pub(crate) fn persist(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let mut entry = Entry::load(view, args.key(1))?;
     let had_deadline = entry.deadline.take().is_some();
     if had_deadline {
         entry.slim_header(view);

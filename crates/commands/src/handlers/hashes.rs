@@ -1,34 +1,29 @@
 //! Hashes.
 
-use std::ops::ControlFlow::Continue;
-
 use abreast_resp::{Reply, parse_integer};
 use abreast_view::View;
 
 use super::answer;
 use super::maps::{HASH, open};
-use crate::args::{self, Args, Words, integer};
+use crate::args::{self, integer};
 use crate::failure::{NOT_A_FLOAT, OVERFLOW, Outcome, arity, error};
 use crate::float::Extended;
+use crate::layout::{Kind, Map};
+use crate::request::Args;
 
-pub(crate) fn hset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, set_all(view, "hset", args[1], args::from(args, 2))?)
+pub(crate) fn hset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    answer(reply, set_all(view, args)?)
 }
 
-pub(crate) fn hmset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    set_all(view, "hmset", args[1], args::from(args, 2))?;
+pub(crate) fn hmset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    set_all(view, args)?;
     reply.ok();
     Ok(())
 }
 
-pub(super) fn set_all<'a>(
-    view: &mut dyn View,
-    name: &str,
-    key: &[u8],
-    rest: impl Words<'a>,
-) -> Outcome<usize> {
-    let pairs = args::pairs(rest).ok_or_else(|| arity(name))?;
-    let mut hash = open::<HASH>(view, key)?;
+fn set_all(view: &mut dyn View, args: &Args) -> Outcome<usize> {
+    let pairs = args::pairs(args.words_from(2)).ok_or_else(|| arity(&args::name(args)))?;
+    let mut hash = open::<HASH>(view, args.key(1))?;
     let mut added = 0;
     for [field, value] in pairs {
         added += usize::from(hash.insert(view, field, value)?);
@@ -37,62 +32,49 @@ pub(super) fn set_all<'a>(
     Ok(added)
 }
 
-pub(crate) fn hsetnx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let mut hash = open::<HASH>(view, args[1])?;
+pub(crate) fn hsetnx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let mut hash = open::<HASH>(view, args.key(1))?;
     let added = hash.update(view, args[2], |old| Ok(old.is_none().then_some(args[3])))?;
     hash.save(view)?;
     answer(reply, added)
 }
 
-pub(crate) fn hget(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    reply.bulk_or_null(open::<HASH>(view, args[1])?.get(view, args[2])?);
-    Ok(())
+pub(crate) fn hget(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::look_up(view, (args.key(1), Kind::Hash), &args[2..], |value| reply.bulk_or_null(value))
 }
 
-pub(crate) fn hmget(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let hash = open::<HASH>(view, args[1])?;
+pub(crate) fn hmget(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 2);
-    for field in &args[2..] {
-        reply.bulk_or_null(hash.get(view, field)?);
-    }
-    Ok(())
+    hget(view, args, reply)
 }
 
-pub(crate) fn hstrlen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, open::<HASH>(view, args[1])?.get(view, args[2])?.map_or(0, |value| value.len()))
+pub(crate) fn hstrlen(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let len = |value: Option<&[u8]>| reply.integer(value.map_or(0, <[u8]>::len) as i64);
+    Map::look_up(view, (args.key(1), Kind::Hash), &args[2..], len)
 }
 
-pub(crate) fn hgetall(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let hash = open::<HASH>(view, args[1])?;
-    reply.map(hash.len());
-    Ok(hash.each(view, &mut |field, value| {
+pub(crate) fn hgetall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::list(view, (args.key(1), Kind::Hash), reply, Reply::map, |reply, field, value| {
         reply.bulk(field);
         reply.bulk(value);
-        Continue(())
-    })?)
+    })
 }
 
-pub(crate) fn hkeys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let hash = open::<HASH>(view, args[1])?;
-    reply.array(hash.len());
-    Ok(hash.each(view, &mut |field, _| {
-        reply.bulk(field);
-        Continue(())
-    })?)
+pub(crate) fn hkeys(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::list(view, (args.key(1), Kind::Hash), reply, Reply::array, |reply, field, _| {
+        reply.bulk(field)
+    })
 }
 
-pub(crate) fn hvals(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let hash = open::<HASH>(view, args[1])?;
-    reply.array(hash.len());
-    Ok(hash.each(view, &mut |_, value| {
-        reply.bulk(value);
-        Continue(())
-    })?)
+pub(crate) fn hvals(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::list(view, (args.key(1), Kind::Hash), reply, Reply::array, |reply, _, value| {
+        reply.bulk(value)
+    })
 }
 
-pub(crate) fn hincrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn hincrby(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let by = integer(args[3])?;
-    let mut hash = open::<HASH>(view, args[1])?;
+    let mut hash = open::<HASH>(view, args.key(1))?;
     let text = &mut itoa::Buffer::new();
     hash.update(view, args[2], move |old| {
         let old = old.map_or(Some(0), parse_integer);
@@ -104,12 +86,12 @@ pub(crate) fn hincrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Out
     hash.save(view)
 }
 
-pub(crate) fn hincrbyfloat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn hincrbyfloat(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let by = Extended::parse(args[3]).ok_or(NOT_A_FLOAT)?;
     if !by.is_finite() {
         return Err(error("ERR value is NaN or Infinity"));
     }
-    let mut hash = open::<HASH>(view, args[1])?;
+    let mut hash = open::<HASH>(view, args.key(1))?;
     hash.update(view, args[2], |old| {
         let old = old.map_or(Some(Extended::ZERO), Extended::parse);
         let sum = old.ok_or(error("ERR hash value is not a float"))?.add(by)?;

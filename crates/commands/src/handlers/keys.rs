@@ -4,66 +4,59 @@ use abreast_resp::Reply;
 use abreast_view::View;
 
 use super::answer;
-use crate::args::{self, Args, Words, integer, keyword, value};
+use crate::args::{integer, keyword, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, error};
-use crate::layout::Entry;
+use crate::layout::{Entry, Head, Key};
+use crate::request::Args;
 
 /// Also `UNLINK`.
-pub(crate) fn del(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    delete_all(view, args::from(args, 1), reply)
-}
-
-pub(super) fn delete_all<'a>(
-    view: &mut dyn View,
-    keys: impl Words<'a>,
-    reply: &mut Reply,
-) -> Outcome {
+pub(crate) fn del(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let mut deleted = 0;
-    for key in keys {
-        let mut entry = Entry::load(view, key)?;
-        deleted += usize::from(entry.exists());
-        entry.delete(view);
+    for key in args.keys(1..args.len()) {
+        let head = Head::load(view, key)?;
+        deleted += usize::from(head.exists());
+        head.delete(view);
     }
     answer(reply, deleted)
 }
 
 /// Also `TOUCH`.
-pub(crate) fn exists(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn exists(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let mut found = 0;
-    for key in &args[1..] {
-        found += usize::from(Entry::load(view, key)?.exists());
+    for key in args.keys(1..args.len()) {
+        found += usize::from(Head::load(view, key)?.exists());
     }
     answer(reply, found)
 }
 
-pub(crate) fn kind(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let entry = Entry::load(view, args[1])?;
-    reply.simple(if entry.exists() { entry.kind.name() } else { "none" });
+pub(crate) fn kind(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    reply.simple(Head::load(view, args.key(1))?.kind().map_or("none", |kind| kind.name()));
     Ok(())
 }
 
-pub(crate) fn rename(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    move_key(view, args[1], args[2], true)?;
+pub(crate) fn rename(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    move_key(view, args.key(1), args.key(2), true)?;
     reply.ok();
     Ok(())
 }
 
-pub(crate) fn renamenx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, move_key(view, args[1], args[2], false)?)
+pub(crate) fn renamenx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    answer(reply, move_key(view, args.key(1), args.key(2), false)?)
 }
 
-fn move_key(view: &mut dyn View, from: &[u8], to: &[u8], replace: bool) -> Outcome<bool> {
+fn move_key(view: &mut dyn View, from: Key, to: Key, replace: bool) -> Outcome<bool> {
+    let is_same = from == to;
     let source = Entry::load(view, from)?;
     if !source.exists() {
         return Err(NO_SUCH_KEY);
     }
-    if from == to {
+    if is_same {
         return Ok(false);
     }
     Ok(copy_key(view, source, to, replace)?.map(|mut source| source.delete(view)).is_some())
 }
 
-pub(crate) fn copy(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn copy(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (mut replace, mut rest) = (false, &args[3..]);
     while let Some(option) = rest.split_off_first() {
         match &keyword(option)[..] {
@@ -73,32 +66,32 @@ pub(crate) fn copy(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
             _ => return Err(SYNTAX),
         }
     }
-    if args[1] == args[2] {
+    if args.key(1) == args.key(2) {
         return Err(error("ERR source and destination objects are the same"));
     }
-    let source = Entry::load(view, args[1])?;
-    answer(reply, source.exists() && copy_key(view, source, args[2], replace)?.is_some())
+    let source = Entry::load(view, args.key(1))?;
+    answer(reply, source.exists() && copy_key(view, source, args.key(2), replace)?.is_some())
 }
 
 /// Gives `source` back if it was copied.
 fn copy_key<'k>(
     view: &mut dyn View,
     source: Entry<'k>,
-    to: &[u8],
+    to: Key,
     replace: bool,
 ) -> Outcome<Option<Entry<'k>>> {
-    let target = Entry::load(view, to)?;
+    let target = Head::load(view, to)?;
     (replace || !target.exists()).then(|| source.copy_to(view, target)).transpose()
 }
 
-pub(crate) fn dbsize(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn dbsize(view: &mut dyn View, _: &Args, reply: &mut Reply) -> Outcome {
     reply.integer(view.totals().keys);
     Ok(())
 }
 
 /// Also `FLUSHDB`.
-pub(crate) fn flushall(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    match args {
+pub(crate) fn flushall(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    match &args[..] {
         [_] => {}
         [_, mode] if matches!(&keyword(mode)[..], b"sync" | b"async") => {}
         _ => return Err(SYNTAX),

@@ -4,20 +4,19 @@ use std::iter::{empty, once};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
-use abreast_resp::Reply;
+use abreast_resp::{MOST_LISTED_ARGS, Reply};
 use abreast_view::{Direction, View};
 
 use super::answer;
-use crate::args::{
-    self, Args, Words, at_least, integer, keyword, multi_pop, pop_count, span, value,
-};
+use crate::args::{self, Rest, at_least, integer, keyword, multi_pop, pop_count, span, value};
 use crate::failure::{NO_SUCH_KEY, Outcome, SYNTAX, arity, error};
-use crate::layout::{List, Rows};
+use crate::layout::{Head, Kind, List, Rows};
+use crate::request::Args;
 
-pub(super) const LEFT: Direction = Direction::Forward;
-pub(super) const RIGHT: Direction = Direction::Backward;
+const LEFT: Direction = Direction::Forward;
+const RIGHT: Direction = Direction::Backward;
 
-/// How many elements are pushed at a time, of those that are not in a list.
+/// How many elements are pushed at a time, of a request that may have too many to list.
 const PART: usize = 1024;
 
 fn end(arg: &[u8]) -> Outcome<Direction> {
@@ -37,7 +36,7 @@ fn nearest(list: &List, end: Direction, count: usize) -> Range<usize> {
     }
 }
 
-fn push(view: &mut dyn View, list: &mut List, end: Direction, elements: Args) -> Outcome {
+fn push(view: &mut dyn View, list: &mut List, end: Direction, elements: Rest) -> Outcome {
     let (place, elements) = (nearest(list, end, 0), elements.iter().copied());
     match end {
         LEFT => list.splice(view, place, elements.rev()),
@@ -69,64 +68,56 @@ fn pop_many(
     list.splice(view, places, empty())
 }
 
-fn push_all(view: &mut dyn View, args: Args, end: Direction, create: bool) -> Outcome<usize> {
-    let mut list = List::open(view, args[1])?;
-    if create || list.len() > 0 {
+fn push_all(view: &mut dyn View, args: &Args, end: Direction, create: bool) -> Outcome<usize> {
+    let mut list = List::open(view, args.key(1))?;
+    if list.len() == 0 && !create {
+        return Ok(0);
+    }
+    if args.len() <= MOST_LISTED_ARGS / 2 && args.len() == args[..].len() {
         push(view, &mut list, end, &args[2..])?;
+    } else {
+        let mut elements = args.words_from(2);
+        while elements.len() > 0 {
+            abreast_budget::step()?;
+            push(view, &mut list, end, &elements.by_ref().take(PART).collect::<Vec<_>>())?;
+        }
     }
     let len = list.len();
     list.save(view)?;
     Ok(len)
 }
 
-pub(super) fn push_in_parts<'a>(
-    view: &mut dyn View,
-    key: &[u8],
-    mut elements: impl Words<'a>,
-    end: Direction,
-    create: bool,
-) -> Outcome<usize> {
-    let mut list = List::open(view, key)?;
-    while elements.len() > 0 && (create || list.len() > 0) {
-        abreast_budget::step()?;
-        push(view, &mut list, end, &elements.by_ref().take(PART).collect::<Vec<_>>())?;
-    }
-    let len = list.len();
-    list.save(view)?;
-    Ok(len)
-}
-
-pub(crate) fn lpush(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lpush(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     answer(reply, push_all(view, args, LEFT, true)?)
 }
 
-pub(crate) fn rpush(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn rpush(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     answer(reply, push_all(view, args, RIGHT, true)?)
 }
 
-pub(crate) fn lpushx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lpushx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     answer(reply, push_all(view, args, LEFT, false)?)
 }
 
-pub(crate) fn rpushx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn rpushx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     answer(reply, push_all(view, args, RIGHT, false)?)
 }
 
-pub(crate) fn lpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     pop_one_key(view, args, LEFT, reply)
 }
 
-pub(crate) fn rpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn rpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     pop_one_key(view, args, RIGHT, reply)
 }
 
-fn pop_one_key(view: &mut dyn View, args: Args, end: Direction, reply: &mut Reply) -> Outcome {
+fn pop_one_key(view: &mut dyn View, args: &Args, end: Direction, reply: &mut Reply) -> Outcome {
     let count = match args[2..] {
         [] => None,
         [count] => Some(pop_count(count)?),
         _ => return Err(arity(&args::name(args))),
     };
-    let mut list = List::open(view, args[1])?;
+    let mut list = List::open(view, args.key(1))?;
     match count {
         None => reply.bulk_or_null(pop(view, &mut list, end)?.members().next()),
         Some(_) if list.len() == 0 => reply.null_array(),
@@ -135,13 +126,13 @@ fn pop_one_key(view: &mut dyn View, args: Args, end: Direction, reply: &mut Repl
     list.save(view)
 }
 
-pub(crate) fn lmpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (keys, end, count) = multi_pop(args, end)?;
-    for key in keys {
-        let mut list = List::open(view, key)?;
+    for key in args.keys(keys) {
+        let mut list = List::open(view, key.clone())?;
         if list.len() > 0 {
             reply.array(2);
-            reply.bulk(key);
+            reply.bulk(key.name());
             pop_many(view, &mut list, end, count, reply)?;
             return list.save(view);
         }
@@ -151,17 +142,18 @@ pub(crate) fn lmpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
 }
 
 /// Also `RPOPLPUSH`.
-pub(crate) fn lmove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lmove(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (from, to) = match args[3..] {
         [from, to] => (end(from)?, end(to)?),
         _ => (RIGHT, LEFT),
     };
-    let mut source = List::open(view, args[1])?;
+    let mut source = List::open(view, args.key(1))?;
     if source.len() == 0 {
         reply.null();
         return Ok(());
     }
-    let mut other = (args[1] != args[2]).then(|| List::open(view, args[2])).transpose()?;
+    let mut other =
+        (args.key(1) != args.key(2)).then(|| List::open(view, args.key(2))).transpose()?;
     let popped = pop(view, &mut source, from)?;
     let (element, _) = popped.get(0);
     push(view, other.as_mut().unwrap_or(&mut source), to, &[element])?;
@@ -169,13 +161,13 @@ pub(crate) fn lmove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
     other.into_iter().chain([source]).try_for_each(|list| list.save(view))
 }
 
-pub(crate) fn llen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, List::open(view, args[1])?.len())
+pub(crate) fn llen(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    answer(reply, Head::len_of(view, args.key(1), Kind::List)?)
 }
 
-pub(crate) fn lrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lrange(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (start, stop) = (integer(args[2])?, integer(args[3])?);
-    let list = List::open(view, args[1])?;
+    let list = List::open(view, args.key(1))?;
     let places = span(start, stop, list.len());
     reply.array(places.len());
     Ok(list.walk(view, places, LEFT, |_, element| {
@@ -184,15 +176,15 @@ pub(crate) fn lrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outc
     })?)
 }
 
-pub(crate) fn lindex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let list = List::open(view, args[1])?;
+pub(crate) fn lindex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let list = List::open(view, args.key(1))?;
     let index = if list.len() == 0 { 0 } else { integer(args[2])? };
     reply.bulk_or_null(list.load(view, span(index, index, list.len()), LEFT)?.members().next());
     Ok(())
 }
 
-pub(crate) fn lset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let mut list = List::open(view, args[1])?;
+pub(crate) fn lset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let mut list = List::open(view, args.key(1))?;
     if list.len() == 0 {
         return Err(NO_SUCH_KEY);
     }
@@ -206,9 +198,9 @@ pub(crate) fn lset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     list.save(view)
 }
 
-pub(crate) fn ltrim(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn ltrim(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (start, stop) = (integer(args[2])?, integer(args[3])?);
-    let mut list = List::open(view, args[1])?;
+    let mut list = List::open(view, args.key(1))?;
     list.trim(view, span(start, stop, list.len()))?;
     list.touch();
     reply.ok();
@@ -251,13 +243,13 @@ impl Search {
     }
 }
 
-pub(crate) fn linsert(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn linsert(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let offset = match &keyword(args[2])[..] {
         b"before" => 0,
         b"after" => 1,
         _ => return Err(SYNTAX),
     };
-    let mut list = List::open(view, args[1])?;
+    let mut list = List::open(view, args.key(1))?;
     let Some(&pivot) = Search::FIRST.run(view, &list, args[3])?.first() else {
         reply.integer(if list.len() == 0 { 0 } else { -1 });
         return Ok(());
@@ -267,10 +259,10 @@ pub(crate) fn linsert(view: &mut dyn View, args: Args, reply: &mut Reply) -> Out
     list.save(view)
 }
 
-pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lrem(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let count = integer(args[2])?;
     let from = if count < 0 { RIGHT } else { LEFT };
-    let mut list = List::open(view, args[1])?;
+    let mut list = List::open(view, args.key(1))?;
     let search = Search { from, count: count.unsigned_abs() as usize, ..Search::FIRST };
     let mut found = search.run(view, &list, args[3])?;
     found.sort_unstable();
@@ -279,7 +271,7 @@ pub(crate) fn lrem(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     answer(reply, found.len())
 }
 
-pub(crate) fn lpos(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn lpos(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (mut search, mut as_array, mut rest) = (Search::FIRST, false, &args[3..]);
     let mut is_lowest_rank = false;
     while let Some(option) = rest.split_off_first() {
@@ -308,7 +300,7 @@ pub(crate) fn lpos(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     if is_lowest_rank && as_array {
         search.count = 0;
     }
-    let list = List::open(view, args[1])?;
+    let list = List::open(view, args.key(1))?;
     let found = search.run(view, &list, args[2])?;
     if as_array {
         reply.array(found.len());

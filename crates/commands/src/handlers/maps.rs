@@ -5,45 +5,38 @@ use abreast_resp::Reply;
 use abreast_view::View;
 
 use super::{Shown, answer};
-use crate::args::{self, Args, Words, signed_count};
+use crate::args::signed_count;
 use crate::failure::{Outcome, SYNTAX, error};
-use crate::layout::{Kind, Map};
+use crate::layout::{Head, Key, Kind, Map};
 use crate::limits::MAX_DRAWS;
+use crate::request::Args;
 
 pub(crate) const HASH: u8 = Kind::Hash as u8;
 pub(crate) const SET: u8 = Kind::Set as u8;
 pub(crate) const ZSET: u8 = Kind::SortedSet as u8;
 
 #[inline(always)]
-pub(super) fn open<'k, const KIND: u8>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Map<'k>> {
+pub(super) fn open<'k, const KIND: u8>(view: &mut dyn View, key: Key<'k>) -> Outcome<Map<'k>> {
     Map::open(view, key, Kind::numbered(KIND))
 }
 
-pub(crate) fn len<const KIND: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, open::<KIND>(view, args[1])?.len())
+pub(crate) fn len<const KIND: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    answer(reply, Head::len_of(view, args.key(1), Kind::numbered(KIND))?)
 }
 
-pub(crate) fn has<const KIND: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, open::<KIND>(view, args[1])?.get(view, args[2])?.is_some())
+pub(crate) fn has<const KIND: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let key = (args.key(1), Kind::numbered(KIND));
+    Map::look_up(view, key, &args[2..], |value| reply.integer(value.is_some().into()))
 }
 
 pub(crate) fn remove<const KIND: u8>(
     view: &mut dyn View,
-    args: Args,
+    args: &Args,
     reply: &mut Reply,
 ) -> Outcome {
-    remove_all::<KIND>(view, args[1], args::from(args, 2), reply)
-}
-
-pub(super) fn remove_all<'a, const KIND: u8>(
-    view: &mut dyn View,
-    key: &[u8],
-    members: impl Words<'a>,
-    reply: &mut Reply,
-) -> Outcome {
-    let mut map = open::<KIND>(view, key)?;
+    let mut map = open::<KIND>(view, args.key(1))?;
     let mut removed = 0;
-    for member in members {
+    for member in args.words_from(2) {
         removed += usize::from(map.remove(view, member)?);
     }
     map.save(view)?;
@@ -52,12 +45,12 @@ pub(super) fn remove_all<'a, const KIND: u8>(
 
 pub(crate) fn random<const KIND: u8>(
     view: &mut dyn View,
-    args: Args,
+    args: &Args,
     reply: &mut Reply,
 ) -> Outcome {
     let (count, shown) = match (&args[2..], KIND) {
         ([], _) => {
-            let drawn = open::<KIND>(view, args[1])?.sample_distinct(view, 1)?;
+            let drawn = open::<KIND>(view, args.key(1))?.sample_distinct(view, 1)?;
             reply.bulk_or_null(drawn.members().next());
             return Ok(());
         }
@@ -76,7 +69,7 @@ pub(crate) fn random<const KIND: u8>(
     if shown != Shown::Members && count.abs() > i64::MAX / 2 {
         return Err(too_many);
     }
-    let map = open::<KIND>(view, args[1])?;
+    let map = open::<KIND>(view, args.key(1))?;
     let rows = match count.unsigned_abs() as usize {
         draws if count >= 0 || map.len() == 0 => map.sample_distinct(view, draws)?,
         draws @ ..=MAX_DRAWS => map.sample_repeating(view, draws)?,

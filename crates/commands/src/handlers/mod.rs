@@ -11,7 +11,6 @@ pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod sets;
 pub(crate) mod sorted_sets;
-pub(crate) mod streamed;
 pub(crate) mod strings;
 
 use abreast_resp::{Protocol, Reply};

@@ -8,9 +8,10 @@ use abreast_view::View;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
-use crate::args::{Args, before_nul, integer, keyword};
+use crate::args::{Rest, before_nul, integer, keyword};
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::layout::{Interval, Kind, LexEdge, Map, Score, Selection};
+use crate::request::Args;
 
 pub(crate) const RANK: u8 = 0;
 pub(crate) const SCORE: u8 = 1;
@@ -48,7 +49,7 @@ fn lex_edge(bound: &[u8], is_upper: bool) -> Outcome<LexEdge> {
 
 /// Reads two bounds and the options after them, and says whether scores are wanted. The older
 /// commands have `fixed` by their names what `ZRANGE` takes as options.
-fn parse(args: Args, fixed: Option<(u8, Direction)>, stores: bool) -> Outcome<(Selection, bool)> {
+fn parse(args: Rest, fixed: Option<(u8, Direction)>, stores: bool) -> Outcome<(Selection, bool)> {
     let (mut by, mut direction) = fixed.unzip();
     let (mut with_scores, mut offset, mut limit) = (false, 0, -1);
     let mut rest = &args[2..];
@@ -83,12 +84,12 @@ fn parse(args: Args, fixed: Option<(u8, Direction)>, stores: bool) -> Outcome<(S
 
 fn read(
     view: &mut dyn View,
-    args: Args,
+    args: &Args,
     fixed: Option<(u8, Direction)>,
     reply: &mut Reply,
 ) -> Outcome {
     let (selection, with_scores) = parse(&args[2..], fixed, false)?;
-    let set = open::<ZSET>(view, args[1])?;
+    let set = open::<ZSET>(view, args.key(1))?;
     let shown = Shown::with_scores(with_scores);
     let (array, mut rows) = (reply.begin(Aggregate::Array), 0);
     set.select(view, &selection, &mut |member, score| {
@@ -100,37 +101,37 @@ fn read(
     Ok(())
 }
 
-pub(crate) fn zrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zrange(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     read(view, args, None, reply)
 }
 
-pub(crate) fn up<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn up<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     read(view, args, Some((BY, Forward)), reply)
 }
 
-pub(crate) fn down<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn down<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     read(view, args, Some((BY, Backward)), reply)
 }
 
-pub(crate) fn zrangestore(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zrangestore(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (selection, _) = parse(&args[3..], None, true)?;
-    let rows = open::<ZSET>(view, args[2])?.load(view, &selection)?;
-    Map::store(view, args[1], Kind::SortedSet, &rows)?;
+    let rows = open::<ZSET>(view, args.key(2))?.load(view, &selection)?;
+    Map::store(view, args.key(1), Kind::SortedSet, &rows)?;
     answer(reply, rows.len())
 }
 
-pub(crate) fn count<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn count<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let interval = interval(BY, args[2], args[3])?;
-    let set = open::<ZSET>(view, args[1])?;
+    let set = open::<ZSET>(view, args.key(1))?;
     if set.is_covered_by(&interval) {
         return answer(reply, set.len());
     }
     answer(reply, set.count(view, interval)?)
 }
 
-pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn remove<const BY: u8>(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let interval = interval(BY, args[2], args[3])?;
-    let set = open::<ZSET>(view, args[1])?;
+    let set = open::<ZSET>(view, args.key(1))?;
     if set.is_covered_by(&interval) {
         reply.integer(set.len() as i64);
         return set.delete(view);

@@ -8,11 +8,13 @@ use abreast_view::View;
 use rand::seq::IndexedRandom;
 use rand::{Rng, rng};
 
-use crate::args::{Args, before_nul, integer, keyword, value};
+use crate::args::{Rest, before_nul, integer, keyword, value};
+use crate::context::Context;
 use crate::failure::{Outcome, SYNTAX, error};
 use crate::glob::Glob;
-use crate::layout::{Entry, Kind, Map, Rows, Score, key_name};
+use crate::layout::{Head, Key, Kind, Map, Rows, Score, key_name};
 use crate::limits::MAX_SCAN_COUNT;
+use crate::request::Args;
 
 /// `KEYS` asks the view for this many at a time.
 const KEYS_STEP: usize = 1024;
@@ -32,7 +34,7 @@ impl<'a> Options<'a> {
     const DEFAULT: Self = Self { pattern: None, count: 10, type_name: None, members_only: false };
 
     /// Reads the options for a scan of a map of this kind, or of the keyspace.
-    fn parse(mut rest: Args<'a>, of: Option<Kind>) -> Outcome<Self> {
+    fn parse(mut rest: Rest<'a>, of: Option<Kind>) -> Outcome<Self> {
         let mut options = Self::DEFAULT;
         while let Some(option) = rest.split_off_first() {
             match (&keyword(option)[..], of) {
@@ -56,7 +58,7 @@ impl<'a> Options<'a> {
         Ok(self.pattern.as_ref().map_or(Ok(true), |glob| glob.matches(text))?)
     }
 
-    fn admits_key(&self, view: &mut dyn View, key: &[u8]) -> Outcome<bool> {
+    fn admits_key(&self, view: &mut dyn View, context: &Context, key: &[u8]) -> Outcome<bool> {
         if !self.matches(key)? {
             return Ok(false);
         }
@@ -64,20 +66,20 @@ impl<'a> Options<'a> {
         if self.type_name.is_none() && view.totals().expiring == 0 {
             return Ok(true);
         }
-        let entry = Entry::load(view, key)?;
-        let is_kind = |name: &[u8]| name.eq_ignore_ascii_case(entry.kind.name().as_bytes());
-        Ok(entry.exists() && self.type_name.is_none_or(is_kind))
+        let Some(kind) = Head::load(view, Key::new(key, context))?.kind() else { return Ok(false) };
+        Ok(self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(kind.name().as_bytes())))
     }
 
     /// Takes one step from `cursor`, and returns the keys that it admits and the next cursor.
-    fn step(&self, view: &mut dyn View, cursor: u64) -> Outcome<(Rows, u64)> {
+    fn step(&self, view: &mut dyn View, context: &Context, cursor: u64) -> Outcome<(Rows, u64)> {
         let (mut found, mut admitted, mut charge) =
             (Vec::new(), Rows::default(), Charge::default());
         let next = view.keys(cursor, self.count, &mut found)?;
         charge.add(found.iter().map(|key| size_of_val(key) + key.len()).sum())?;
         for key in found {
-            let key = key_name(view, key)?;
-            if self.admits_key(view, &key)? {
+            if let Some(key) = key_name(view, context.database, key)?
+                && self.admits_key(view, context, &key)?
+            {
                 admitted.push(&key, &[])?;
             }
         }
@@ -107,21 +109,21 @@ fn begin_page(reply: &mut Reply, next: u32) {
     reply.bulk(itoa::Buffer::new().format(next));
 }
 
-pub(crate) fn scan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn scan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let cursor = keyspace_cursor(args[1])?;
-    let (keys, next) = Options::parse(&args[2..], None)?.step(view, cursor)?;
+    let (keys, next) = Options::parse(&args[2..], None)?.step(view, args.context(), cursor)?;
     begin_page(reply, (next >> u32::BITS) as u32);
     reply.array(keys.len());
     keys.members().for_each(|key| reply.bulk(key));
     Ok(())
 }
 
-pub(crate) fn keys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn keys(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let options =
         Options { pattern: Some(Glob::new(args[1])?), count: KEYS_STEP, ..Options::DEFAULT };
     let (array, mut len, mut cursor) = (reply.begin(Aggregate::Array), 0, 0);
     loop {
-        let (keys, next) = options.step(view, cursor)?;
+        let (keys, next) = options.step(view, args.context(), cursor)?;
         keys.members().for_each(|key| reply.bulk(key));
         (len, cursor) = (len + keys.len(), next);
         if cursor == 0 {
@@ -131,12 +133,12 @@ pub(crate) fn keys(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcom
     }
 }
 
-pub(crate) fn randomkey(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn randomkey(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let options = Options { count: RANDOM_WINDOW, ..Options::DEFAULT };
     let mut window = Vec::new();
     for mut cursor in [rng().random(), 0] {
         while window.len() < RANDOM_WINDOW {
-            let (keys, next) = options.step(view, cursor)?;
+            let (keys, next) = options.step(view, args.context(), cursor)?;
             window.extend(keys.members().map(<[u8]>::to_vec));
             cursor = next;
             if cursor == 0 {
@@ -151,21 +153,21 @@ pub(crate) fn randomkey(view: &mut dyn View, _: Args, reply: &mut Reply) -> Outc
     Ok(())
 }
 
-pub(crate) fn hscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn hscan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     scan_map(view, args, Kind::Hash, reply)
 }
 
-pub(crate) fn sscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn sscan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     scan_map(view, args, Kind::Set, reply)
 }
 
-pub(crate) fn zscan(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zscan(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     scan_map(view, args, Kind::SortedSet, reply)
 }
 
-fn scan_map(view: &mut dyn View, args: Args, kind: Kind, reply: &mut Reply) -> Outcome {
+fn scan_map(view: &mut dyn View, args: &Args, kind: Kind, reply: &mut Reply) -> Outcome {
     let cursor = cursor(args[2])?;
-    let map = Map::open(view, args[1], kind)?;
+    let map = Map::open(view, args.key(1), kind)?;
     // Redis does not look at the options for a key that is absent.
     let options = Options::parse(if map.len() == 0 { &[] } else { &args[3..] }, Some(kind))?;
     let mut next = 0;

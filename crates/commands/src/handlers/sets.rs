@@ -1,54 +1,42 @@
 //! Sets.
 
-use std::ops::ControlFlow::Continue;
-
 use abreast_resp::Reply;
 use abreast_view::View;
 
 use super::answer;
-use super::maps::{SET, open};
-use crate::args::{self, Args, Words, pop_count};
+use super::maps::{SET, has, open};
+use crate::args::pop_count;
 use crate::failure::{Outcome, SYNTAX};
+use crate::layout::{Kind, Map};
+use crate::request::Args;
 
-pub(crate) fn sadd(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    add_all(view, args[1], args::from(args, 2), reply)
-}
-
-pub(super) fn add_all<'a>(
-    view: &mut dyn View,
-    key: &[u8],
-    members: impl Words<'a>,
-    reply: &mut Reply,
-) -> Outcome {
-    let mut set = open::<SET>(view, key)?;
+pub(crate) fn sadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let mut set = open::<SET>(view, args.key(1))?;
     let mut added = 0;
-    for member in members {
+    for member in args.words_from(2) {
         added += usize::from(set.insert(view, member, &[])?);
     }
     set.save(view)?;
     answer(reply, added)
 }
 
-pub(crate) fn smismember(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let set = open::<SET>(view, args[1])?;
+pub(crate) fn smismember(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 2);
-    args[2..].iter().try_for_each(|member| answer(reply, set.get(view, member)?.is_some()))
+    has::<SET>(view, args, reply)
 }
 
-pub(crate) fn smembers(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let set = open::<SET>(view, args[1])?;
-    reply.set(set.len());
-    Ok(set.each(view, &mut |member, _| {
-        reply.bulk(member);
-        Continue(())
-    })?)
+pub(crate) fn smembers(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::list(view, (args.key(1), Kind::Set), reply, Reply::set, |reply, member, _| {
+        reply.bulk(member)
+    })
 }
 
-pub(crate) fn smove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let (from, to, member) = (args[1], args[2], args[3]);
+pub(crate) fn smove(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let (from, to, member) = (args.key(1), args.key(2), args[3]);
+    let is_same = from == to;
     let mut source = open::<SET>(view, from)?;
-    if source.len() == 0 || from == to {
-        return answer(reply, source.get(view, member)?.is_some());
+    if source.len() == 0 || is_same {
+        return answer(reply, source.contains(view, member)?);
     }
     let mut target = open::<SET>(view, to)?;
     let moved = source.remove(view, member)?;
@@ -60,13 +48,13 @@ pub(crate) fn smove(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
     answer(reply, moved)
 }
 
-pub(crate) fn spop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn spop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let count = match args[2..] {
         [] => None,
         [count] => Some(pop_count(count)?),
         _ => return Err(SYNTAX),
     };
-    let set = open::<SET>(view, args[1])?;
+    let set = open::<SET>(view, args.key(1))?;
     let popped = set.sample_distinct(view, count.unwrap_or(1))?;
     if count.is_some() {
         reply.set(popped.len());

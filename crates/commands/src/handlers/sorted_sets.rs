@@ -7,10 +7,11 @@ use smallvec::SmallVec;
 
 use super::maps::{ZSET, open};
 use super::{Shown, answer};
-use crate::args::{self, Args, Words, float, keyword, multi_pop, pop_count};
+use crate::args::{self, Words, float, keyword, multi_pop, pop_count};
 use crate::failure::{MEMBER_TOO_LONG, Outcome, SYNTAX, arity, error};
-use crate::layout::{Interval, Map, Rows, Score, Selection};
+use crate::layout::{Interval, Kind, Map, Rows, Score, Selection};
 use crate::limits::sizes;
+use crate::request::Args;
 
 #[derive(Default)]
 struct AddOptions {
@@ -65,13 +66,8 @@ impl AddOptions {
         Ok((!(self.gt && new <= old || self.lt && new >= old)).then_some(new))
     }
 
-    fn add<'a>(
-        mut self,
-        view: &mut dyn View,
-        key: &[u8],
-        mut rest: impl Words<'a>,
-        reply: &mut Reply,
-    ) -> Outcome {
+    fn add(mut self, view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+        let mut rest = args.words_from(2);
         self.parse(&mut rest)?;
         let (count, mut charge) = (rest.len() / 2, Charge::default());
         charge.add(count * size_of::<f64>())?;
@@ -80,10 +76,9 @@ impl AddOptions {
         for [score, _] in pairs.clone() {
             scores.push(float(score)?);
         }
-        let mut set = open::<ZSET>(view, key)?;
+        let mut set = open::<ZSET>(view, args.key(1))?;
         for [_, member] in pairs.clone() {
-            if member.len() > sizes().sorted_member && !self.xx && set.get(view, member)?.is_none()
-            {
+            if member.len() > sizes().sorted_member && !self.xx && !set.contains(view, member)? {
                 return Err(MEMBER_TOO_LONG);
             }
         }
@@ -105,30 +100,12 @@ impl AddOptions {
     }
 }
 
-pub(crate) fn zadd(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    add_all(view, args[1], args::from(args, 2), reply)
+pub(crate) fn zadd(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    AddOptions::default().add(view, args, reply)
 }
 
-pub(super) fn add_all<'a>(
-    view: &mut dyn View,
-    key: &[u8],
-    rest: impl Words<'a>,
-    reply: &mut Reply,
-) -> Outcome {
-    AddOptions::default().add(view, key, rest, reply)
-}
-
-pub(crate) fn zincrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    AddOptions { increment: true, ..AddOptions::default() }.add(
-        view,
-        args[1],
-        args::from(args, 2),
-        reply,
-    )
-}
-
-fn score(view: &mut dyn View, set: &Map, member: &[u8]) -> Outcome<Option<Score>> {
-    Ok(set.get(view, member)?.map(|score| Score::decode(&score)))
+pub(crate) fn zincrby(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    AddOptions { increment: true, ..AddOptions::default() }.add(view, args, reply)
 }
 
 fn score_or_null(reply: &mut Reply, score: Option<f64>) {
@@ -138,36 +115,34 @@ fn score_or_null(reply: &mut Reply, score: Option<f64>) {
     }
 }
 
-pub(crate) fn zscore(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let set = open::<ZSET>(view, args[1])?;
-    for member in &args[2..] {
-        score_or_null(reply, score(view, &set, member)?.map(Score::value));
-    }
-    Ok(())
+pub(crate) fn zscore(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    Map::look_up(view, (args.key(1), Kind::SortedSet), &args[2..], |score| {
+        score_or_null(reply, score.map(|score| Score::decode(score).value()));
+    })
 }
 
-pub(crate) fn zmscore(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zmscore(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 2);
     zscore(view, args, reply)
 }
 
-pub(crate) fn zrank(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zrank(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     rank(view, args, Direction::Forward, reply)
 }
 
-pub(crate) fn zrevrank(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zrevrank(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     rank(view, args, Direction::Backward, reply)
 }
 
-fn rank(view: &mut dyn View, args: Args, direction: Direction, reply: &mut Reply) -> Outcome {
+fn rank(view: &mut dyn View, args: &Args, direction: Direction, reply: &mut Reply) -> Outcome {
     let with_score = match args[3..] {
         [] => false,
         [option] if option.eq_ignore_ascii_case(b"withscore") => true,
         [_] => return Err(SYNTAX),
         _ => return Err(arity(&args::name(args))),
     };
-    let set = open::<ZSET>(view, args[1])?;
-    let Some(score) = score(view, &set, args[2])? else {
+    let set = open::<ZSET>(view, args.key(1))?;
+    let Some(score) = set.get(view, args[2], |score| score.map(Score::decode))? else {
         if with_score {
             reply.null_array()
         } else {
@@ -186,21 +161,21 @@ fn rank(view: &mut dyn View, args: Args, direction: Direction, reply: &mut Reply
     Ok(())
 }
 
-pub(crate) fn zpopmin(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zpopmin(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     pop_one_key(view, args, Direction::Forward, reply)
 }
 
-pub(crate) fn zpopmax(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zpopmax(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     pop_one_key(view, args, Direction::Backward, reply)
 }
 
-fn pop_one_key(view: &mut dyn View, args: Args, from: Direction, reply: &mut Reply) -> Outcome {
+fn pop_one_key(view: &mut dyn View, args: &Args, from: Direction, reply: &mut Reply) -> Outcome {
     let count = match args[2..] {
         [] => None,
         [count] => Some(pop_count(count)?),
         _ => return Err(SYNTAX),
     };
-    let set = open::<ZSET>(view, args[1])?;
+    let set = open::<ZSET>(view, args.key(1))?;
     let popped = pop(view, set, from, count.unwrap_or(1))?;
     // Without a count, the one pair is the whole reply, in either protocol.
     let shown = Shown::with_scores(true);
@@ -213,20 +188,20 @@ fn pop_one_key(view: &mut dyn View, args: Args, from: Direction, reply: &mut Rep
     Ok(())
 }
 
-pub(crate) fn zmpop(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn zmpop(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (keys, from, count) = multi_pop(args, |end| match &keyword(end)[..] {
         b"min" => Ok(Direction::Forward),
         b"max" => Ok(Direction::Backward),
         _ => Err(SYNTAX),
     })?;
-    for key in keys {
-        let set = open::<ZSET>(view, key)?;
+    for key in args.keys(keys) {
+        let set = open::<ZSET>(view, key.clone())?;
         if set.len() == 0 {
             continue;
         }
         let popped = pop(view, set, from, count)?;
         reply.array(2);
-        reply.bulk(key);
+        reply.bulk(key.name());
         reply.array(popped.len());
         for (member, score) in popped.iter() {
             reply.array(2);

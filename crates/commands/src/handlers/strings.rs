@@ -5,21 +5,24 @@ use abreast_view::View;
 
 use super::answer;
 use super::expiry::Clock;
-use crate::args::{self, Args, Words, integer, keyword, value};
-use crate::failure::{NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, arity, error};
+use crate::args::{self, Rest, integer, keyword, value};
+use crate::failure::{
+    NOT_A_FLOAT, NOT_AN_INTEGER, OVERFLOW, Outcome, SYNTAX, WRONG_TYPE, arity, error,
+};
 use crate::float::{Extended, MAX_TEXT_BYTES};
-use crate::layout::{Entry, Kind};
+use crate::layout::{Entry, Head, Key, Kind, read_string};
 use crate::limits::MAX_STRING_BYTES;
+use crate::request::Args;
 
 #[inline]
-fn open<'k>(view: &mut dyn View, key: &'k [u8]) -> Outcome<Entry<'k>> {
+fn open<'k>(view: &mut dyn View, key: Key<'k>) -> Outcome<Entry<'k>> {
     Entry::load(view, key)?.of_kind(Kind::String)
 }
 
-/// Replies with a key's value, or with null if it is not a string.
+/// Replies with a string, or with null if it is absent.
 #[inline]
 fn show(view: &mut dyn View, entry: &Entry, reply: &mut Reply) -> Outcome {
-    if !entry.exists() || entry.kind != Kind::String {
+    if !entry.exists() {
         reply.null();
         return Ok(());
     }
@@ -41,12 +44,10 @@ fn number<T>(
 }
 
 /// Gives a string another value, and keeps its deadline.
-fn update(view: &mut dyn View, mut entry: Entry, value: &str) -> Outcome {
+#[inline]
+fn update(view: &mut dyn View, entry: Entry, value: &str) {
     let deadline = entry.deadline;
-    entry.set_string(view, value.as_bytes())?;
-    entry.deadline = deadline;
-    entry.save(view);
-    Ok(())
+    Head::from(entry).save_string(view, value.as_bytes(), deadline);
 }
 
 /// What `SET` and `GETEX` are told to do about a key's deadline.
@@ -61,7 +62,7 @@ enum Lifetime<'a> {
 
 impl<'a> Lifetime<'a> {
     /// Takes in an option such as `EX 10`. An option may be repeated, but not contradicted.
-    fn parse(&mut self, option: &[u8], rest: &mut Args<'a>) -> Outcome {
+    fn parse(&mut self, option: &[u8], rest: &mut Rest<'a>) -> Outcome {
         let new = match option {
             b"keepttl" => Self::Keep,
             b"persist" => Self::Persist,
@@ -78,7 +79,7 @@ impl<'a> Lifetime<'a> {
         }
     }
 
-    fn deadline(self, view: &mut dyn View, args: Args) -> Outcome<Option<u64>> {
+    fn deadline(self, view: &mut dyn View, args: &Args) -> Outcome<Option<u64>> {
         let Self::Until(clock, time) = self else { return Ok(None) };
         clock.deadline(view, args, time, 1).map(Some)
     }
@@ -92,7 +93,7 @@ struct SetOptions<'a> {
     lifetime: Lifetime<'a>,
 }
 
-pub(crate) fn set(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn set(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (mut options, mut rest) = (SetOptions::default(), &args[3..]);
     while let Some(option) = rest.split_off_first() {
         match &keyword(option)[..] {
@@ -106,70 +107,59 @@ pub(crate) fn set(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome
     set_with(view, args, args[2], options, reply)
 }
 
-pub(crate) fn setex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn setex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let lifetime = Lifetime::Until(Clock::SECONDS, args[2]);
     set_with(view, args, args[3], SetOptions { lifetime, ..SetOptions::default() }, reply)
 }
 
-pub(crate) fn psetex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn psetex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let lifetime = Lifetime::Until(Clock::MILLISECONDS, args[2]);
     set_with(view, args, args[3], SetOptions { lifetime, ..SetOptions::default() }, reply)
 }
 
-pub(crate) fn getset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn getset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     set_with(view, args, args[2], SetOptions { get: true, ..SetOptions::default() }, reply)
 }
 
 fn set_with(
     view: &mut dyn View,
-    args: Args,
+    args: &Args,
     value: &[u8],
     options: SetOptions,
     reply: &mut Reply,
 ) -> Outcome {
     let deadline = options.lifetime.deadline(view, args)?;
-    let mut entry = Entry::load(view, args[1])?;
-    let allowed = options.only_if_exists.is_none_or(|exists| exists == entry.exists());
-    if options.get {
-        entry = entry.of_kind(Kind::String)?;
+    let head = if options.get {
+        let entry = open(view, args.key(1))?;
         show(view, &entry, reply)?;
-    } else if allowed {
-        reply.ok();
+        Head::from(entry)
     } else {
-        reply.null();
+        Head::load(view, args.key(1))?
+    };
+    let allowed = options.only_if_exists.is_none_or(|exists| exists == head.exists());
+    match (options.get, allowed) {
+        (true, _) => {}
+        (false, true) => reply.ok(),
+        (false, false) => reply.null(),
     }
-    if !allowed {
-        return Ok(());
-    }
-    let kept = entry.deadline.filter(|_| options.lifetime == Lifetime::Keep);
-    entry.set_string(view, value)?;
-    entry.deadline = kept;
-    match deadline {
-        Some(deadline) => entry.save_until(view, deadline),
-        None => entry.save(view),
+    if allowed {
+        let kept = head.deadline().filter(|_| options.lifetime == Lifetime::Keep);
+        head.save_string(view, value, deadline.or(kept));
     }
     Ok(())
 }
 
-pub(crate) fn mset(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    set_all(view, pairs("mset", args::from(args, 1))?)?;
+pub(crate) fn mset(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    set_all(view, args.keys_and_values().ok_or_else(|| arity("mset"))?)?;
     reply.ok();
     Ok(())
 }
 
-/// Also `SETNX`.
-pub(crate) fn msetnx(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    // The arity of `SETNX` leaves none over.
-    set_all_if_new(view, pairs("msetnx", args::from(args, 1))?, reply)
-}
-
-pub(super) fn set_all_if_new<'a>(
-    view: &mut dyn View,
-    pairs: impl Iterator<Item = [&'a [u8]; 2]> + Clone,
-    reply: &mut Reply,
-) -> Outcome {
-    for [key, _] in pairs.clone() {
-        if Entry::load(view, key)?.exists() {
+/// Also `SETNX`, whose arity leaves no word over.
+pub(crate) fn msetnx(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let pairs = args.keys_and_values().ok_or_else(|| arity("msetnx"))?;
+    for (key, _) in pairs.clone() {
+        if Head::load(view, key)?.exists() {
             return answer(reply, false);
         }
     }
@@ -177,47 +167,40 @@ pub(super) fn set_all_if_new<'a>(
     answer(reply, true)
 }
 
-pub(super) fn pairs<'a>(
-    name: &str,
-    words: impl Words<'a>,
-) -> Outcome<impl Iterator<Item = [&'a [u8]; 2]> + Clone> {
-    args::pairs(words).ok_or_else(|| arity(name))
-}
-
-pub(super) fn set_all<'a>(
-    view: &mut dyn View,
-    pairs: impl Iterator<Item = [&'a [u8]; 2]>,
-) -> Outcome {
-    for [key, value] in pairs {
-        let mut entry = Entry::load(view, key)?;
-        entry.set_string(view, value)?;
-        entry.save(view);
+fn set_all<'a>(view: &mut dyn View, pairs: impl Iterator<Item = (Key<'a>, &'a [u8])>) -> Outcome {
+    for (key, value) in pairs {
+        Head::load(view, key)?.save_string(view, value, None);
     }
     Ok(())
 }
 
-pub(crate) fn get(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let entry = open(view, args[1])?;
-    show(view, &entry, reply)
+pub(crate) fn get(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    match read_string(view, args.key(1), |value| reply.bulk(value))? {
+        Some(Kind::String) => {}
+        Some(_) => return Err(WRONG_TYPE),
+        None => reply.null(),
+    }
+    Ok(())
 }
 
-pub(crate) fn mget(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn mget(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     reply.array(args.len() - 1);
-    for key in &args[1..] {
-        let entry = Entry::load(view, key)?;
-        show(view, &entry, reply)?;
+    for key in args.keys(1..args.len()) {
+        if read_string(view, key, |value| reply.bulk(value))? != Some(Kind::String) {
+            reply.null();
+        }
     }
     Ok(())
 }
 
-pub(crate) fn getdel(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let mut entry = open(view, args[1])?;
+pub(crate) fn getdel(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let mut entry = open(view, args.key(1))?;
     show(view, &entry, reply)?;
     entry.delete(view);
     Ok(())
 }
 
-pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn getex(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (mut lifetime, mut rest) = (Lifetime::Unsaid, &args[2..]);
     while let Some(option) = rest.split_off_first() {
         lifetime.parse(&keyword(option), &mut rest)?;
@@ -225,7 +208,7 @@ pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
     if lifetime == Lifetime::Keep {
         return Err(SYNTAX);
     }
-    let mut entry = open(view, args[1])?;
+    let mut entry = open(view, args.key(1))?;
     show(view, &entry, reply)?;
     if !entry.exists() {
         return Ok(());
@@ -240,13 +223,13 @@ pub(crate) fn getex(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outco
     Ok(())
 }
 
-pub(crate) fn strlen(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    answer(reply, open(view, args[1])?.string_len())
+pub(crate) fn strlen(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    answer(reply, Head::len_of(view, args.key(1), Kind::String)?)
 }
 
-pub(crate) fn getrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn getrange(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let (start, stop) = (integer(args[2])?, integer(args[3])?);
-    let entry = open(view, args[1])?;
+    let entry = open(view, args.key(1))?;
     let len = entry.string_len();
     // Unlike in a list, a stop before the first byte means the first byte.
     let backwards = stop < start && start < 0;
@@ -254,15 +237,15 @@ pub(crate) fn getrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Ou
     entry.read_string(view, range, |bytes| reply.bulk(bytes))
 }
 
-pub(crate) fn append(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let entry = open(view, args[1])?;
+pub(crate) fn append(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let entry = open(view, args.key(1))?;
     let end = entry.string_len();
     write_at(view, entry, end, args[2], reply)
 }
 
-pub(crate) fn setrange(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn setrange(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let offset = integer(args[2])?.try_into().map_err(|_| error("ERR offset is out of range"))?;
-    let entry = open(view, args[1])?;
+    let entry = open(view, args.key(1))?;
     if args[3].is_empty() {
         return answer(reply, entry.string_len());
     }
@@ -287,30 +270,30 @@ fn write_at(
 }
 
 /// Also `INCR`.
-pub(crate) fn incrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    add(view, args[1], args.get(2).map_or(Ok(1), |by| integer(by))?, reply)
+pub(crate) fn incrby(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    add(view, args.key(1), args.get(2).map_or(Ok(1), |by| integer(by))?, reply)
 }
 
 /// Also `DECR`.
-pub(crate) fn decrby(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
+pub(crate) fn decrby(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
     let by = args.get(2).map_or(Ok(1), |by| integer(by))?;
-    add(view, args[1], by.checked_neg().ok_or(error("ERR decrement would overflow"))?, reply)
+    add(view, args.key(1), by.checked_neg().ok_or(error("ERR decrement would overflow"))?, reply)
 }
 
-fn add(view: &mut dyn View, key: &[u8], by: i64, reply: &mut Reply) -> Outcome {
+fn add(view: &mut dyn View, key: Key, by: i64, reply: &mut Reply) -> Outcome {
     let entry = open(view, key)?;
     let old = number(view, &entry, parse_integer)?.ok_or(NOT_AN_INTEGER)?;
     let sum = old.checked_add(by).ok_or(OVERFLOW)?;
-    update(view, entry, itoa::Buffer::new().format(sum))?;
+    update(view, entry, itoa::Buffer::new().format(sum));
     reply.integer(sum);
     Ok(())
 }
 
-pub(crate) fn incrbyfloat(view: &mut dyn View, args: Args, reply: &mut Reply) -> Outcome {
-    let entry = open(view, args[1])?;
+pub(crate) fn incrbyfloat(view: &mut dyn View, args: &Args, reply: &mut Reply) -> Outcome {
+    let entry = open(view, args.key(1))?;
     let old = number(view, &entry, Extended::parse)?.ok_or(NOT_A_FLOAT)?;
     let sum = old.add(Extended::parse(args[2]).ok_or(NOT_A_FLOAT)?)?;
-    update(view, entry, &sum)?;
+    update(view, entry, &sum);
     reply.bulk(sum);
     Ok(())
 }

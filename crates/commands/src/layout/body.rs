@@ -1,30 +1,32 @@
-//! The buffer that a header is read into.
+//! The buffer in which a header's body is edited.
 
 use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
 
 use abreast_budget::{Charge, OverBudget};
 
-/// A new buffer has room for a small body and what follows it, and a larger one than the most is
+/// A new buffer has room for a small body, and a larger one than the most is
 /// not worth keeping.
 const USUAL_BYTES: usize = 512;
 const MOST_KEPT_BYTES: usize = 16 << 10;
-/// A deadline and a tag.
-const TRAILER_BYTES: usize = 9;
 
 thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
 /// Bytes whose room is handed on to the thread's next command, since most commands open one key at
-/// a time, and would otherwise allocate for each with its lock held.
+/// a time, and would otherwise allocate for each with its lock held. The default one has no room.
+#[derive(Default)]
 pub(crate) struct Body(Vec<u8>, Charge);
 
 impl Body {
+    /// A copy of a stored body.
     #[inline]
-    pub(super) fn new() -> Self {
-        let mut bytes = SPARE.take();
-        bytes.clear();
-        bytes.reserve(USUAL_BYTES);
-        Self(bytes, Charge::default())
+    pub(super) fn copy_of(stored: &[u8]) -> Result<Self, OverBudget> {
+        let mut body = Self(SPARE.take(), Charge::default());
+        body.charge(stored.len())?;
+        body.0.clear();
+        body.0.reserve(USUAL_BYTES.max(stored.len()));
+        body.0.extend_from_slice(stored);
+        Ok(body)
     }
 
     /// Charges the request for this buffer, at `bytes` if it has been charged for fewer.
@@ -33,13 +35,11 @@ impl Body {
         self.1.add(bytes.max(USUAL_BYTES).saturating_sub(self.1.bytes()))
     }
 
-    /// Makes room for `len` bytes and the rest of a header, so that a large value is not copied
-    /// again when it is saved.
+    /// Makes room for `len` bytes in all.
     #[inline]
     pub(crate) fn make_room(&mut self, len: usize) -> Result<(), OverBudget> {
-        let capacity = len + TRAILER_BYTES;
-        self.charge(capacity)?;
-        self.0.reserve_exact(capacity.saturating_sub(self.0.len()));
+        self.charge(len)?;
+        self.0.reserve_exact(len.saturating_sub(self.0.len()));
         Ok(())
     }
 }
@@ -47,7 +47,7 @@ impl Body {
 impl Drop for Body {
     #[inline]
     fn drop(&mut self) {
-        if self.0.capacity() <= MOST_KEPT_BYTES {
+        if (USUAL_BYTES..=MOST_KEPT_BYTES).contains(&self.0.capacity()) {
             SPARE.set(std::mem::take(&mut self.0));
         }
     }

@@ -7,7 +7,7 @@ use abreast_log::varint;
 use abreast_view::View;
 
 use super::packed::Packed;
-use super::{Entry, Kind};
+use super::{Entry, Head, Key, Kind};
 use crate::failure::Outcome;
 use crate::limits::{HASH_PACKING, PACKING};
 
@@ -33,9 +33,8 @@ impl<'k> Collection<'k> {
     }
 
     /// An empty collection in the place of whatever `key` holds.
-    pub(super) fn replacing(view: &mut dyn View, key: &'k [u8], kind: Kind) -> Outcome<Self> {
-        let mut entry = Entry::load(view, key)?;
-        entry.reset(view, kind);
+    pub(super) fn replacing(view: &mut dyn View, key: Key<'k>, kind: Kind) -> Outcome<Self> {
+        let entry = Head::load(view, key)?.reset(view, kind);
         Ok(Self { entry, len: 0, changed: true, touched: false })
     }
 

@@ -4,19 +4,16 @@
 use abreast_view::{Direction, View};
 
 use super::collection::Collection;
-use super::{Entry, Interval, Kind, List, Map, Rows, Selection};
+use super::{Entry, Head, Interval, Kind, List, Map, Rows, Selection};
 use crate::failure::Outcome;
 
 impl<'k> Entry<'k> {
     /// Replaces another key with a copy of this one, and gives this entry back.
-    pub(crate) fn copy_to(self, view: &mut dyn View, mut target: Entry) -> Outcome<Self> {
-        target.reset(view, self.kind);
+    pub(crate) fn copy_to(self, view: &mut dyn View, target: Head) -> Outcome<Self> {
         if self.kind == Kind::String {
-            self.copy_string_to(view, &mut target)?;
-            target.deadline = self.deadline;
-            target.save(view);
-            return Ok(self);
+            return self.copy_string_to(view, target).map(|()| self);
         }
+        let mut target = target.reset(view, self.kind);
         target.deadline = self.deadline;
         let (kind, source, target) = (self.kind, Collection::new(self), Collection::new(target));
         if kind == Kind::List {

@@ -21,7 +21,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use abreast_view::{Direction, HashSecret, Interrupted, View};
+use abreast_view::{Direction, HashSecret, HashedKey, Interrupted, View};
 
 use super::Rows;
 use super::field::{Field, HASH_END, hashed_field, split_hashed_field};
@@ -58,19 +58,19 @@ fn value_field(generation: u64, hash: u32, member: &[u8]) -> Field {
 }
 
 #[inline(always)]
-fn put_row(view: &mut dyn View, key: &[u8], field: &[u8], (member, value): (&[u8], &[u8])) {
+fn put_row(view: &mut dyn View, key: HashedKey<'_>, field: &[u8], (member, value): (&[u8], &[u8])) {
     if is_long(member) {
         long_members::put_pieces(view, key, field, member);
     }
-    view.put(key, field, value);
+    view.write(key, field, &[value]);
 }
 
 #[inline(always)]
-fn delete_row(view: &mut dyn View, key: &[u8], field: &[u8], member: &[u8]) {
+fn delete_row(view: &mut dyn View, key: HashedKey<'_>, field: &[u8], member: &[u8]) {
     if is_long(member) {
         long_members::delete_pieces(view, key, field, member);
     }
-    view.delete(key, field);
+    view.erase(key, field);
 }
 
 impl Hashed {
@@ -82,7 +82,7 @@ impl Hashed {
 
     /// Sets a member's value.
     #[inline(always)]
-    pub(super) fn put(&self, view: &mut dyn View, key: &[u8], member: &[u8], value: &[u8]) {
+    pub(super) fn put(&self, view: &mut dyn View, key: HashedKey<'_>, member: &[u8], value: &[u8]) {
         let field = self.field(view.hash_secret(), member);
         put_row(view, key, &field, (member, value));
     }
@@ -91,7 +91,7 @@ impl Hashed {
     pub(super) fn scan(
         &self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
         hashes: Range<u32>,
         mut visit: impl FnMut(u32, &[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), Interrupted> {
@@ -105,7 +105,7 @@ impl Hashed {
             }
             let [start, end] = [hashes.start, hashes.end].map(|h| hashed_field(generation, h, &[]));
             let range = (Included(&start[..]), Excluded(&end[..]));
-            view.scan(key, range, Direction::Forward, &mut |field, value| {
+            view.read_members(key, range, Direction::Forward, &mut |field, value| {
                 let (hash, name) = split_hashed_field(field, start.len());
                 let member =
                     if is_stand_in(name) { joiner.add(name, value) } else { Ok(Some(name)) };
@@ -124,7 +124,7 @@ impl Hashed {
     pub(super) fn delete(
         &mut self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
         member: &[u8],
         len: usize,
     ) -> Outcome {
@@ -140,7 +140,7 @@ impl Hashed {
     }
 
     /// Moves about `count` more members to the next generation.
-    fn rehash(&mut self, view: &mut dyn View, key: &[u8], count: usize) -> Outcome {
+    fn rehash(&mut self, view: &mut dyn View, key: HashedKey<'_>, count: usize) -> Outcome {
         let (mut rows, mut bytes, mut last, mut end) = (Rows::default(), 0, None, HASH_END);
         let mut pushed = Ok(());
         self.scan(view, key, self.moved_below..HASH_END, |hash, member, value| {
@@ -178,7 +178,7 @@ impl Hashed {
 mod tests {
     use std::collections::HashMap;
 
-    use abreast_view::MapView;
+    use abreast_view::{ByName, MapView};
 
     use super::*;
 
@@ -195,7 +195,7 @@ mod tests {
         for member in twins {
             view.put(b"key", &hashed.field(&secret, &member), &[0; MOST_MOVED_BYTES * 2 / 3]);
         }
-        hashed.rehash(&mut view, b"key", 64).unwrap();
+        hashed.rehash(&mut view, HashedKey::new(&secret, b"key"), 64).unwrap();
         for member in twins {
             assert!(view.get(b"key", &hashed.field(&secret, &member), &mut Vec::new()).unwrap());
         }

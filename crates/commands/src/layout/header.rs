@@ -2,20 +2,20 @@
 //!
 //! The bytes are a body, then a deadline of eight bytes if there is one, then a tag. With the
 //! fixed parts last, reading and writing a header never moves its body. A long key's
-//! [name](super::alias) follows the tag.
+//! [name](super::key) follows the tag.
 
-use std::borrow::Cow;
-
+use abreast_budget::OverBudget;
 use abreast_log::varint;
 use abreast_view::{Expiry, HEADER, Interrupted, Totals, View};
 
-use super::alias::{append_name, split_name, stored_key};
 use super::body::Body;
+use super::key::{Key, name_suffix, split_name};
 use crate::failure::{Outcome, WRONG_TYPE};
 
 const KIND_MASK: u8 = 0x07;
 const SPILLED: u8 = 0x08;
 const HAS_DEADLINE: u8 = 0x10;
+const HAS_LENGTH: &str = "a spilled body starts with its length";
 
 /// A key's type. The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +41,7 @@ impl Kind {
 /// A key, which need not exist, and its header. Changes reach the view when it is saved. At most
 /// one entry of a key may be changed at a time.
 pub(crate) struct Entry<'k> {
-    /// What the client calls the key.
-    name: &'k [u8],
-    /// What the view calls it. It is owned if it is an alias.
-    pub(super) key: Cow<'k, [u8]>,
+    pub(super) key: Key<'k>,
     /// Means nothing until the key exists or [`of_kind`](Self::of_kind) has been called.
     pub(crate) kind: Kind,
     pub(crate) deadline: Option<u64>,
@@ -63,57 +60,183 @@ struct Stored {
     expiry: Option<Expiry>,
 }
 
+/// A stored header, taken apart where it lies.
+#[derive(Clone, Copy)]
+pub(super) struct Header<'h> {
+    pub(super) kind: Kind,
+    pub(super) spilled: bool,
+    deadline: Option<u64>,
+    pub(super) body: &'h [u8],
+}
+
+impl<'h> Header<'h> {
+    #[inline(always)]
+    fn parse(bytes: &'h [u8], key: &Key<'_>) -> Self {
+        let bytes = if key.has_alias() { split_name(bytes).0 } else { bytes };
+        let (&tag, mut body) = bytes.split_last().expect("a header ends with its tag");
+        let mut deadline = None;
+        if tag & HAS_DEADLINE != 0 {
+            let (front, bytes) = body.split_last_chunk().expect("the tag says so");
+            (body, deadline) = (front, Some(u64::from_le_bytes(*bytes)));
+        }
+        Self { kind: Kind::numbered(tag & KIND_MASK), spilled: tag & SPILLED != 0, deadline, body }
+    }
+
+    /// The bytes of a string, or the members of a collection.
+    #[inline]
+    fn len(mut self) -> usize {
+        match self.kind {
+            _ if self.spilled => varint::take(&mut self.body).expect(HAS_LENGTH) as usize,
+            Kind::String => self.body.len(),
+            _ => self.body.last().map_or(0, |count| usize::from(*count)),
+        }
+    }
+}
+
+/// A key of which only the fixed facts were read. It can be deleted or overwritten, but not edited.
+pub(crate) struct Head<'k>(Entry<'k>);
+
+impl<'k> Head<'k> {
+    /// As [`Entry::load`].
+    #[inline(always)]
+    pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
+        let mut entry = Entry::absent(key);
+        entry.read(view, |_| Ok(None))?;
+        entry.expire_if_due(view);
+        Ok(Self(entry))
+    }
+
+    /// The length of a string or a collection of this kind. That of an absent key is zero.
+    #[inline]
+    pub(crate) fn len_of(view: &mut dyn View, key: Key<'k>, kind: Kind) -> Outcome<usize> {
+        let (mut entry, mut len) = (Entry::absent(key), 0);
+        entry.read(view, |header| {
+            len = header.len();
+            Ok(None)
+        })?;
+        entry.expire_if_due(view);
+        Ok(if entry.of_kind(kind)?.exists() { len } else { 0 })
+    }
+
+    /// None if the key is absent.
+    #[inline]
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        self.exists().then_some(self.0.kind)
+    }
+
+    #[inline]
+    pub(crate) fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    #[inline]
+    pub(crate) fn deadline(&self) -> Option<u64> {
+        self.0.deadline
+    }
+
+    /// Deletes the key, if it exists.
+    pub(crate) fn delete(mut self, view: &mut dyn View) {
+        self.0.delete(view);
+    }
+
+    /// Drops the key's contents and deadline, to make way for others. It must then be saved.
+    #[inline]
+    pub(super) fn reset(mut self, view: &mut dyn View, kind: Kind) -> Entry<'k> {
+        self.0.reset(view, kind);
+        self.0
+    }
+}
+
+impl<'k> From<Entry<'k>> for Head<'k> {
+    #[inline]
+    fn from(entry: Entry<'k>) -> Self {
+        Self(entry)
+    }
+}
+
 impl<'k> Entry<'k> {
     /// Reads a key. One that has expired is absent, and is deleted if the view can write.
     #[inline(always)]
-    pub(crate) fn load(view: &mut dyn View, key: &'k [u8]) -> Result<Self, Interrupted> {
-        let mut entry = Self::load_even_if_expired(view, key)?;
-        if entry.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
-            if view.is_writable() {
-                entry.delete(view);
-            }
-            entry.forget();
+    pub(crate) fn load(view: &mut dyn View, key: Key<'k>) -> Result<Self, Interrupted> {
+        let mut entry = Self::absent(key);
+        entry.read(view, |header| Body::copy_of(header.body).map(Some))?;
+        entry.expire_if_due(view);
+        if !entry.exists() {
+            entry.body = Body::copy_of(&[])?;
         }
         Ok(entry)
     }
 
+    /// Lends a key's body to `take` where it lies, if the key is alive, is of this `kind` and has all
+    /// its value in its header. Otherwise it returns the key's entry, which may only be read.
     #[inline(always)]
-    fn load_even_if_expired(view: &mut dyn View, name: &'k [u8]) -> Result<Self, Interrupted> {
-        let (key, body, stored) = (stored_key(name), Body::new(), Stored::default());
-        let mut entry =
-            Self { name, key, kind: Kind::String, deadline: None, body, spilled: false, stored };
-        let exists = view.get(&entry.key, HEADER, &mut entry.body)?;
-        let len = entry.body.len();
-        entry.body.charge(len)?;
-        if !exists {
-            entry.body.clear();
-            return Ok(entry);
+    pub(super) fn lend(
+        view: &mut dyn View,
+        key: Key<'k>,
+        kind: Kind,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<Option<Self>, Interrupted> {
+        let (mut entry, time_ms, mut was_lent) = (Self::absent(key), view.expiry_time_ms(), false);
+        entry.read(view, |header| {
+            if header.kind != kind || header.deadline.is_some_and(|deadline| deadline <= time_ms) {
+                return Ok(None);
+            }
+            if header.spilled {
+                return Body::copy_of(header.body).map(Some);
+            }
+            take(header.body);
+            was_lent = true;
+            Ok(None)
+        })?;
+        entry.expire_if_due(view);
+        Ok((!was_lent).then_some(entry))
+    }
+
+    #[inline(always)]
+    fn absent(key: Key<'k>) -> Self {
+        let (body, stored) = Default::default();
+        Self { key, kind: Kind::String, deadline: None, body, spilled: false, stored }
+    }
+
+    /// Fills an [absent](Self::absent) entry in from the key's header, expired or not, if it has
+    /// one. `keep` is shown that header, and gives the body that the entry is to have.
+    #[inline(always)]
+    fn read(
+        &mut self,
+        view: &mut dyn View,
+        mut keep: impl FnMut(Header<'_>) -> Result<Option<Body>, OverBudget>,
+    ) -> Result<(), Interrupted> {
+        let mut kept = Ok(());
+        let exists = view.read(self.key.hashed(), HEADER, &mut |bytes| {
+            let header = Header::parse(bytes, &self.key);
+            (self.kind, self.spilled, self.deadline) =
+                (header.kind, header.spilled, header.deadline);
+            match keep(header) {
+                Ok(Some(body)) => self.body = body,
+                Ok(None) => {}
+                Err(why) => kept = Err(why),
+            }
+        })?;
+        if exists {
+            self.stored = self.as_stored();
         }
-        if entry.has_alias() {
-            let len = split_name(&entry.body).0.len();
-            entry.body.truncate(len);
+        Ok(kept?)
+    }
+
+    #[inline(always)]
+    fn expire_if_due(&mut self, view: &mut dyn View) {
+        if self.deadline.is_some_and(|deadline| view.has_passed(deadline)) {
+            if view.is_writable() {
+                self.delete(view);
+            }
+            self.forget();
         }
-        let tag = entry.body.pop().expect("a header ends with its tag");
-        entry.kind = Kind::numbered(tag & KIND_MASK);
-        entry.spilled = tag & SPILLED != 0;
-        if tag & HAS_DEADLINE != 0 {
-            let (body, deadline) = entry.body.split_last_chunk().expect("the tag says so");
-            let len = body.len();
-            entry.deadline = Some(u64::from_le_bytes(*deadline));
-            entry.body.truncate(len);
-        }
-        entry.stored = entry.as_stored();
-        Ok(entry)
     }
 
     #[inline]
     fn as_stored(&self) -> Stored {
         let expiry = |deadline_ms| Expiry { deadline_ms, has_members: self.spilled };
         Stored { exists: true, expiry: self.deadline.map(expiry) }
-    }
-
-    fn has_alias(&self) -> bool {
-        matches!(&self.key, Cow::Owned(_))
     }
 
     pub(crate) fn exists(&self) -> bool {
@@ -124,7 +247,7 @@ impl<'k> Entry<'k> {
     #[inline]
     pub(super) fn spilled_body(&self) -> (usize, &[u8]) {
         let mut rest = &self.body[..];
-        let len = varint::take(&mut rest).expect("a spilled body starts with its length");
+        let len = varint::take(&mut rest).expect(HAS_LENGTH);
         (len as usize, rest)
     }
 
@@ -139,39 +262,57 @@ impl<'k> Entry<'k> {
     }
 
     /// Writes the header.
+    #[inline]
     pub(crate) fn save(mut self, view: &mut dyn View) {
-        let mut tag = self.kind as u8 | if self.spilled { SPILLED } else { 0 };
-        if let Some(deadline) = self.deadline {
-            self.body.extend_from_slice(&deadline.to_le_bytes());
-            tag |= HAS_DEADLINE;
-        }
-        self.body.push(tag);
-        if self.has_alias() {
-            append_name(&mut self.body, self.name);
-        }
-        view.put(&self.key, HEADER, &self.body);
+        self.write_header(view, &self.body);
         self.record_change(view, self.as_stored());
+    }
+
+    /// Writes the header with another body, which goes straight to the view.
+    #[inline]
+    pub(super) fn save_with_body(mut self, view: &mut dyn View, body: &[u8]) {
+        self.write_header(view, body);
+        self.record_change(view, self.as_stored());
+    }
+
+    fn write_header(&self, view: &mut dyn View, body: &[u8]) {
+        let mut trailer = [self.kind as u8 | if self.spilled { SPILLED } else { 0 }; 9];
+        if let Some(deadline) = self.deadline {
+            trailer[..8].copy_from_slice(&deadline.to_le_bytes());
+            trailer[8] |= HAS_DEADLINE;
+        }
+        let trailer = &trailer[if self.deadline.is_some() { 0 } else { 8 }..];
+        let (key, name) = (self.key.hashed(), self.key.name());
+        match self.key.has_alias() {
+            false => view.write(key, HEADER, &[body, trailer]),
+            true => view.write(key, HEADER, &[body, trailer, name, &name_suffix(name)]),
+        }
     }
 
     /// Saves the key with this deadline, or deletes it if that is not in the future.
     pub(crate) fn save_until(mut self, view: &mut dyn View, deadline_ms: u64) {
         if deadline_ms <= view.now_ms() {
-            if !self.exists() {
-                // The key came and went, which `WATCH` has to notice.
-                view.put(&self.key, HEADER, &[self.kind as u8]);
-                view.delete(&self.key, HEADER);
-            }
-            return self.delete(view);
+            return self.expire_at_once(view);
         }
         self.deadline = Some(deadline_ms);
         self.save(view);
+    }
+
+    /// Ends a key that was written with a deadline in the past.
+    pub(super) fn expire_at_once(mut self, view: &mut dyn View) {
+        if !self.exists() {
+            // The key came and went, which `WATCH` has to notice.
+            view.write(self.key.hashed(), HEADER, &[&[self.kind as u8]]);
+            view.erase(self.key.hashed(), HEADER);
+        }
+        self.delete(view);
     }
 
     /// Deletes the key, if it exists.
     pub(crate) fn delete(&mut self, view: &mut dyn View) {
         self.reset(view, self.kind);
         if self.exists() {
-            view.delete(&self.key, HEADER);
+            view.erase(self.key.hashed(), HEADER);
             self.record_change(view, Stored::default());
         }
     }
@@ -181,7 +322,7 @@ impl<'k> Entry<'k> {
     pub(crate) fn reset(&mut self, view: &mut dyn View, kind: Kind) {
         // Even if no member is left: their tombstones would lie in the way of the key's next life.
         if self.spilled {
-            view.clear_members(&self.key);
+            view.erase_members(self.key.hashed());
         }
         (self.kind, self.deadline, self.spilled) = (kind, None, false);
         self.body.clear();
@@ -202,14 +343,16 @@ impl<'k> Entry<'k> {
             view.add_to_totals(Totals { keys, expiring });
         }
         if new.expiry != old.expiry {
-            view.update_expiry(&self.key, old.expiry, new.expiry);
+            view.record_expiry(self.key.hashed(), old.expiry, new.expiry);
         }
     }
 }
 
 /// A key's stored deadline in the log's time, even if it has passed.
-pub fn deadline(view: &mut dyn View, key: &[u8]) -> Result<Option<u64>, Interrupted> {
-    Ok(Entry::load_even_if_expired(view, key)?.deadline)
+pub fn deadline(view: &mut dyn View, key: Key<'_>) -> Result<Option<u64>, Interrupted> {
+    let mut entry = Entry::absent(key);
+    entry.read(view, |_| Ok(None))?;
+    Ok(entry.deadline)
 }
 
 /// A guess at the deadline in a header's bytes, for prefetching. It is right unless the key has an alias.

@@ -9,7 +9,7 @@ use super::Score;
 use super::field::{order_field, sort_key};
 use super::hashed::Hashed;
 use super::long_members::is_long;
-use crate::args::{Args, float};
+use crate::args::{Rest, float};
 
 /// Below and above every field.
 const FRONT: &[u8] = &[0];
@@ -40,7 +40,7 @@ pub(crate) enum Hint {
 
 impl Hint {
     /// Passes on the field of every member that `args` name.
-    pub(crate) fn members(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
+    pub(crate) fn members(self, secret: &HashSecret, args: Rest, mut each: impl FnMut(&[u8])) {
         let each = |member: &&[u8]| each(&Hashed::default().field(secret, member));
         match self {
             Self::Member(at) => args[at..].iter().step_by(2).for_each(each),
@@ -51,7 +51,7 @@ impl Hint {
     }
 
     /// Passes on the fields, or the places where scans will start. `args` must suit the command.
-    pub(crate) fn fields(self, secret: &HashSecret, args: Args, mut each: impl FnMut(&[u8])) {
+    pub(crate) fn fields(self, secret: &HashSecret, args: Rest, mut each: impl FnMut(&[u8])) {
         let counts_from_back = || parse_integer(args[2]).is_some_and(|index| index < 0);
         match self {
             Self::Member(at) => each(&Hashed::default().field(secret, args[at])),

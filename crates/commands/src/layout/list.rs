@@ -12,7 +12,7 @@ use abreast_view::{Direction, Interrupted, View};
 use super::collection::Collection;
 use super::packed::{self, Packed};
 use super::runs::{Run, Runs};
-use super::{Entry, Kind, Rows};
+use super::{Entry, Key, Kind, Rows};
 use crate::failure::Outcome;
 use crate::limits::{
     MAX_SINGLE_DELETES, MOST_CLOSED_UP_BYTES, MOST_MERGED_BYTES, MOST_REBUILT_BYTES,
@@ -39,7 +39,7 @@ pub(crate) struct List<'k> {
 
 impl<'k> List<'k> {
     #[inline]
-    pub(crate) fn open(view: &mut dyn View, key: &'k [u8]) -> Outcome<Self> {
+    pub(crate) fn open(view: &mut dyn View, key: Key<'k>) -> Outcome<Self> {
         Ok(Self::new(Collection::new(Entry::load(view, key)?.of_kind(Kind::List)?)))
     }
 
@@ -58,7 +58,7 @@ impl<'k> List<'k> {
 
     #[inline]
     pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
-        self.runs.save_table(view, &self.collection.entry.key, self.had_table);
+        self.runs.save_table(view, self.collection.entry.key.hashed(), self.had_table);
         self.collection.save(view, |details| self.runs.put_details(details));
         Ok(())
     }
@@ -101,10 +101,15 @@ impl<'k> List<'k> {
         for run in runs {
             let (from, to) = (run.field(0), run.field(run.len));
             let range = (Included(&from[..]), Excluded(&to[..]));
-            view.scan(&self.collection.entry.key, range, direction, &mut |_, element| {
-                flow = step(element);
-                flow
-            })?;
+            view.read_members(
+                self.collection.entry.key.hashed(),
+                range,
+                direction,
+                &mut |_, element| {
+                    flow = step(element);
+                    flow
+                },
+            )?;
             if flow.is_break() {
                 break;
             }
@@ -119,7 +124,7 @@ impl<'k> List<'k> {
         if !runs.has_unread() {
             return Ok(runs);
         }
-        Ok(self.runs.read_all(view, &self.collection.entry.key)?.clip(places))
+        Ok(self.runs.read_all(view, self.collection.entry.key.hashed())?.clip(places))
     }
 
     /// The elements at `places`, as the members of rows.
@@ -233,7 +238,7 @@ impl<'k> List<'k> {
 
     /// Deletes the elements at `places`, which are in order and not all, and moves no others.
     fn cut(&mut self, view: &mut dyn View, places: &[usize]) -> Outcome {
-        let key = &self.collection.entry.key;
+        let key = self.collection.entry.key.hashed();
         let (mut runs, mut start, mut ahead) = (Runs::default(), 0, places);
         let (old, cuts) = (self.runs.read_all(view, key)?.0, count_cuts(places));
         // The runs and their table, and their copies if they are merged.
@@ -247,7 +252,7 @@ impl<'k> List<'k> {
                     runs.0.push(Run { first: run.first + from as i64, len: to - from, ..run });
                 }
                 if to < run.len {
-                    view.delete(key, &run.field(to));
+                    view.erase(key, &run.field(to));
                 }
                 from = to + 1;
             }
@@ -335,8 +340,8 @@ impl<'k> List<'k> {
     ) -> Outcome {
         let (len, new_len) = (self.len(), self.len() - places.len() + new.len());
         if new_len == len {
-            let (key, runs) = (&self.collection.entry.key, self.runs_at(view, places)?);
-            runs.fields().zip(new).for_each(|(field, element)| view.put(key, &field, element));
+            let (key, runs) = (self.collection.entry.key.hashed(), self.runs_at(view, places)?);
+            runs.fields().zip(new).for_each(|(field, element)| view.write(key, &field, &[element]));
             return Ok(());
         }
         self.collection.changed = true;
@@ -369,14 +374,14 @@ impl<'k> List<'k> {
         places: Range<usize>,
         new: impl ExactSizeIterator<Item = &'a [u8]>,
     ) -> Outcome {
-        let (key, len, added) = (&self.collection.entry.key, self.len(), new.len());
+        let (key, len, added) = (self.collection.entry.key.hashed(), self.len(), new.len());
         let outlasts = |run: Option<&Run>| run.is_some_and(|run| run.len > places.len());
         let is_within_an_end = places.start == 0 && outlasts(self.runs.0.first())
             || places.end == len && outlasts(self.runs.0.last());
         if !is_within_an_end {
             self.runs = self.runs.read_all(view, key)?;
         }
-        self.runs.clip(places.clone()).fields().for_each(|field| view.delete(key, &field));
+        self.runs.clip(places.clone()).fields().for_each(|field| view.erase(key, &field));
         let (mut front, mut back) =
             (self.runs.clip(0..places.start), self.runs.clip(places.end..len));
         let target = match (front.0.last_mut(), back.0.first_mut()) {
@@ -394,7 +399,8 @@ impl<'k> List<'k> {
                 run
             }
         };
-        new.enumerate().for_each(|(offset, element)| view.put(key, &target.field(offset), element));
+        new.enumerate()
+            .for_each(|(offset, element)| view.write(key, &target.field(offset), &[element]));
         front.0.append(&mut back.0);
         (self.runs, self.collection.len) = (front, len - places.len() + added);
         Ok(())
@@ -407,15 +413,16 @@ impl<'k> List<'k> {
         len: usize,
         elements: impl Iterator<Item = &'a [u8]>,
     ) {
-        view.clear_members(&self.collection.entry.key);
+        view.erase_members(self.collection.entry.key.hashed());
         (self.collection.len, self.collection.changed, self.had_table) = (len, true, false);
         self.put_all(view, elements);
     }
 
     /// Writes all the elements, of a list that has no members yet, as one run.
     fn put_all<'a>(&mut self, view: &mut dyn View, elements: impl Iterator<Item = &'a [u8]>) {
-        let (key, run) = (&self.collection.entry.key, Run { lane: 0, first: 0, len: self.len() });
-        elements.enumerate().for_each(|(at, element)| view.put(key, &run.field(at), element));
+        let (key, run) =
+            (self.collection.entry.key.hashed(), Run { lane: 0, first: 0, len: self.len() });
+        elements.enumerate().for_each(|(at, element)| view.write(key, &run.field(at), &[element]));
         self.runs = Runs((run.len > 0).then_some(run).into_iter().collect());
     }
 }

@@ -17,7 +17,7 @@
 //! Left out: a sorted set's [order](super::order) holds each member whole, since it sorts by them.
 
 use abreast_budget::{Charge, OverBudget};
-use abreast_view::View;
+use abreast_view::{HashedKey, View};
 
 use super::field::Field;
 use crate::limits::sizes;
@@ -49,14 +49,14 @@ pub(super) fn stand_in(member: &[u8]) -> StandIn {
 
 /// Writes the pieces of the long member whose value has `field`.
 #[cold]
-pub(super) fn put_pieces(view: &mut dyn View, key: &[u8], field: &[u8], member: &[u8]) {
-    pieces(field, member).for_each(|(field, piece)| view.put(key, &field, piece));
+pub(super) fn put_pieces(view: &mut dyn View, key: HashedKey<'_>, field: &[u8], member: &[u8]) {
+    pieces(field, member).for_each(|(field, piece)| view.write(key, &field, &[piece]));
 }
 
 /// Deletes them.
 #[cold]
-pub(super) fn delete_pieces(view: &mut dyn View, key: &[u8], field: &[u8], member: &[u8]) {
-    pieces(field, member).for_each(|(field, _)| view.delete(key, &field));
+pub(super) fn delete_pieces(view: &mut dyn View, key: HashedKey<'_>, field: &[u8], member: &[u8]) {
+    pieces(field, member).for_each(|(field, _)| view.erase(key, &field));
 }
 
 fn pieces<'m>(field: &[u8], member: &'m [u8]) -> impl Iterator<Item = (Field, &'m [u8])> {

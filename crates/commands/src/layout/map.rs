@@ -1,23 +1,29 @@
 //! Hashes, sets and sorted sets, which are all maps from members to values. A set's values are
 //! empty, and a sorted set's are [`Score`]s.
 
-use std::borrow::Cow;
-use std::ops::ControlFlow::Break;
+use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_view::{Direction, Interrupted, View, Visitor};
+use smallvec::SmallVec;
 
 use super::collection::Collection;
-use super::details;
 use super::field::{HASH_END, sort_key};
 use super::hashed::Hashed;
 use super::order::Order;
 use super::packed::{self, Packed};
 use super::{Entry, Kind, Rows, Score};
+use super::{Key, details};
 use crate::failure::{MEMBER_TOO_LONG, Outcome};
 use crate::limits::sizes;
 
 /// A sorted set of this many chunks is worth a clear before it is built.
 const MANY_CHUNKS: usize = 16;
+
+/// A packed map is searched where it lies, perhaps under a lock, for no more members than this.
+const MOST_LOOKUPS_IN_PLACE: usize = 32;
+
+/// A member's value in a set, which is empty, or in a sorted set.
+type SmallValue = SmallVec<[u8; size_of::<Score>()]>;
 
 /// A hash, a set or a sorted set. After a change it must be saved.
 pub(crate) struct Map<'k> {
@@ -29,7 +35,7 @@ pub(crate) struct Map<'k> {
 
 impl<'k> Map<'k> {
     #[inline(always)]
-    pub(crate) fn open(view: &mut dyn View, key: &'k [u8], kind: Kind) -> Outcome<Self> {
+    pub(crate) fn open(view: &mut dyn View, key: Key<'k>, kind: Kind) -> Outcome<Self> {
         Self::from_entry(Entry::load(view, key)?, kind)
     }
 
@@ -48,8 +54,51 @@ impl<'k> Map<'k> {
         Self { collection, hashed, order }
     }
 
+    /// Shows `take` the value of each of `members` in the map at `key`, or that there is none.
+    #[inline]
+    pub(crate) fn look_up(
+        view: &mut dyn View,
+        (key, kind): (Key<'k>, Kind),
+        members: &[&[u8]],
+        mut take: impl FnMut(Option<&[u8]>),
+    ) -> Outcome {
+        let entry = match members.len() {
+            ..=MOST_LOOKUPS_IN_PLACE => Entry::lend(view, key, kind, |body| {
+                let (rows, _) = Packed::of_stored(kind, body);
+                members.iter().for_each(|member| take(rows.clone().value_of(member)));
+            })?,
+            _ => Some(Entry::load(view, key)?),
+        };
+        let Some(entry) = entry else { return Ok(()) };
+        let map = Self::from_entry(entry, kind)?;
+        members.iter().try_for_each(|member| map.get(view, member, &mut take))
+    }
+
+    /// Tells `begin` how many rows the map at `key` has, and then shows each to `row`. Both write to `out`.
+    #[inline]
+    pub(crate) fn list<T>(
+        view: &mut dyn View,
+        (key, kind): (Key<'k>, Kind),
+        out: &mut T,
+        begin: impl Fn(&mut T, usize),
+        row: impl Fn(&mut T, &[u8], &[u8]),
+    ) -> Outcome {
+        let entry = Entry::lend(view, key, kind, |body| {
+            let (rows, len) = Packed::of_stored(kind, body);
+            begin(out, len);
+            rows.for_each(|packed| row(out, packed.member, packed.value));
+        })?;
+        let Some(entry) = entry else { return Ok(()) };
+        let map = Self::from_entry(entry, kind)?;
+        begin(out, map.len());
+        Ok(map.each(view, &mut |member, value| {
+            row(out, member, value);
+            Continue(())
+        })?)
+    }
+
     /// Replaces whatever `key` holds with `rows`, whose members are distinct.
-    pub(crate) fn store(view: &mut dyn View, key: &'k [u8], kind: Kind, rows: &Rows) -> Outcome {
+    pub(crate) fn store(view: &mut dyn View, key: Key<'k>, kind: Kind, rows: &Rows) -> Outcome {
         let longest = sizes().sorted_member;
         if kind == Kind::SortedSet && rows.iter().any(|(member, _)| member.len() > longest) {
             return Err(MEMBER_TOO_LONG);
@@ -63,7 +112,7 @@ impl<'k> Map<'k> {
         // have written there since its snapshot. After a clear, scans meet only this view's writes.
         if self.collection.entry.kind == Kind::SortedSet && rows.len() > MANY_CHUNKS * sizes().chunk
         {
-            view.clear_members(&self.collection.entry.key);
+            view.erase_members(self.collection.entry.key.hashed());
         }
         rows.iter().try_for_each(|(member, value)| self.add_absent(view, member, value))?;
         self.save(view)
@@ -75,19 +124,42 @@ impl<'k> Map<'k> {
 
     #[inline]
     pub(crate) fn save(self, view: &mut dyn View) -> Outcome {
-        self.order.save(view, &self.collection.entry.key);
+        self.order.save(view, self.collection.entry.key.hashed());
         self.collection.save(view, |out| details::put(out, &self.hashed, &self.order));
         Ok(())
     }
 
+    /// Lends a member's value to `take`, or shows it that there is none.
     #[inline]
-    pub(crate) fn get(&self, view: &mut dyn View, member: &[u8]) -> Outcome<Option<Cow<'_, [u8]>>> {
-        if let Some(mut rows) = self.collection.packed() {
-            return Ok(rows.find(|row| row.member == member).map(|row| row.value.into()));
+    pub(crate) fn get<T>(
+        &self,
+        view: &mut dyn View,
+        member: &[u8],
+        take: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Outcome<T> {
+        if let Some(rows) = self.collection.packed() {
+            return Ok(take(rows.value_of(member)));
         }
-        let mut value = Vec::new();
         let field = self.hashed.field(view.hash_secret(), member);
-        Ok(view.get(&self.collection.entry.key, &field, &mut value)?.then_some(value.into()))
+        let (mut take, mut taken) = (Some(take), None);
+        view.read(self.collection.entry.key.hashed(), &field, &mut |value| {
+            taken = take.take().map(|take| take(Some(value)));
+        })?;
+        Ok(taken.or_else(|| take.map(|take| take(None))).expect("a value is lent at most once"))
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, view: &mut dyn View, member: &[u8]) -> Outcome<bool> {
+        self.get(view, member, |value| value.is_some())
+    }
+
+    /// What is needed of an old value in order to replace it. Of a hash's, which may be large, nothing is.
+    #[inline]
+    fn needed_of(&self, value: &[u8]) -> SmallValue {
+        match self.collection.entry.kind {
+            Kind::SortedSet => SmallValue::from_slice(value),
+            _ => SmallValue::new(),
+        }
     }
 
     /// Sets a member's value, and says whether the member is new.
@@ -109,8 +181,9 @@ impl<'k> Map<'k> {
         member: &[u8],
         change: impl FnOnce(Option<&[u8]>) -> Outcome<Option<V>>,
     ) -> Outcome<bool> {
-        let old = self.get(view, member)?;
-        let Some(new) = change(old.as_deref())? else { return Ok(false) };
+        let (new, old) =
+            self.get(view, member, |old| (change(old), old.map(|old| self.needed_of(old))))?;
+        let Some(new) = new? else { return Ok(false) };
         let new = new.as_ref();
         // The row may be copied into the header, on its way to the write set.
         abreast_budget::admit(2 * (member.len() + new.len()))?;
@@ -125,7 +198,6 @@ impl<'k> Map<'k> {
                 if self.collection.entry.kind != Kind::Hash
                     && ((old.is_empty() && new.is_empty()) || *old == *new) => {}
             Some(old) if self.collection.entry.spilled => {
-                let old = old.into_owned();
                 self.remove_from_order(view, member, &old)?;
                 self.put_member(view, member, new)?;
             }
@@ -142,7 +214,8 @@ impl<'k> Map<'k> {
         if !self.collection.entry.spilled {
             return Ok(self.remove_packed(member).is_some());
         }
-        let Some(value) = self.get(view, member)?.map(Cow::into_owned) else { return Ok(false) };
+        let value = self.get(view, member, |value| value.map(|value| self.needed_of(value)))?;
+        let Some(value) = value else { return Ok(false) };
         self.remove_present(view, member, &value)?;
         Ok(true)
     }
@@ -184,7 +257,7 @@ impl<'k> Map<'k> {
         let from = cursor.min(HASH_END.into()) as u32;
         self.hashed.scan(
             view,
-            &self.collection.entry.key,
+            self.collection.entry.key.hashed(),
             from..HASH_END,
             |hash, member, value| {
                 if seen >= count && hash != last {
@@ -214,7 +287,12 @@ impl<'k> Map<'k> {
         }
         self.collection.len -= 1;
         self.collection.changed = true;
-        self.hashed.delete(view, &self.collection.entry.key, member, self.collection.len)?;
+        self.hashed.delete(
+            view,
+            self.collection.entry.key.hashed(),
+            member,
+            self.collection.len,
+        )?;
         self.remove_from_order(view, member, value)
     }
 
@@ -249,7 +327,7 @@ impl<'k> Map<'k> {
     }
 
     fn put_member(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
-        let Entry { ref key, kind, .. } = self.collection.entry;
+        let (key, kind) = (self.collection.entry.key.hashed(), self.collection.entry.kind);
         self.hashed.put(view, key, member, value);
         if kind != Kind::SortedSet {
             return Ok(());
@@ -258,7 +336,7 @@ impl<'k> Map<'k> {
     }
 
     fn remove_from_order(&mut self, view: &mut dyn View, member: &[u8], value: &[u8]) -> Outcome {
-        let Entry { ref key, kind, .. } = self.collection.entry;
+        let (key, kind) = (self.collection.entry.key.hashed(), self.collection.entry.kind);
         if kind != Kind::SortedSet {
             return Ok(());
         }

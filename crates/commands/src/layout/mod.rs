@@ -25,13 +25,20 @@
 //! layout lets a scan meet more than a few for each live member: a list's lie outside its runs, and
 //! maps move their members away from theirs.
 //!
+//! A handler opens a [`Key`] in the cheapest way that serves it:
+//!
+//! | to | use | the header's body is |
+//! | --- | --- | --- |
+//! | learn a type, a length or a deadline; delete or overwrite | [`Head`] | not read |
+//! | read a string, some members of a map, or all of them | [`read_string`], [`Map::look_up`], [`Map::list`] | borrowed from the store |
+//! | do anything else | [`Entry`], [`Map`], [`List`] | copied once, into a buffer that is reused |
+//!
 //! [`Map`] and [`List`] hide the difference between packed and spilled from the handlers.
 //!
 //! All of this is a stored format. Bytes that do not follow it cause a panic: they have passed
 //! the checksums of the log and the disk, so they are a bug.
 //! A change to it must raise the versions of the data folder, of backups and of the peer protocol.
 
-mod alias;
 mod body;
 mod collection;
 mod copy;
@@ -40,6 +47,7 @@ mod field;
 mod hashed;
 mod header;
 mod hints;
+mod key;
 mod list;
 mod long_members;
 mod map;
@@ -53,12 +61,13 @@ mod score;
 mod sorted;
 mod string;
 
-pub use alias::{key_name, stored_key};
-pub(crate) use header::{Entry, Kind};
+pub(crate) use header::{Entry, Head, Kind};
 pub use header::{deadline, likely_deadline};
 pub(crate) use hints::Hint;
+pub use key::{Key, key_name, stored_key};
 pub(crate) use list::List;
 pub(crate) use map::Map;
 pub(crate) use rows::Rows;
 pub(crate) use score::Score;
 pub(crate) use sorted::{Interval, LexEdge, Selection};
+pub(crate) use string::read_string;

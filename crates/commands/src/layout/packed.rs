@@ -18,6 +18,7 @@ pub(super) struct Row<'a> {
 }
 
 /// Reads rows.
+#[derive(Clone)]
 pub(super) struct Packed<'a> {
     has_values: bool,
     rest: &'a [u8],
@@ -27,6 +28,19 @@ pub(super) struct Packed<'a> {
 impl<'a> Packed<'a> {
     pub(super) fn new(kind: Kind, body: &'a [u8]) -> Self {
         Self { has_values: has_values(kind), rest: body, offset: 0 }
+    }
+
+    /// The rows of a body as it is stored, and their number, which follows them there.
+    #[inline]
+    pub(super) fn of_stored(kind: Kind, body: &'a [u8]) -> (Self, usize) {
+        let (len, rows) = body.split_last().expect("a packed body ends with its length");
+        (Self::new(kind, rows), usize::from(*len))
+    }
+
+    /// The value of a member.
+    #[inline]
+    pub(super) fn value_of(mut self, member: &[u8]) -> Option<&'a [u8]> {
+        self.find(|row| row.member == member).map(|row| row.value)
     }
 
     /// Visits the rows from either end.

@@ -21,7 +21,7 @@
 use std::ops::Range;
 
 use abreast_log::varint;
-use abreast_view::{Interrupted, View};
+use abreast_view::{HashedKey, Interrupted, View};
 use smallvec::SmallVec;
 
 use super::number::sortable;
@@ -104,28 +104,34 @@ impl Runs {
     }
 
     /// These same runs, with the table read.
-    pub(super) fn read_all(&self, view: &mut dyn View, key: &[u8]) -> Result<Self, Interrupted> {
+    pub(super) fn read_all(
+        &self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+    ) -> Result<Self, Interrupted> {
         let [first, Run { lane: UNREAD, .. }, last] = self.0[..] else {
             return Ok(Self(self.0.clone()));
         };
-        let mut table = Vec::new();
-        assert!(view.get(key, TABLE, &mut table)?, "a list with more than two runs has a table");
-        let mut rest = &table[..];
-        let between = std::iter::from_fn(|| (!rest.is_empty()).then(|| Run::take(&mut rest)));
-        Ok(Self([first].into_iter().chain(between).chain([last]).collect()))
+        let mut runs = Self::default();
+        let has_table = view.read(key, TABLE, &mut |mut table| {
+            let between = std::iter::from_fn(|| (!table.is_empty()).then(|| Run::take(&mut table)));
+            runs = Self([first].into_iter().chain(between).chain([last]).collect());
+        })?;
+        assert!(has_table, "a list with more than two runs has a table");
+        Ok(runs)
     }
 
     /// Writes or deletes the table, unless it was not even read.
     #[inline]
-    pub(super) fn save_table(&self, view: &mut dyn View, key: &[u8], had_table: bool) {
+    pub(super) fn save_table(&self, view: &mut dyn View, key: HashedKey<'_>, had_table: bool) {
         match &self.0[..] {
             _ if self.has_unread() => {}
             [_, between @ .., _] if !between.is_empty() => {
                 let mut table = Vec::new();
                 between.iter().for_each(|run| run.put(&mut table));
-                view.put(key, TABLE, &table);
+                view.write(key, TABLE, &[&table]);
             }
-            _ if had_table => view.delete(key, TABLE),
+            _ if had_table => view.erase(key, TABLE),
             _ => {}
         }
     }

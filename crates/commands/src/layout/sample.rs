@@ -149,7 +149,7 @@ impl Map<'_> {
         start: u32,
         reach: u32,
     ) -> Outcome<(Option<Row>, u32)> {
-        let (key, end) = (&self.collection.entry.key, start + reach);
+        let (key, end) = (self.collection.entry.key.hashed(), start + reach);
         let wanted = rng().random_range(0..WINDOW);
         let (mut row, mut gap, mut seen, mut excess) = (None, reach, 0, reach);
         let mut flow = Continue(());

@@ -293,7 +293,7 @@ impl Map<'_> {
                 visit(member, score)
             },
         };
-        self.order.walk(view, &self.collection.entry.key, &mut walk)?;
+        self.order.walk(view, self.collection.entry.key.hashed(), &mut walk)?;
         Ok(skip - walk.skip)
     }
 }

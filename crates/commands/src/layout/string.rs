@@ -27,13 +27,47 @@ use abreast_log::varint;
 use abreast_view::{Direction, View};
 
 use super::number::sortable;
-use super::{Entry, Kind, Rows};
+use super::{Entry, Head, Key, Kind, Rows};
 use crate::failure::Outcome;
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES, sizes};
 
 /// The fields of a longer string's pieces might not fit in one record with its bytes and its key. So
 /// if such a string is written at once, it stays in its header.
 const LONGEST_SPILL: usize = MAX_STRING_BYTES - 2 * MAX_KEY_BYTES;
+
+/// Shows `take` a key's whole string, if it holds one. Returns the key's kind, if it exists.
+#[inline]
+pub(crate) fn read_string(
+    view: &mut dyn View,
+    key: Key<'_>,
+    mut take: impl FnMut(&[u8]),
+) -> Outcome<Option<Kind>> {
+    let Some(entry) = Entry::lend(view, key, Kind::String, &mut take)? else {
+        return Ok(Some(Kind::String));
+    };
+    if entry.exists() && entry.kind == Kind::String {
+        entry.read_string(view, 0..entry.string_len(), take)?;
+    }
+    Ok(entry.exists().then_some(entry.kind))
+}
+
+impl Head<'_> {
+    /// Makes a key of any kind this string. If its deadline is not in the future, it is deleted.
+    #[inline]
+    pub(crate) fn save_string(self, view: &mut dyn View, value: &[u8], deadline: Option<u64>) {
+        let mut entry = self.reset(view, Kind::String);
+        if deadline.is_some_and(|deadline| deadline <= view.now_ms()) {
+            return entry.expire_at_once(view);
+        }
+        entry.deadline = deadline;
+        if !(sizes().piece + 1..=LONGEST_SPILL).contains(&value.len()) {
+            return entry.save_with_body(view, value);
+        }
+        entry.put_pieces(view, 0, value, sizes().piece);
+        entry.set_spilled_len(value.len());
+        entry.save(view);
+    }
+}
 
 /// All of these need the entry to be a string, or absent. After a change it must be saved.
 impl Entry<'_> {
@@ -60,20 +94,6 @@ impl Entry<'_> {
             copy_overlap((start, piece), (range.start, &mut bytes));
         })?;
         Ok(take(&bytes))
-    }
-
-    /// Makes a key of any kind this string, with no deadline.
-    #[inline]
-    pub(crate) fn set_string(&mut self, view: &mut dyn View, value: &[u8]) -> Outcome {
-        self.reset(view, Kind::String);
-        if (sizes().piece + 1..=LONGEST_SPILL).contains(&value.len()) {
-            self.put_pieces(view, 0, value, sizes().piece);
-            self.set_spilled_len(value.len());
-        } else {
-            self.body.make_room(value.len())?;
-            self.body.extend_from_slice(value);
-        }
-        Ok(())
     }
 
     /// Overwrites the bytes from `offset` on, and lengthens the string if need be.
@@ -141,15 +161,21 @@ impl Entry<'_> {
         }
     }
 
-    /// Gives `target`, which has been reset, a copy of this string.
-    pub(super) fn copy_string_to(&self, view: &mut dyn View, target: &mut Entry) -> Outcome {
+    /// Replaces `target` with a copy of this string and its deadline.
+    pub(super) fn copy_string_to(&self, view: &mut dyn View, target: Head) -> Outcome {
         if !self.spilled {
-            return target.set_string(view, &self.body);
+            target.save_string(view, &self.body, self.deadline);
+            return Ok(());
         }
+        let mut target = target.reset(view, Kind::String);
         let all = (Unbounded, Unbounded);
-        let pieces = Rows::collect(|visit| view.scan(&self.key, all, Direction::Forward, visit))?;
-        pieces.iter().for_each(|(field, piece)| view.put(&target.key, field, piece));
+        let pieces = Rows::collect(|visit| {
+            view.read_members(self.key.hashed(), all, Direction::Forward, visit)
+        })?;
+        pieces.iter().for_each(|(field, piece)| view.write(target.key.hashed(), field, &[piece]));
         target.set_spilled_len(self.string_len());
+        target.deadline = self.deadline;
+        target.save(view);
         Ok(())
     }
 
@@ -178,18 +204,23 @@ impl Entry<'_> {
         }
         let end = sortable(range.end as i64);
         let before_end = (Unbounded, Excluded(&end[..]));
-        Ok(view.scan(&self.key, before_end, Direction::Backward, &mut |field, piece| {
-            let start = offset_of(field);
-            if start + piece.len() > range.start {
-                visit(start, piece);
-            }
-            if start > range.start { Continue(()) } else { Break(()) }
-        })?)
+        Ok(view.read_members(
+            self.key.hashed(),
+            before_end,
+            Direction::Backward,
+            &mut |field, piece| {
+                let start = offset_of(field);
+                if start + piece.len() > range.start {
+                    visit(start, piece);
+                }
+                if start > range.start { Continue(()) } else { Break(()) }
+            },
+        )?)
     }
 
     fn put_pieces(&self, view: &mut dyn View, offset: usize, bytes: &[u8], size: usize) {
         for (start, piece) in (offset..).step_by(size).zip(bytes.chunks(size)) {
-            view.put(&self.key, &sortable(start as i64), piece);
+            view.write(self.key.hashed(), &sortable(start as i64), &[piece]);
         }
     }
 }

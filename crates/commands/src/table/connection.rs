@@ -34,7 +34,7 @@ const COMMANDS: &[Command] = &[
     server("readwrite", 1, Nothing, "Does nothing."),
     server("reset", 1, Reset, "Makes the connection as new.").with(UNQUEUED).with(SIGNS_IN),
     server("role", 1, Role, "Says whether the node is the primary.").with(Flags::NO_SCRIPT),
-    server("select", 2, Select, "Chooses database 0, the only one."),
+    server("select", 2, Select, "Chooses database 0, the only one.").with(Flags::CHANGES_CONTEXT),
     server("sentinel", -2, Sentinel, "Finds the primary and the backups, as Redis Sentinel does.").with(Flags::NO_SCRIPT),
     server("subscribe", -2, Subscribe(Channels), "Listens for Sentinel's news of a failover.").with(ALONE),
     server("time", 1, Time, "Gives the time of day by the cluster clock."),

@@ -6,9 +6,9 @@ use std::time::Duration;
 use crate::common::{Cost, Local, Target};
 use abreast_budget::{Account, Budget, OverBudget};
 use abreast_commands::limits::Sizes;
-use abreast_commands::{Command, deadline, stored_key};
+use abreast_commands::{Args, Command, Context, Key, deadline, stored_key};
 use abreast_resp::{Protocol, Reply};
-use abreast_view::{RESERVED_PREFIX, Totals, View, is_reserved};
+use abreast_view::{RESERVED_PREFIX, Totals, is_reserved};
 
 /// A hash, a set, a sorted set and a list, of the members `0..len`.
 fn collections(len: usize) -> Local {
@@ -86,7 +86,7 @@ fn a_read_hides_an_expired_key_and_a_write_deletes_it() {
     let absent = [("exists h s z l", "0"), ("sismember s 1", "0"), ("keys *", ""), ("scan 0", "0")];
     check(&mut local, &absent);
     check(&mut local, &[("randomkey", ""), ("dbsize", "4")]);
-    assert_eq!(deadline(&mut local.map, b"h"), Ok(Some(10)));
+    assert_eq!(deadline(&mut local.map, Key::new(b"h", &Context::PUBLIC)), Ok(Some(10)));
 
     check(&mut local, &[("sadd s 1", "1"), ("smembers s", "1"), ("ttl s", "-1"), ("incr z", "1")]);
     local.reads_may_write = true;
@@ -244,15 +244,15 @@ fn small_requests_cannot_ask_for_unbounded_work() {
 fn a_long_key_is_not_confused_with_its_alias() {
     let (mut local, long) = (collections(100), "k".repeat(257));
     check(&mut local, &[(&format!("rename z {long}"), "OK"), (&format!("zcard {long}"), "100")]);
-    let alias = stored_key(long.as_bytes());
-    assert!(alias.len() < 40 && stored_key(&alias) != alias);
+    let alias = stored_key(long.as_bytes(), &Context::PUBLIC);
+    assert!(alias.len() < 40 && stored_key(&alias, &Context::PUBLIC) != alias);
     check(&mut local, &[("del h s l", "3"), ("randomkey", &long), (&format!("del {long}"), "1")]);
 }
 
 #[test]
 fn no_name_reaches_a_key_of_the_stores_own() {
     let name = [RESERVED_PREFIX, 0, 7];
-    assert!(is_reserved(&name) && !is_reserved(&stored_key(&name)));
+    assert!(is_reserved(&name) && !is_reserved(&stored_key(&name, &Context::PUBLIC)));
 }
 
 #[test]
@@ -318,7 +318,10 @@ fn a_long_member_is_stored_in_pieces_and_not_confused_with_its_stand_in() {
     let mut run = |args: &[&[u8]]| {
         let mut out = Vec::new();
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
-        Command::find(args[0]).unwrap().run(&mut local.map, args, reply).unwrap();
+        Command::find(args[0])
+            .unwrap()
+            .run(&mut local.map, &Args::new(args, &Context::PUBLIC), reply)
+            .unwrap();
         out
     };
     assert_eq!(run(&[b"hset", b"h", &stand_in, b"4"]), b":1\r\n");
@@ -391,9 +394,9 @@ fn long_bounds_are_drawn_from_the_budget_and_a_long_option_is_not_quoted_whole()
         assert_eq!(Account::new(&BUDGET).track(1 << 20, run), None, "{command}");
     }
     assert!(local.line(&format!("expire z 1 {long}")).len() < 200);
-    let (zadd, secret) = (Command::find(b"zadd").unwrap(), *local.map.hash_secret());
+    let zadd = Command::find(b"zadd").unwrap();
     let args = [b"zadd", &b"z"[..], b"1", long.as_bytes()];
-    zadd.likely_members(&secret, &args, |_, field| assert!(field.len() < 100));
+    zadd.likely_members(&Args::new(&args, &Context::PUBLIC), |field| assert!(field.len() < 100));
 }
 
 #[test]

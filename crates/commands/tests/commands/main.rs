@@ -7,5 +7,6 @@ mod behaviour;
 mod cliffs;
 mod common;
 mod compatibility;
+mod keys;
 mod streamed;
 mod table;

@@ -1,6 +1,7 @@
 //! A command that is run with no list of its arguments does what it does with one.
 
-use abreast_commands::{Command, Flags};
+use abreast_commands::{Args, Command, Context, Flags, Unlisted};
+use abreast_log::varint;
 use abreast_resp::{Protocol, Reply};
 use abreast_view::MapView;
 use rand::rngs::StdRng;
@@ -11,10 +12,11 @@ fn run(view: &mut MapView, words: &[String], is_streamed: bool) -> String {
     let (args, mut out): (Vec<_>, _) = (words.iter().map(String::as_bytes).collect(), Vec::new());
     let (command, reply) =
         (Command::find(args[0]).unwrap(), &mut Reply::new(&mut out, Protocol::Resp2));
-    match is_streamed {
-        true => command.run_streamed(view, args.iter().copied(), reply).unwrap(),
-        false => command.run(view, &args, reply).unwrap(),
-    }
+    let (listed, unlisted) = args.split_at(if is_streamed { 2 } else { args.len() });
+    let mut bytes = Vec::new();
+    unlisted.iter().for_each(|word| varint::put_bytes(&mut bytes, word));
+    let unlisted = Unlisted { count: unlisted.len(), bytes: &bytes, take: varint::take_bytes };
+    command.run(view, &Args::new(listed, &Context::PUBLIC).with_unlisted(unlisted), reply).unwrap();
     String::from_utf8(out).unwrap()
 }
 

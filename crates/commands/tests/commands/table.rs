@@ -1,7 +1,7 @@
 //! What is made from the table: lookup, `COMMAND` and the reference page.
 
 use crate::common::{Local, Target};
-use abreast_commands::{Command, Permission, reference_page};
+use abreast_commands::{Args, Command, Context, Permission, reference_page};
 
 #[test]
 fn the_reference_page_is_current() {
@@ -47,8 +47,9 @@ fn a_request_has_the_rights_of_its_subcommand() {
 fn a_hint_needs_no_more_arguments_than_the_arity_promises() {
     for command in Command::all() {
         for argc in (1..8).filter(|&argc| command.accepts(argc)) {
-            let (secret, args) = (abreast_view::HashSecret::PUBLIC, vec![&b"1"[..]; argc]);
-            command.likely_members(&secret, &args, |_, field| assert!(!field.is_empty()));
+            let words = vec![&b"1"[..]; argc];
+            let args = Args::new(&words, &Context::PUBLIC);
+            command.likely_members(&args, |field| assert!(!field.is_empty()));
         }
     }
 }

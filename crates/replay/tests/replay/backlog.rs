@@ -2,7 +2,7 @@
 
 use std::sync::{OnceLock, Weak};
 
-use abreast_commands::Command;
+use abreast_commands::{Args, Command, Context};
 use abreast_log::{Epoch, Sequencer};
 use abreast_resp::{Protocol, Reply};
 use abreast_store::IoMode;
@@ -25,6 +25,7 @@ fn log_of(traffic: Traffic, batches: usize, rounds: usize) -> (Vec<Batch>, Diges
     let run = |line: &str| {
         let args: Vec<_> = line.split_whitespace().map(str::as_bytes).collect();
         let (command, mut scope) = (Command::find(args[0]).unwrap(), store.lock_set());
+        let args = Args::new(&args, &Context::PUBLIC);
         command.stored_keys(&args, |key| scope.add(key));
         if command.needs_whole_keyspace() {
             scope.add_everything();

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use abreast_log::{Batch, Mark, Point, Position, RecordBuilder, Write};
 use abreast_replay::{Hook, Options, Replay, Strategy};
 use abreast_store::{Digest, Event, Store};
-use abreast_view::{Direction, HEADER, Interrupted, MapView, View};
+use abreast_view::{ByName, Direction, HEADER, Interrupted, MapView, View};
 
 const STRATEGIES: [Strategy; 3] = [Strategy::Serial, Strategy::Graph, Strategy::Sharded];
 /// Only a test that has failed waits this long.

@@ -10,14 +10,13 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use abreast_budget::OverBudget;
-use abreast_commands::{Command, Flags, ServerCommand};
-use abreast_log::varint;
-use abreast_resp::{Limits, MOST_LISTED_ARGS, Parser, ProtocolError, take_unlisted};
-use arrayvec::ArrayVec;
+use abreast_commands::Command;
+use abreast_resp::{Limits, Parser, ProtocolError};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::REQUEST_LIMITS;
 use crate::client::memory::{KEEP_BYTES, footprint, trim};
+use crate::client::request::{ARG_BYTES, Request, command_of, needs_no_list};
 
 /// A read asks for at least this much.
 const READ_BYTES: usize = 4 << 10;
@@ -32,125 +31,13 @@ const SPARING_BYTES: usize = 16 << 10;
 /// A client that has fewer bytes of requests waiting has most likely sent all that it means to.
 const FEW_BYTES: usize = 1 << 10;
 
+/// Room for this many hashes is kept between groups.
+const KEEP_HASHES: usize = 256;
+
 /// How many inputs a thread keeps for the connections that have none.
 const MAX_SPARES: usize = 8;
 
 thread_local!(static SPARES: RefCell<Vec<Input>> = const { RefCell::new(Vec::new()) });
-
-/// A request with no more arguments than this has them listed on the stack.
-const USUAL_ARGS: usize = 32;
-
-/// The memory that an argument takes besides its bytes: its place, and its entry in such a list.
-pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>();
-
-/// A whole request.
-#[derive(Clone, Copy)]
-pub(crate) struct Request<'a> {
-    /// The command or subcommand that it names, whether or not the arguments suit it.
-    pub(crate) command: Option<&'static Command>,
-    pub(crate) bytes: &'a [u8],
-    /// Where its name and arguments lie in `bytes`.
-    pub(crate) places: &'a [Range<usize>],
-    /// How many more arguments come after those. With no places, each is in `bytes` after its length.
-    /// Otherwise they are as on the wire.
-    pub(crate) unlisted: usize,
-}
-
-/// A request's arguments, found one at a time.
-#[derive(Clone)]
-pub(crate) struct Args<'a> {
-    /// What is left of it.
-    request: Request<'a>,
-    /// Where the arguments that have no places are.
-    rest: &'a [u8],
-    is_packed: bool,
-}
-
-impl<'a> Iterator for Args<'a> {
-    type Item = &'a [u8];
-
-    #[inline]
-    fn next(&mut self) -> Option<&'a [u8]> {
-        if let Some(place) = self.request.places.split_off_first() {
-            return Some(&self.request.bytes[place.clone()]);
-        }
-        self.request.unlisted = self.request.unlisted.checked_sub(1)?;
-        let take = if self.is_packed { varint::take_bytes } else { take_unlisted };
-        Some(take(&mut self.rest).expect("the request has been parsed"))
-    }
-
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.request.count(), Some(self.request.count()))
-    }
-}
-
-impl ExactSizeIterator for Args<'_> {}
-
-/// The row of the table for a request whose words lie at `places`.
-#[inline]
-fn command_of(bytes: &[u8], places: &[Range<usize>]) -> Option<&'static Command> {
-    Command::of(places.iter().map(|place| &bytes[place.clone()]))
-}
-
-/// Whether a request that starts with these arguments can do without a list of them all.
-fn needs_no_list(bytes: &[u8], places: &[Range<usize>]) -> bool {
-    let command = command_of(bytes, places);
-    let request = Request { command, bytes, places, unlisted: 0 };
-    request.inside_at().unwrap_or(request).command.is_some_and(|it| it.has(Flags::STREAMED))
-}
-
-impl<'a> Request<'a> {
-    /// The memory that it takes.
-    #[inline]
-    pub(crate) fn size(&self) -> usize {
-        self.bytes.len() + self.places.len() * ARG_BYTES
-    }
-
-    /// How many arguments it has, with its name.
-    #[inline]
-    pub(crate) fn count(&self) -> usize {
-        self.places.len() + self.unlisted
-    }
-
-    /// Whether it has so many that it is [run](Command::run_streamed) with no list of them.
-    #[inline]
-    pub(crate) fn is_streamed(&self) -> bool {
-        self.count() > MOST_LISTED_ARGS / 2
-            && self.command.is_some_and(|it| it.has(Flags::STREAMED))
-    }
-
-    pub(crate) fn args(&self) -> Args<'a> {
-        let rest = &self.bytes[self.places.last().map_or(0, |last| last.end)..];
-        Args { request: *self, rest, is_packed: self.places.is_empty() }
-    }
-
-    /// Shows `take` a list of its arguments. That may lack the later ones, if it is streamed or
-    /// [wraps](Self::inside_at) a request that is.
-    #[inline(always)]
-    pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
-        let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
-        let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
-        take(if self.places.is_empty() && !self.is_streamed() {
-            many = self.args().collect();
-            &many
-        } else if self.places.len() <= USUAL_ARGS {
-            few = ArrayVec::new();
-            args.for_each(|arg| few.push(arg));
-            &few
-        } else {
-            many = args.collect();
-            &many
-        })
-    }
-
-    /// The request that this one wraps, if it is an `AT` with enough arguments.
-    #[inline]
-    pub(crate) fn inside_at(&self) -> Option<Self> {
-        self.command.filter(|command| command.server() == Some(ServerCommand::At))?;
-        let places = self.places.get(3..).filter(|places| !places.is_empty())?;
-        Some(Self { command: command_of(self.bytes, places), places, ..*self })
-    }
-}
 
 /// What is remembered of a request that has been parsed.
 #[derive(Debug)]
@@ -160,6 +47,8 @@ struct Parsed {
     /// Which of the parser's arguments are its own.
     args: Range<usize>,
     unlisted: usize,
+    /// Which of the input's hashes are its own.
+    hashes: Range<usize>,
 }
 
 #[derive(Debug)]
@@ -171,6 +60,8 @@ pub(crate) struct Input {
     parsed_to: usize,
     parser: Parser,
     group: Vec<Parsed>,
+    /// Those of the group's keys.
+    hashes: Vec<u64>,
     /// How many of `group` have been answered.
     answered: usize,
     /// What comes after the group, if that is not a request.
@@ -183,10 +74,21 @@ pub(crate) struct Input {
 
 impl Input {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (bytes, start, parsed_to, group, answered, error) = Default::default();
+        let (bytes, start, parsed_to, group, hashes, answered, error) = Default::default();
         let (parser, behind_since, read_much) =
             (Parser::new(limits).unlisting(needs_no_list), None, false);
-        Self { bytes, start, parsed_to, parser, group, answered, error, behind_since, read_much }
+        Self {
+            bytes,
+            start,
+            parsed_to,
+            parser,
+            group,
+            hashes,
+            answered,
+            error,
+            behind_since,
+            read_much,
+        }
     }
 
     /// Applies to the requests that have not been parsed yet.
@@ -194,9 +96,18 @@ impl Input {
         self.parser.set_limits(limits);
     }
 
-    /// Adds the next request to the group, if all of it has arrived.
+    /// Adds the next request to the group, if all of it has arrived, and says whether it did.
+    pub(crate) fn parse_next(&mut self) -> bool {
+        self.parse_and_plan(|_, _| ()).is_some()
+    }
+
+    /// The same, and it shows the request to `plan`, which may add the hashes of its keys to a list.
+    /// They come with the request from then on.
     #[inline]
-    pub(crate) fn parse_next(&mut self) -> Option<Request<'_>> {
+    pub(crate) fn parse_and_plan<T>(
+        &mut self,
+        plan: impl FnOnce(Request<'_>, &mut Vec<u64>) -> T,
+    ) -> Option<T> {
         if self.error.is_some() {
             return None;
         }
@@ -207,13 +118,17 @@ impl Input {
         let places = &self.parser.args()[args.clone()];
         let command = command_of(bytes, places);
         let (start, unlisted) = (self.parsed_to, self.parser.unlisted());
-        self.group.push(Parsed { command, len, args, unlisted });
         self.parsed_to += len;
         if unlisted > 0 {
             // Its record needs the room that the buffer grew by in vain.
             self.bytes.shrink_to(self.bytes.len() + READ_BYTES);
         }
-        Some(Request { command, bytes: &self.bytes[start..][..len], places, unlisted })
+        let (bytes, first_hash) = (&self.bytes[start..][..len], self.hashes.len());
+        let planned =
+            plan(Request { command, bytes, places, unlisted, hashes: &[] }, &mut self.hashes);
+        let hashes = first_hash..self.hashes.len();
+        self.group.push(Parsed { command, len, args, unlisted, hashes });
+        Some(planned)
     }
 
     /// Whether every request that has been parsed has been answered.
@@ -224,25 +139,29 @@ impl Input {
     /// The requests that have been parsed and not answered.
     pub(crate) fn group(&self) -> impl Iterator<Item = Request<'_>> {
         let mut rest = &self.bytes[self.start..];
-        self.group[self.answered..].iter().map(move |Parsed { command, len, args, unlisted }| {
-            let bytes;
-            (bytes, rest) = rest.split_at(*len);
-            Request {
-                command: *command,
-                bytes,
-                places: &self.parser.args()[args.clone()],
-                unlisted: *unlisted,
-            }
+        self.group[self.answered..].iter().map(move |parsed| {
+            let request = self.request(parsed, rest);
+            rest = &rest[parsed.len..];
+            request
         })
     }
 
     /// The current request, if it has been parsed.
     #[inline]
     pub(crate) fn peek(&self) -> Option<Request<'_>> {
-        let Parsed { command, len, args, unlisted } = self.group.get(self.answered)?;
-        let (bytes, places) =
-            (&self.bytes[self.start..][..*len], &self.parser.args()[args.clone()]);
-        Some(Request { command: *command, bytes, places, unlisted: *unlisted })
+        Some(self.request(self.group.get(self.answered)?, &self.bytes[self.start..]))
+    }
+
+    /// The request at the front of `bytes`.
+    #[inline]
+    fn request<'a>(&'a self, parsed: &Parsed, bytes: &'a [u8]) -> Request<'a> {
+        Request {
+            command: parsed.command,
+            bytes: &bytes[..parsed.len],
+            places: &self.parser.args()[parsed.args.clone()],
+            unlisted: parsed.unlisted,
+            hashes: &self.hashes[parsed.hashes.clone()],
+        }
     }
 
     /// Why no more requests can be parsed, if that is for ever.
@@ -258,6 +177,8 @@ impl Input {
         if self.answered == self.group.len() {
             self.answered = 0;
             self.group.clear();
+            self.hashes.clear();
+            self.hashes.shrink_to(KEEP_HASHES);
             self.parser.forget_args();
         }
     }
@@ -309,7 +230,13 @@ impl Input {
     /// The memory that it holds.
     #[inline]
     pub(crate) fn footprint(&self) -> usize {
-        footprint(&self.bytes) + self.parser.arg_count() * ARG_BYTES
+        footprint(&self.bytes) + self.parsed_bytes()
+    }
+
+    /// The memory that the places of arguments and the hashes of keys take.
+    #[inline]
+    fn parsed_bytes(&self) -> usize {
+        self.parser.arg_count() * ARG_BYTES + size_of_val(&self.hashes[..])
     }
 
     /// Makes room for more, if `ask` grants the footprint that it will then have.
@@ -327,7 +254,7 @@ impl Input {
         // nothing, so it must have sent a quarter.
         let declared = self.parsed_to + self.parser.declared_len() + READ_BYTES;
         let wanted = declared.clamp(capacity + capacity / 2, 4 * capacity);
-        ask(wanted + self.parser.arg_count() * ARG_BYTES)?;
+        ask(wanted + self.parsed_bytes())?;
         self.bytes.reserve_exact(wanted - len);
         Ok(())
     }

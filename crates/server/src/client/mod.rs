@@ -6,11 +6,13 @@ pub(crate) mod latency;
 pub(crate) mod memory;
 pub(crate) mod output;
 pub(crate) mod registry;
+pub(crate) mod request;
 
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use abreast_commands::{Context, Database};
 use abreast_lobby::Pass;
 use abreast_log::Position;
 use abreast_resp::Protocol;
@@ -104,6 +106,13 @@ impl Client {
         self.entry.details.lock().user = DEFAULT_USER.to_owned();
         let (name, max_delay) = (String::new(), self.server.max_delay);
         self.adopt(Settings { name, max_delay, ..self.settings.clone() });
+    }
+
+    /// What its next request runs in.
+    #[inline]
+    pub(crate) fn context(&self) -> Context {
+        let secret = *self.server.node.hash_secret();
+        Context { secret, database: Database::ZERO, permission: self.permission() }
     }
 
     pub(crate) fn settings(&self) -> &Settings {

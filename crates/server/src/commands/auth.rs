@@ -5,7 +5,7 @@ use abreast_resp::Reply;
 use abreast_security::{DEFAULT_USER, Role};
 
 use crate::client::Client;
-use crate::client::input::Request;
+use crate::client::request::Request;
 use crate::commands::sentinel::Port;
 use crate::errors;
 

@@ -7,11 +7,11 @@
 
 use abreast_budget::Budget;
 use abreast_commands::limits::MAX_KEY_BYTES;
-use abreast_commands::{Access, Command, stored_key};
+use abreast_commands::{Access, Args, Command, Context, Key};
 use abreast_log::Sequencer;
 use abreast_resp::{Protocol, Reply};
 use abreast_store::{IoMode, Misses, Snapshot, Store, Versioned};
-use abreast_view::{HEADER, Interrupted, View};
+use abreast_view::{HEADER, HashedKey, Interrupted, View};
 use tokio::sync::oneshot;
 
 use crate::client::memory::allowance_for_misses;
@@ -40,29 +40,31 @@ pub(crate) struct DryRuns<'a> {
 
 impl DryRuns<'_> {
     /// Adds the misses of a data command, which must accept `args`.
-    pub(crate) fn add_command(&mut self, command: &Command, args: &[&[u8]]) {
+    pub(crate) fn add_command(&mut self, command: &Command, args: &Args<'_>) {
         let Some(misses) = self.run(command, args) else { return };
         // A run ends at its first miss, but the arguments name the other keys and members.
         let has_member = misses.has_member();
         self.misses.merge(misses);
         let mut probe = Probe::new(self.store);
-        command.keys(args, |key| probe.add_key(key));
+        command.key_names(args, |_, name| probe.add_key(name, args.context()));
         if has_member {
-            command
-                .named_members(self.store.hash_secret(), args, |key, field| probe.add(key, field));
+            let mut key = None;
+            command.named_members(args, |field| {
+                probe.add(key.get_or_insert_with(|| args.key(1)).hashed(), field)
+            });
         }
         self.misses.merge(probe.snapshot.into_misses());
     }
 
     /// Adds the misses of these keys' headers.
-    pub(crate) fn add_keys<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) {
+    pub(crate) fn add_keys<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>, context: &Context) {
         let mut probe = Probe::new(self.store);
-        keys.for_each(|key| probe.add_key(key));
+        keys.for_each(|key| probe.add_key(key, context));
         self.misses.merge(probe.snapshot.into_misses());
     }
 
     /// Returns nothing for a write that will be refused.
-    fn run(&self, command: &Command, args: &[&[u8]]) -> Option<Misses> {
+    fn run(&self, command: &Command, args: &Args<'_>) -> Option<Misses> {
         let mut unused = Vec::new();
         let reply = &mut Reply::new(&mut unused, Protocol::Resp2);
         if command.access == Access::Read {
@@ -86,24 +88,23 @@ fn reading_ahead(store: &Store) -> Snapshot<'_> {
 /// Reads objects that do not depend on one another, and so can go on past a miss.
 struct Probe<'a> {
     snapshot: Snapshot<'a>,
-    unused: Vec<u8>,
     has_given_up: bool,
 }
 
 impl<'a> Probe<'a> {
     fn new(store: &'a Store) -> Self {
-        Self { snapshot: reading_ahead(store), unused: Vec::new(), has_given_up: false }
+        Self { snapshot: reading_ahead(store), has_given_up: false }
     }
 
-    fn add_key(&mut self, name: &[u8]) {
+    fn add_key(&mut self, name: &[u8], context: &Context) {
         if name.len() <= MAX_KEY_BYTES {
-            self.add(&stored_key(name), HEADER);
+            self.add(Key::new(name, context).hashed(), HEADER);
         }
     }
 
-    fn add(&mut self, key: &[u8], field: &[u8]) {
+    fn add(&mut self, key: HashedKey<'_>, field: &[u8]) {
         if !self.has_given_up {
-            let found = self.snapshot.get(key, field, &mut self.unused);
+            let found = self.snapshot.read(key, field, &mut |_| {});
             self.has_given_up = found.is_err_and(|why| why != Interrupted::WouldBlock);
         }
     }

@@ -351,17 +351,12 @@ pub(crate) fn transact<J: Job>(
 
 #[cfg(test)]
 mod tests {
-    use abreast_commands::Command;
     use abreast_log::{Epoch, Point};
     use abreast_resp::Protocol;
     use abreast_store::Options;
 
     use super::*;
     use crate::exec::jobs::Single;
-
-    fn single<'a>(args: &'a [&'a [u8]]) -> Single<'a> {
-        Single { command: Command::find(args[0]).unwrap(), args }
-    }
 
     /// As after an outage, or while no backup's disk finishes a sync.
     #[test]
@@ -370,7 +365,7 @@ mod tests {
         let store = Store::open(dir.path(), Options::with_public_secret(64 << 20), |_| {}).unwrap();
         let sequencer = Sequencer::new(store.readable(), Epoch(1));
         // The fault tests allow a key to be seen for 3 s after its deadline.
-        let (set, then) = (single(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
+        let (set, then) = (Single::of(&[b"SET", b"k", b"v", b"PX", b"1"]), 1_000_000);
         let mut transaction =
             store.begin(&sequencer, set.lock_set(&store), then, IoMode::Blocking).unwrap();
         set.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
@@ -381,8 +376,16 @@ mod tests {
             let (args, mut out) = ([b"GET", key], Vec::new());
             let reply = &mut Reply::new(&mut out, Protocol::Resp2);
             let (now_ms, clock) = (|| then + 3001, ClockTrust::default());
-            match read(&single(&args), &store, sequencer, now_ms, IoMode::Blocking, clock, reply)
-                .unwrap()
+            match read(
+                &Single::of(&args),
+                &store,
+                sequencer,
+                now_ms,
+                IoMode::Blocking,
+                clock,
+                reply,
+            )
+            .unwrap()
             {
                 Outcome::Refused(error) => error.to_owned(),
                 _ => String::from_utf8(out).unwrap(),
@@ -403,7 +406,7 @@ mod tests {
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
         for (key, ms) in [(&b"expired"[..], &b"1"[..]), (b"doubtful", b"5000")] {
             let args = [b"SET", key, b"v", b"PX", ms];
-            let set = single(&args);
+            let set = Single::of(&args);
             let mut transaction =
                 store.begin(&sequencer, set.lock_set(&store), then, IoMode::Blocking).unwrap();
             set.run(&mut transaction, reply).unwrap();
@@ -411,8 +414,10 @@ mod tests {
         }
         sequencer.seal(Point::Plain).iter().for_each(|batch| store.publish(batch.header()));
 
-        let (mget, clock) =
-            (single(&[b"MGET", b"expired", b"doubtful"]), ClockTrust::doubtful_until(then + 5000));
+        let (mget, clock) = (
+            Single::of(&[b"MGET", b"expired", b"doubtful"]),
+            ClockTrust::doubtful_until(then + 5000),
+        );
         let outcome =
             read(&mget, &store, Some(&sequencer), || then + 2, IoMode::Blocking, clock, reply);
         assert!(matches!(outcome, Ok(Outcome::Refused(errors::CLOCKS_DISAGREE))));
@@ -427,7 +432,7 @@ mod tests {
             let (sequencer, then) = (Sequencer::new(store.readable(), Epoch(1)), 1_000_000);
             let ask = |request: &str, now_ms: u64, clock| {
                 let args = Vec::from_iter(request.split(' ').map(str::as_bytes));
-                let (job, mut out) = (single(&args), Vec::new());
+                let (job, mut out) = (Single::of(&args), Vec::new());
                 let reply = &mut Reply::new(&mut out, Protocol::Resp2);
                 let outcome = match job.writes() {
                     true => transact(

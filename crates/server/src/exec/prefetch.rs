@@ -1,13 +1,15 @@
 //! Has the store fetch what the next few requests will touch, all together. One at a time, waiting
 //! for memory would be most of what they cost, and much of it with a hot key locked.
+//!
+//! This is also where keys are hashed. The hashes stay with the request until it has been answered.
 
 use abreast_cluster::Service;
-use abreast_commands::{Access, Flags, ServerCommand, likely_deadline};
+use abreast_commands::{Access, Context, Flags, Key, ServerCommand, likely_deadline};
 use abreast_store::GroupPrefetch;
-use abreast_view::HashSecret;
 
 use crate::client::Client;
-use crate::client::input::{Input, Request};
+use crate::client::input::Input;
+use crate::client::request::Request;
 use crate::exec::jobs::Queue;
 
 /// A group ends here even inside a block, so that a connection's list of them stays small.
@@ -23,19 +25,21 @@ pub(crate) fn parse_group(
     service: &Service,
     mut open_block: Option<&Queue>,
 ) {
-    let (mut prefetch, secret) = (service.store.prefetch(), service.store.hash_secret());
+    let (mut prefetch, context) = (service.store.prefetch(), client.context());
     let mut in_block = open_block.is_some();
     for _ in 0..MAX_GROUP {
-        let Some(request) = input.parse_next() else { break };
-        match add(&mut prefetch, secret, client, request) {
+        let plan = |request: Request<'_>, hashes: &mut _| {
+            add(&mut prefetch, (client, &context), request, Some(hashes))
+        };
+        let Some(edge) = input.parse_and_plan(plan) else { break };
+        match edge {
             Some(Edge::Opens) => in_block = true,
             Some(Edge::Ends) => {
                 in_block = false;
                 if let Some(block) = open_block.take() {
-                    block
-                        .requests()
-                        .take(MAX_GROUP)
-                        .for_each(|request| _ = add(&mut prefetch, secret, client, request));
+                    block.requests().take(MAX_GROUP).for_each(|request| {
+                        _ = add(&mut prefetch, (client, &context), request, None)
+                    });
                 }
             }
             Some(Edge::ChangesContext) => break,
@@ -51,7 +55,7 @@ pub(crate) fn parse_group(
 /// Parses the next group of requests, which will not reach the store.
 pub(crate) fn parse_group_to_refuse(input: &mut Input) {
     for _ in 0..MAX_GROUP {
-        if input.parse_next().is_none() {
+        if !input.parse_next() {
             return;
         }
     }
@@ -65,12 +69,13 @@ enum Edge {
     ChangesContext,
 }
 
+/// Adds what a request will touch. If it has just been parsed, the hashes of its keys go to `hashes`.
 #[inline]
 fn add(
     prefetch: &mut GroupPrefetch<'_>,
-    secret: &HashSecret,
-    client: &Client,
+    (client, context): (&Client, &Context),
     request: Request<'_>,
+    hashes: Option<&mut Vec<u64>>,
 ) -> Option<Edge> {
     let request = request.inside_at().unwrap_or(request);
     let count = request.count();
@@ -84,12 +89,21 @@ fn add(
     if !client.may_touch_data(&request) {
         return None;
     }
-    request.with_args(|args| {
-        command.stored_keys(args, |key| match command.likely_sets_deadline(count) {
-            true => prefetch.add_with_expiry(key, likely_deadline),
-            false => prefetch.add(key, command.access == Access::Write),
-        });
-        command.likely_members(secret, args, |key, field| prefetch.add_member(key, field));
+    request.in_context(context, |args| {
+        let mut is_first = true;
+        let add_key = |key: &Key<'_>| {
+            match command.likely_sets_deadline(count) {
+                true => prefetch.add_with_expiry(key.hashed(), likely_deadline),
+                false => prefetch.add(key.hashed(), command.access == Access::Write),
+            }
+            if std::mem::take(&mut is_first) {
+                command.likely_members(args, |field| prefetch.add_member(key.hashed(), field));
+            }
+        };
+        match hashes {
+            Some(hashes) => command.hash_keys(args, hashes, add_key),
+            None => command.keys(args, add_key),
+        }
     });
     None
 }

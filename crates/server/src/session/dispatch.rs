@@ -10,11 +10,11 @@ use abreast_log::Position;
 use abreast_store::IoMode;
 
 use super::{Handled, Multi, QUICK_ARGS, QUICK_BYTES, Session};
-use crate::client::input::Request;
 use crate::client::memory;
+use crate::client::request::Request;
 use crate::commands::{admin, auth, sentinel};
 use crate::errors;
-use crate::exec::jobs::{Single, Streamed};
+use crate::exec::jobs::Single;
 use crate::exec::runner::{
     Load, Pause, QUICK_CPU, RequestFlags, Runner, limit_work, wait_or_refuse,
 };
@@ -175,11 +175,9 @@ impl Session {
         args: &[&[u8]],
         flags: RequestFlags,
     ) -> Handled {
-        let (runner, load) = (self.runner(), load_of(request));
-        let ran = match request.is_streamed() {
-            true => runner.run(&Streamed { command, request: *request }, load, flags)?,
-            false => runner.run(&Single { command, args }, load, flags)?,
-        };
+        let context = self.client.context();
+        let job = Single { command, args: request.args(args, &context) };
+        let ran = self.runner().run(&job, load_of(request), flags)?;
         self.note_data_command(ran.map(|(position, ())| position), command.access == Access::Write);
         Ok(())
     }

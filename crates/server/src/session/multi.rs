@@ -5,7 +5,7 @@ use abreast_commands::limits::{KEY_TOO_LONG, MAX_KEY_BYTES};
 
 use super::dispatch::load_of;
 use super::{Handled, QUICK_BLOCK_BYTES, Session};
-use crate::client::input::Request;
+use crate::client::request::Request;
 use crate::errors;
 use crate::exec::jobs::{Block, Seen, Watch, Watched};
 use crate::exec::runner::{Load, Pause, RequestFlags, Runner, wait_or_refuse};
@@ -71,7 +71,8 @@ impl Session {
         let (service, protocol) = (self.service.as_deref(), self.client.protocol);
         let max_cpu = self.client.server.max_cpu;
         let (client, on_primary) = (&self.client, self.is_on_primary());
-        let job = Block { queue: &self.queue, watched: &self.watched, client, on_primary };
+        let context = &client.context();
+        let job = Block { queue: &self.queue, watched: &self.watched, client, context, on_primary };
         let (account, held_back) = (&mut self.account, &mut self.held_back);
         let runner =
             Runner { service, output: &mut self.output, protocol, account, held_back, max_cpu };
@@ -108,7 +109,8 @@ impl Session {
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return self.error(KEY_TOO_LONG).and(Ok(false));
         }
-        let ran = self.runner().run(&Watch { keys }, load_of(request), flags)?;
+        let context = &self.client.context();
+        let ran = self.runner().run(&Watch { keys, context }, load_of(request), flags)?;
         self.note_data_command(None, false);
         let Some((position, lives)) = ran else { return Ok(false) };
         for (key, life) in keys.iter().zip(lives) {

@@ -7,7 +7,7 @@ use abreast_log::Position;
 use abreast_resp::parse_integer;
 
 use super::{Handled, Multi, Session};
-use crate::client::input::Request;
+use crate::client::request::Request;
 use crate::commands::wait::Question;
 use crate::errors;
 use crate::exec::backoff::{SHORTEST_PAUSE, poll_interval};

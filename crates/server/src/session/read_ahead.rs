@@ -31,6 +31,7 @@ impl Session {
     /// Adds to the current request's `misses` those of its block, and of the rest of its group.
     fn gather_misses(&self, input: &Input, misses: Misses) -> Misses {
         let service = self.service.as_ref().expect("the request has just run on it");
+        let context = &self.client.context();
         let mut dry_runs = DryRuns {
             store: &service.store,
             sequencer: service.sequencer.as_deref(),
@@ -44,19 +45,19 @@ impl Session {
             match request.command {
                 _ if dry_runs.misses.is_full() || abreast_budget::check().is_err() => break,
                 Some(command) if self.client.may_touch_data(&request) => {
-                    request.with_args(|args| dry_runs.add_command(command, args));
+                    request.in_context(context, |args| dry_runs.add_command(command, args));
                 }
                 Some(watch)
                     if watch.server() == Some(ServerCommand::Watch) && self.client.may(watch) =>
                 {
-                    request.with_args(|args| dry_runs.add_keys(args[1..].iter().copied()));
+                    request.with_args(|args| dry_runs.add_keys(args[1..].iter().copied(), context));
                 }
                 _ => {}
             }
         }
         // With more, `EXEC` gets a thread and is never parked.
         if self.watched.size() <= QUICK_BLOCK_BYTES {
-            dry_runs.add_keys(self.watched.keys());
+            dry_runs.add_keys(self.watched.keys(), context);
         }
         dry_runs.misses
     }

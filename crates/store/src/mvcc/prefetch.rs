@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use abreast_log::Position;
-use abreast_view::HEADER;
+use abreast_view::{HEADER, HashedKey};
 use arrayvec::ArrayVec;
 
 use crate::Shared;
@@ -58,18 +58,18 @@ impl<'a> GroupPrefetch<'a> {
     }
 
     /// Adds a key that will be read and, if `written`, then written.
-    pub fn add(&mut self, key: &[u8], written: bool) {
+    pub fn add(&mut self, key: HashedKey<'_>, written: bool) {
         self.add_header(key, if written { Goal::Update } else { Goal::Read }, None);
     }
 
     /// Adds a key that will be given a deadline, and the pages of the expiry index that this changes.
-    pub fn add_with_expiry(&mut self, key: &[u8], deadline_of: DeadlineOf) {
+    pub fn add_with_expiry(&mut self, key: HashedKey<'_>, deadline_of: DeadlineOf) {
         self.add_header(key, Goal::Update, Some(deadline_of));
     }
 
     #[inline]
-    fn add_header(&mut self, key: &[u8], goal: Goal, deadline_of: Option<DeadlineOf>) {
-        let key = self.store.memory.key(key);
+    fn add_header(&mut self, key: HashedKey<'_>, goal: Goal, deadline_of: Option<DeadlineOf>) {
+        let key = Key::from(key);
         if !is_recent(key.hash) {
             // This much needs no lock, so it arrives while the caller goes on parsing.
             self.store.memory.prefetch(key.shard(), goal.intent());
@@ -79,8 +79,8 @@ impl<'a> GroupPrefetch<'a> {
     }
 
     /// Adds a member of a key, or the place where a scan will start. The key is added first.
-    pub fn add_member(&mut self, key: &[u8], field: &[u8]) {
-        let (key, head) = (self.store.memory.key(key), tree::head(field));
+    pub fn add_member(&mut self, key: HashedKey<'_>, field: &[u8]) {
+        let (key, head) = (Key::from(key), tree::head(field));
         if self.last_collection.0 != key.hash {
             self.last_collection = (key.hash, is_recent(!key.hash));
         }

@@ -1,6 +1,6 @@
 //! The keys that a transaction declares, and the locks that it takes for them.
 
-use abreast_view::{HashSecret, Interrupted};
+use abreast_view::{HashSecret, HashedKey, Interrupted};
 use smallvec::SmallVec;
 
 use crate::IoMode;
@@ -37,12 +37,18 @@ impl LockSet {
     /// Adds one key.
     #[inline]
     pub fn add(&mut self, key: &[u8]) {
+        self.add_hashed(HashedKey::new(&self.secret, key));
+    }
+
+    /// Adds one key that has been hashed.
+    #[inline]
+    pub fn add_hashed(&mut self, key: HashedKey<'_>) {
         // A request may name millions.
         if self.shards.len() == 16 * SHARDS {
             self.shards.sort_unstable();
             self.shards.dedup();
         }
-        self.shards.push(Key::new(&self.secret, key).shard() as u16);
+        self.shards.push(Key::from(key).shard() as u16);
     }
 
     /// Adds every key, and the totals. Such a transaction runs alone.

@@ -4,7 +4,8 @@ use std::cell::OnceCell;
 
 use abreast_log::{Mark, Position, Totals};
 use abreast_view::{
-    ClockAccuracy, Direction, Expiry, FieldRange, HashSecret, Interrupted, View, Visitor,
+    Borrower, ClockAccuracy, Direction, Expiry, FieldRange, HashSecret, HashedKey, Interrupted,
+    View, Visitor,
 };
 
 use crate::cache::reader::Reader;
@@ -92,22 +93,31 @@ impl View for Snapshot<'_> {
         self.required_clock = self.required_clock.max(accuracy);
     }
 
+    fn expiry_time_ms(&self) -> u64 {
+        self.end().time_ms
+    }
+
     fn has_passed(&mut self, deadline_ms: u64) -> bool {
         self.reader.has_passed(deadline_ms, self.end().time_ms)
     }
 
-    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        self.reader.get(self.reader.key(key), field, value)
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        self.reader.get(key.into(), field, take)
     }
 
-    fn scan(
+    fn read_members(
         &mut self,
-        key: &[u8],
+        key: HashedKey<'_>,
         range: FieldRange<'_>,
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        self.reader.scan(self.reader.key(key), Window::of_members(range), direction, visit)
+        self.reader.scan(key.into(), Window::of_members(range), direction, visit)
     }
 
     fn keys(
@@ -127,15 +137,15 @@ impl View for Snapshot<'_> {
         false
     }
 
-    fn put(&mut self, _: &[u8], _: &[u8], _: &[u8]) {
+    fn write(&mut self, _: HashedKey<'_>, _: &[u8], _: &[&[u8]]) {
         panic!("{READ_ONLY}");
     }
 
-    fn delete(&mut self, _: &[u8], _: &[u8]) {
+    fn erase(&mut self, _: HashedKey<'_>, _: &[u8]) {
         panic!("{READ_ONLY}");
     }
 
-    fn clear_members(&mut self, _: &[u8]) {
+    fn erase_members(&mut self, _: HashedKey<'_>) {
         panic!("{READ_ONLY}");
     }
 
@@ -147,7 +157,7 @@ impl View for Snapshot<'_> {
         panic!("{READ_ONLY}");
     }
 
-    fn update_expiry(&mut self, _: &[u8], _: Option<Expiry>, _: Option<Expiry>) {
+    fn record_expiry(&mut self, _: HashedKey<'_>, _: Option<Expiry>, _: Option<Expiry>) {
         panic!("{READ_ONLY}");
     }
 }

@@ -78,16 +78,21 @@ impl KeyWrites {
     }
 
     #[inline]
-    fn set_header(&mut self, value: Option<&[u8]>, charge: &mut Charge) -> Result<(), OverBudget> {
+    fn set_header(
+        &mut self,
+        parts: Option<&[&[u8]]>,
+        charge: &mut Charge,
+    ) -> Result<(), OverBudget> {
+        let len = parts.map_or(0, total_len);
         self.header_value.clear();
-        if self.header_value.capacity() > KEEP_HEADER_BYTES + 2 * value.map_or(0, <[u8]>::len) {
+        if self.header_value.capacity() > KEEP_HEADER_BYTES + 2 * len {
             let freed = std::mem::take(&mut self.header_value).capacity();
             charge.release(freed.saturating_sub(std::mem::take(&mut self.spare_bytes)));
         }
-        charge.reserve(&mut self.header_value, value.map_or(0, <[u8]>::len))?;
-        self.header_value.extend_from_slice(value.unwrap_or_default());
-        self.has_header = Some(value.is_some());
-        self.was_put |= value.is_some();
+        charge.reserve(&mut self.header_value, len)?;
+        parts.unwrap_or_default().iter().for_each(|part| self.header_value.extend_from_slice(part));
+        self.has_header = Some(parts.is_some());
+        self.was_put |= parts.is_some();
         Ok(())
     }
 
@@ -324,10 +329,34 @@ impl Writes {
         }
         let (writes, charge) = self.of_mut(key)?;
         if field == HEADER {
-            writes.set_header(value, charge)
+            writes.set_header(value.as_ref().map(std::slice::from_ref), charge)
         } else {
             writes.set_member(field, value, charge)
         }
+    }
+
+    /// Sets an object to `parts`, laid end to end. A header's are joined where it is kept.
+    #[inline]
+    pub(crate) fn set_parts(
+        &mut self,
+        secret: &HashSecret,
+        key: Key<'_>,
+        field: &[u8],
+        parts: &[&[u8]],
+    ) -> Result<(), OverBudget> {
+        if let [value] = parts {
+            return self.set(secret, key, field, Some(value));
+        }
+        if field == HEADER && self.count + 1 < MOST_LOOSE {
+            self.count += 1;
+            let (writes, charge) = self.of_mut(key)?;
+            return writes.set_header(Some(parts), charge);
+        }
+        let (len, mut charge) = (total_len(parts), Charge::default());
+        charge.add(len)?;
+        let mut value = SmallVec::<[u8; 128]>::with_capacity(len);
+        parts.iter().for_each(|part| value.extend_from_slice(part));
+        self.set(secret, key, field, Some(&value))
     }
 
     pub(crate) fn clear_members(&mut self, key: Key<'_>) -> Result<(), OverBudget> {
@@ -404,6 +433,11 @@ impl<'a> Iterator for Members<'a> {
         };
         Some((field, value.as_deref()))
     }
+}
+
+#[inline]
+fn total_len(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
 }
 
 /// The memory that a member's write takes. The tree's nodes may be little more than half full.

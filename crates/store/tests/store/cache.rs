@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
 use abreast_store::{IoMode, Options, Stats, Store};
-use abreast_view::{Direction, HEADER, View};
+use abreast_view::{ByName, Direction, HEADER, View};
 
 const MEMORY: u64 = 32 << 20;
 /// About four times what fits.

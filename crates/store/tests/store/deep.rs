@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Mark, Point, Record, Write};
 use abreast_store::{Event, IoMode, Options, Store};
-use abreast_view::{Direction, View};
+use abreast_view::{ByName, Direction};
 use rand::prelude::*;
 
 const KEY: &[u8] = b"deep";

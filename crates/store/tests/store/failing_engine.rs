@@ -10,7 +10,7 @@ use abreast_engine::{Backend, Error, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, Position, Record, Write};
 use abreast_store::{Digest, Event, IoMode, Options, Store};
 use abreast_vfs::sim::{Restart, SimDisk};
-use abreast_view::{HEADER, Interrupted, View};
+use abreast_view::{ByName, HEADER, Interrupted, View};
 use rand::prelude::*;
 
 /// The events are those of checkpoints and failures.

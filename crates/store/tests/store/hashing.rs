@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use abreast_log::{Draft, Epoch, Point, Sequencer};
 use abreast_store::{Error, IoMode, Options, Store};
-use abreast_view::{HEADER, HashSecret, View};
+use abreast_view::{ByName, HEADER, HashSecret, View};
 
 const BOTTOM_HALF: u64 = u32::MAX as u64;
 

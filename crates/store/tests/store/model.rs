@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, channel};
 use abreast_engine::InMemory;
 use abreast_log::{Batch, Draft, Epoch, Point, Sequencer};
 use abreast_store::{Backend, Digest, Event, IoMode, Options, Store, audit, default_backend};
-use abreast_view::{Direction, HEADER, HashSecret, MapView, View};
+use abreast_view::{ByName, Direction, HEADER, HashSecret, MapView, View};
 use rand::prelude::*;
 
 const KEYS: u32 = 12;

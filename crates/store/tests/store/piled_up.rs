@@ -10,7 +10,7 @@ use abreast_engine::{Backend, InMemory, Lsm, Operation};
 use abreast_log::{Batch, Mark, Point, RecordBuilder, Write};
 use abreast_store::{Event, IoMode, Options, Store};
 use abreast_vfs::sim::SimDisk;
-use abreast_view::{HEADER, HashSecret, Interrupted, View};
+use abreast_view::{ByName, HEADER, HashSecret, Interrupted};
 use parking_lot::Mutex;
 
 const MEMORY: u64 = 48 << 20;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use abreast_log::{Batch, Draft, Epoch, Point, Position, Sequencer};
 use abreast_store::{Digest, Event, IoMode, Options, Store};
-use abreast_view::{Direction, HEADER, Interrupted, View};
+use abreast_view::{ByName, Direction, HEADER, Interrupted, View};
 use rand::prelude::*;
 
 const ACCOUNTS: u32 = 100;

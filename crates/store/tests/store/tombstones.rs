@@ -8,7 +8,7 @@ use std::ops::{ControlFlow, Range};
 use abreast_log::{Batch, Mark, Point, Record, Write};
 use abreast_store::{IoMode, Options, Snapshot, Store};
 use abreast_view::Direction::{self, Backward, Forward};
-use abreast_view::{Interrupted, View};
+use abreast_view::{ByName, Interrupted};
 
 const KEY: &[u8] = b"queue";
 const MEMBERS: u32 = 400_000;

@@ -3,7 +3,7 @@
 use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use abreast_view::{Direction, Interrupted, View};
+use abreast_view::{Direction, HashedKey, Interrupted, View};
 
 use super::{Editor, Subtree};
 use crate::failure::Outcome;
@@ -19,7 +19,7 @@ const LONGEST_START: usize = 1024;
 
 /// Some of the objects of one chunk.
 pub(super) struct Chunk<'a> {
-    pub(super) key: &'a [u8],
+    pub(super) key: HashedKey<'a>,
     pub(super) generation: u64,
     pub(super) from: &'a [u8],
     pub(super) to: &'a [u8],
@@ -37,7 +37,7 @@ impl Chunk<'_> {
             (order_field(self.generation, self.from), order_field(self.generation, self.to));
         let prefix = from.len() - self.from.len();
         let range = (Included(&from[..]), Excluded(&to[..]));
-        view.scan(self.key, range, direction, &mut |field, _| visit(&field[prefix..]))
+        view.read_members(self.key, range, direction, &mut |field, _| visit(&field[prefix..]))
     }
 }
 
@@ -98,8 +98,8 @@ impl Editor<'_> {
         assert_eq!(sort_keys.len(), tree.count, "a chunk has as many members as its count says");
         let old = std::mem::replace(&mut tree.id, self.new_id());
         for sort_key in sort_keys {
-            self.view.delete(self.key, &order_field(old, &sort_key));
-            self.view.put(self.key, &order_field(tree.id, &sort_key), &[]);
+            self.view.erase(self.key, &order_field(old, &sort_key));
+            self.view.write(self.key, &order_field(tree.id, &sort_key), &[&[]]);
         }
         Ok(())
     }

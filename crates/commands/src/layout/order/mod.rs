@@ -39,7 +39,7 @@ mod tests;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use abreast_view::{Direction, Interrupted, View};
+use abreast_view::{Direction, HashedKey, Interrupted, View};
 
 use self::chunk::Chunk;
 use self::node::Node;
@@ -75,7 +75,12 @@ pub(super) struct Walk<'a, V> {
 impl Order {
     /// Adds a sort key that is absent.
     #[inline]
-    pub(super) fn insert(&mut self, view: &mut dyn View, key: &[u8], sort_key: &[u8]) -> Outcome {
+    pub(super) fn insert(
+        &mut self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+        sort_key: &[u8],
+    ) -> Outcome {
         let editor = &mut Editor { view, key, last_id: &mut self.last_id };
         if sort_key < &self.tail.start[..] {
             let upper = editor.insert(&mut self.root, &self.tail.start, sort_key)?;
@@ -93,7 +98,12 @@ impl Order {
 
     /// Removes a sort key that is present.
     #[inline]
-    pub(super) fn remove(&mut self, view: &mut dyn View, key: &[u8], sort_key: &[u8]) -> Outcome {
+    pub(super) fn remove(
+        &mut self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+        sort_key: &[u8],
+    ) -> Outcome {
         let editor = &mut Editor { view, key, last_id: &mut self.last_id };
         if sort_key >= &self.tail.start[..] {
             return editor.remove(&mut self.tail, END, sort_key);
@@ -107,14 +117,14 @@ impl Order {
 
     /// Writes the nodes that have changed.
     #[inline]
-    pub(super) fn save(&self, view: &mut dyn View, key: &[u8]) {
+    pub(super) fn save(&self, view: &mut dyn View, key: HashedKey<'_>) {
         self.root.save(view, key);
     }
 
     pub(super) fn walk(
         &self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
         walk: &mut Walk<impl FnMut(&[u8]) -> ControlFlow<()>>,
     ) -> Result<(), Interrupted> {
         let mut halves = [(&self.root, &self.tail.start[..]), (&self.tail, END)];
@@ -130,7 +140,7 @@ impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
     fn through<'t>(
         &mut self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
         subtrees: impl Iterator<Item = (&'t Subtree, &'t [u8])>,
     ) -> Result<ControlFlow<()>, Interrupted> {
         for (subtree, end) in subtrees {
@@ -144,7 +154,7 @@ impl<V: FnMut(&[u8]) -> ControlFlow<()>> Walk<'_, V> {
     fn enter(
         &mut self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
         subtree: &Subtree,
         end: &[u8],
     ) -> Result<ControlFlow<()>, Interrupted> {
@@ -195,7 +205,7 @@ fn compare(a: &[u8], b: &[u8]) -> std::cmp::Ordering {
 /// that it was given, and must be placed after it.
 struct Editor<'a> {
     view: &'a mut dyn View,
-    key: &'a [u8],
+    key: HashedKey<'a>,
     last_id: &'a mut u64,
 }
 
@@ -227,7 +237,7 @@ impl Editor<'_> {
         }
         tree.count += 1;
         if tree.height == 0 {
-            self.view.put(self.key, &order_field(tree.id, sort_key), &[]);
+            self.view.write(self.key, &order_field(tree.id, sort_key), &[&[]]);
             return self.split_chunk(tree, end);
         }
         let node = tree.node_mut(self.view, self.key)?;
@@ -282,7 +292,7 @@ impl Editor<'_> {
 
     fn remove(&mut self, tree: &mut Subtree, end: &[u8], sort_key: &[u8]) -> Outcome {
         if tree.height == 0 {
-            self.view.delete(self.key, &order_field(tree.id, sort_key));
+            self.view.erase(self.key, &order_field(tree.id, sort_key));
             (tree.count, tree.dead) = (tree.count - 1, tree.dead + 1);
             return self.clean_chunk(tree, end);
         }

@@ -10,7 +10,7 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use abreast_budget::{Charge, OverBudget};
 use abreast_log::varint;
-use abreast_view::{Direction, Interrupted, View};
+use abreast_view::{Direction, HashedKey, Interrupted, View};
 use smallvec::SmallVec;
 
 use super::compare;
@@ -59,7 +59,11 @@ impl Subtree {
     }
 
     /// Its node, which is read if need be.
-    pub(super) fn node(&self, view: &mut dyn View, key: &[u8]) -> Result<&Node, Interrupted> {
+    pub(super) fn node(
+        &self,
+        view: &mut dyn View,
+        key: HashedKey<'_>,
+    ) -> Result<&Node, Interrupted> {
         if let Some(node) = self.node.get() {
             return Ok(node);
         }
@@ -70,7 +74,7 @@ impl Subtree {
     pub(super) fn node_mut(
         &mut self,
         view: &mut dyn View,
-        key: &[u8],
+        key: HashedKey<'_>,
     ) -> Result<&mut Node, Interrupted> {
         self.node(view, key)?;
         let node = self.node.get_mut().expect("it has just been read");
@@ -78,12 +82,12 @@ impl Subtree {
         Ok(node)
     }
 
-    fn read_node(&self, view: &mut dyn View, key: &[u8]) -> Result<Box<Node>, Interrupted> {
+    fn read_node(&self, view: &mut dyn View, key: HashedKey<'_>) -> Result<Box<Node>, Interrupted> {
         const WHOLE: &str = "a node is whole";
         let (mut children, mut counts) = (Vec::with_capacity(sizes().fan_out), Vec::new());
         let parts = [LINKS, COUNTS].map(|part| node_field(self.id, part));
         let range = (Included(&parts[0][..]), Included(&parts[1][..]));
-        view.scan(key, range, Direction::Forward, &mut |field, mut value| {
+        view.read_members(key, range, Direction::Forward, &mut |field, mut value| {
             if field.ends_with(&[COUNTS]) {
                 counts = value.to_vec();
                 return Break(());
@@ -107,7 +111,7 @@ impl Subtree {
     }
 
     /// Writes what has changed in its node and below.
-    pub(super) fn save(&self, view: &mut dyn View, key: &[u8]) {
+    pub(super) fn save(&self, view: &mut dyn View, key: HashedKey<'_>) {
         let Some(node) = self.node.get().filter(|node| node.is_edited) else { return };
         let mut bytes = Vec::with_capacity(node.stored_counts.len() + 8);
         for child in &node.children {
@@ -119,7 +123,7 @@ impl Subtree {
             }
         }
         if bytes != node.stored_counts {
-            view.put(key, &node_field(self.id, COUNTS), &bytes);
+            view.write(key, &node_field(self.id, COUNTS), &[&bytes]);
         }
         if node.links_changed {
             bytes.clear();
@@ -127,13 +131,13 @@ impl Subtree {
                 varint::put_bytes(&mut bytes, &child.start);
                 varint::put(&mut bytes, child.id);
             }
-            view.put(key, &node_field(self.id, LINKS), &bytes);
+            view.write(key, &node_field(self.id, LINKS), &[&bytes]);
         }
     }
 
-    pub(super) fn delete_node(&mut self, view: &mut dyn View, key: &[u8]) {
+    pub(super) fn delete_node(&mut self, view: &mut dyn View, key: HashedKey<'_>) {
         self.node.take();
-        [LINKS, COUNTS].iter().for_each(|part| view.delete(key, &node_field(self.id, *part)));
+        [LINKS, COUNTS].iter().for_each(|part| view.erase(key, &node_field(self.id, *part)));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use abreast_view::MapView;
+use abreast_view::{HashSecret, MapView};
 use rand::prelude::*;
 
 use super::*;
@@ -11,11 +11,13 @@ use crate::layout::field::node_field;
 use crate::layout::hashed::Hashed;
 use crate::limits::Sizes;
 
-const KEY: &[u8] = b"key";
+fn key() -> HashedKey<'static> {
+    HashedKey::new(&HashSecret::PUBLIC, b"key")
+}
 
 /// Saves the order, and gives it back as the next command would find it.
 fn reopened(order: Order, view: &mut MapView) -> Order {
-    order.save(view, KEY);
+    order.save(view, key());
     let (mut header, mut reopened) = (Vec::new(), Order::default());
     details::put(&mut header, &Hashed::default(), &order);
     details::take(&header, &mut Hashed::default(), &mut reopened);
@@ -36,7 +38,7 @@ fn audit(
         return fields.extend(members.map(|member| order_field(tree.id, member).to_vec()));
     }
     assert!((0..2).all(|part| fields.insert(node_field(tree.id, part).to_vec())));
-    let node = tree.node(view, KEY).unwrap();
+    let node = tree.node(view, key()).unwrap();
     assert_eq!(node.children[0].start, tree.start);
     assert!(node.children.windows(2).all(|pair| pair[0].count + pair[1].count > 0));
     for (place, child) in node.children.iter().enumerate() {
@@ -58,7 +60,7 @@ fn check_a_walk(order: &Order, model: &BTreeSet<Vec<u8>>, view: &mut MapView, rn
         Continue(())
     };
     let mut walk = Walk { from: &edges[0], to: &edges[1], direction, skip, visit };
-    order.walk(view, KEY, &mut walk).unwrap();
+    order.walk(view, key(), &mut walk).unwrap();
     assert_eq!(walk.skip, skip.saturating_sub(expected.len()));
     assert_eq!(seen, expected[skip.min(expected.len())..]);
 }
@@ -78,9 +80,9 @@ fn it_matches_an_ordered_set_and_leaves_no_stray_objects() {
             for nth in 0..rng.random_range(1..if adds { 300 } else { 3000 }) {
                 let sort_key = (((first + nth * step) % 5000_u32) as u16).to_be_bytes().to_vec();
                 if adds && model.insert(sort_key.clone()) {
-                    order.insert(&mut view, KEY, &sort_key).unwrap();
+                    order.insert(&mut view, key(), &sort_key).unwrap();
                 } else if !adds && model.remove(&sort_key) {
-                    order.remove(&mut view, KEY, &sort_key).unwrap();
+                    order.remove(&mut view, key(), &sort_key).unwrap();
                 }
                 if rng.random_bool(0.2) {
                     order = reopened(order, &mut view);

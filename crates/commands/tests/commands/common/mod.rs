@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::time::UNIX_EPOCH;
 
-use abreast_commands::{Access, Command, deadline, key_name, unknown_command};
+use abreast_commands::{
+    Access, Args, Command, Context, Database, Key, deadline, key_name, unknown_command,
+};
 use abreast_resp::{Protocol, Reply};
 use abreast_view::{Expiry, HEADER, MapView, Totals};
 use strict::StrictView;
@@ -94,6 +96,7 @@ impl<S: Read + Write> Target for Remote<S> {
 pub(crate) struct Local {
     pub(crate) map: MapView,
     pub(crate) protocol: Protocol,
+    pub(crate) database: Database,
     /// Whether reads get a view that can write, as in a transaction.
     pub(crate) reads_may_write: bool,
     /// What the last command did.
@@ -121,6 +124,13 @@ impl Local {
             }
             Some(command) => {
                 let writable = command.access == Access::Write || self.reads_may_write;
+                // As a server does, it hashes the keys beforehand. The view checks the hashes.
+                let context = Context { database: self.database, ..Context::PUBLIC };
+                let (args, mut hashes) = (Args::new(&args, &context), Vec::new());
+                if command.accepts(args.len()) {
+                    command.hash_keys(&args, &mut hashes, |_| {});
+                }
+                let args = args.with_hashes(&hashes);
                 let store = (&mut self.map, &mut self.wear);
                 let mut view = StrictView::new(store, command, &args, writable, reads);
                 let outcome = command.run(&mut view, &args, &mut reply);
@@ -144,7 +154,7 @@ impl Local {
         let mut timeless =
             Self { map: MapView { now_ms: 0, ..self.map.clone() }, ..Self::default() };
         for (stored, fields) in &self.map.objects {
-            let key = key_name(&mut timeless.map, stored.clone()).unwrap();
+            let key = key_name(&mut timeless.map, Database::ZERO, stored.clone()).unwrap().unwrap();
             let key = str::from_utf8(&key).unwrap();
             assert!(fields.contains_key(HEADER), "{key} has members and no header");
             let (counter, objects_each) = match &timeless.call(&["type", key]).texts()[0][..] {
@@ -179,8 +189,9 @@ impl Local {
                 );
             }
             totals.keys += 1;
-            let expiry = (deadline(&mut timeless.map, key.as_bytes()).unwrap())
-                .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
+            let expiry = (deadline(&mut timeless.map, Key::new(key.as_bytes(), &Context::PUBLIC))
+                .unwrap())
+            .map(|deadline_ms| Expiry { deadline_ms, has_members: fields.len() > 1 });
             assert_eq!(self.map.expiries.get(stored), expiry.as_ref(), "{key}");
             totals.expiring += i64::from(expiry.is_some());
         }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Included;
 
-use abreast_commands::Command;
+use abreast_commands::{Args, Command};
 use abreast_view::{
-    Direction, Expiry, FieldRange, HEADER, HashSecret, Interrupted, MapView, Totals, View, Visitor,
+    Borrower, Direction, Expiry, FieldRange, HEADER, HashSecret, HashedKey, Interrupted, MapView,
+    Totals, View, Visitor,
 };
 
 /// What a command asked of its view.
@@ -46,12 +47,14 @@ impl<'a> StrictView<'a> {
     pub(super) fn new(
         (map, wear): (&'a mut MapView, &'a mut Wear),
         command: &Command,
-        args: &[&[u8]],
+        args: &Args<'_>,
         writable: bool,
         max_reads: usize,
     ) -> Self {
         let mut keys = Vec::new();
-        command.stored_keys(args, |key| keys.push(key.to_vec()));
+        if command.accepts(args.len()) {
+            command.stored_keys(args, |key| keys.push(key.to_vec()));
+        }
         let declared = (!command.needs_whole_keyspace()).then_some(keys);
         (wear.tombstones_passed, wear.bytes_read, wear.bytes_written) = (0, 0, 0);
         Self { map, wear, declared, writable, max_reads, cost: Cost::default() }
@@ -63,13 +66,13 @@ impl<'a> StrictView<'a> {
         assert!(self.declared.as_ref().is_none_or(allowed), "{key:?} was not declared");
     }
 
-    fn read(&mut self, key: Option<&[u8]>) -> Result<(), Interrupted> {
+    fn count_read(&mut self, key: Option<&[u8]>) -> Result<(), Interrupted> {
         self.touch(key);
         self.cost.reads += 1;
         if self.cost.reads > self.max_reads { Err(Interrupted::TooMuchWork) } else { Ok(()) }
     }
 
-    fn write(&mut self, key: Option<&[u8]>) -> &mut MapView {
+    fn map_to_write(&mut self, key: Option<&[u8]>) -> &mut MapView {
         assert!(self.writable, "a read wrote");
         self.touch(key);
         self.map
@@ -93,23 +96,29 @@ impl View for StrictView<'_> {
         self.map.has_passed(deadline_ms)
     }
 
-    fn get(&mut self, key: &[u8], field: &[u8], value: &mut Vec<u8>) -> Result<bool, Interrupted> {
-        self.read(Some(key))?;
-        let found = self.map.get(key, field, value)?;
-        self.wear.bytes_read += if found { field.len() + value.len() } else { 0 };
-        Ok(found)
+    fn read(
+        &mut self,
+        key: HashedKey<'_>,
+        field: &[u8],
+        take: &mut Borrower<'_>,
+    ) -> Result<bool, Interrupted> {
+        self.count_read(Some(key.bytes()))?;
+        self.map.read(key, field, &mut |value| {
+            self.wear.bytes_read += field.len() + value.len();
+            take(value);
+        })
     }
 
-    fn scan(
+    fn read_members(
         &mut self,
-        key: &[u8],
+        key: HashedKey<'_>,
         range: FieldRange<'_>,
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Interrupted> {
-        self.read(Some(key))?;
+        self.count_read(Some(key.bytes()))?;
         let mut stopped_at = None;
-        self.map.scan(key, range, direction, &mut |field, value| {
+        self.map.read_members(key, range, direction, &mut |field, value| {
             self.cost.rows += 1;
             self.wear.bytes_read += field.len() + value.len();
             let flow = visit(field, value);
@@ -121,7 +130,7 @@ impl View for StrictView<'_> {
             (Some(field), Direction::Forward) => (range.0, Included(&field[..])),
             (Some(field), Direction::Backward) => (Included(&field[..]), range.1),
         };
-        let tombstones = self.wear.tombstones.get(key);
+        let tombstones = self.wear.tombstones.get(key.bytes());
         self.wear.tombstones_passed +=
             tombstones.map_or(0, |all| all.range::<[u8], _>(passed).count());
         Ok(())
@@ -133,7 +142,7 @@ impl View for StrictView<'_> {
         count: usize,
         keys: &mut Vec<Vec<u8>>,
     ) -> Result<u64, Interrupted> {
-        self.read(None)?;
+        self.count_read(None)?;
         self.map.keys(cursor, count, keys)
     }
 
@@ -146,32 +155,32 @@ impl View for StrictView<'_> {
         self.writable
     }
 
-    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+    fn write(&mut self, key: HashedKey<'_>, field: &[u8], parts: &[&[u8]]) {
         self.cost.puts += 1;
-        self.wear.bytes_written += field.len() + value.len();
-        self.wear.tombstones.get_mut(key).map(|tombstones| tombstones.remove(field));
-        self.write(Some(key)).put(key, field, value);
+        self.wear.bytes_written += field.len() + parts.concat().len();
+        self.wear.tombstones.get_mut(key.bytes()).map(|tombstones| tombstones.remove(field));
+        self.map_to_write(Some(key.bytes())).write(key, field, parts);
     }
 
-    fn delete(&mut self, key: &[u8], field: &[u8]) {
+    fn erase(&mut self, key: HashedKey<'_>, field: &[u8]) {
         self.cost.deletes += 1;
         self.wear.bytes_written += field.len();
         if field != HEADER {
-            self.wear.tombstones.entry(key.to_vec()).or_default().insert(field.to_vec());
+            self.wear.tombstones.entry(key.bytes().to_vec()).or_default().insert(field.to_vec());
         }
-        self.write(Some(key)).delete(key, field);
+        self.map_to_write(Some(key.bytes())).erase(key, field);
     }
 
-    fn clear_members(&mut self, key: &[u8]) {
+    fn erase_members(&mut self, key: HashedKey<'_>) {
         self.cost.deletes += 1;
-        self.wear.tombstones.remove(key);
-        self.write(Some(key)).clear_members(key);
+        self.wear.tombstones.remove(key.bytes());
+        self.map_to_write(Some(key.bytes())).erase_members(key);
     }
 
     fn clear_all(&mut self) {
         self.cost.deletes += 1;
         self.wear.tombstones.clear();
-        self.write(None).clear_all();
+        self.map_to_write(None).clear_all();
     }
 
     fn add_to_totals(&mut self, change: Totals) {
@@ -179,7 +188,7 @@ impl View for StrictView<'_> {
         self.map.add_to_totals(change);
     }
 
-    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>) {
-        self.write(Some(key)).update_expiry(key, old, new);
+    fn record_expiry(&mut self, key: HashedKey<'_>, old: Option<Expiry>, new: Option<Expiry>) {
+        self.map_to_write(Some(key.bytes())).record_expiry(key, old, new);
     }
 }

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use abreast_commands::{Access, Flags, ServerCommand, stored_key};
+use abreast_commands::{Access, Context, Flags, Key, ServerCommand, stored_key};
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Transaction, Versioned};
 use abreast_view::Interrupted;
 
-use super::{Queue, Watched, wipes};
+use super::{Queue, Watched, declare, wipes};
 use crate::client::{Client, Settings, changed};
 use crate::commands::sentinel;
 use crate::exec::Job;
@@ -17,6 +17,7 @@ pub(crate) struct Block<'a> {
     pub(crate) queue: &'a Queue,
     pub(crate) watched: &'a Watched,
     pub(crate) client: &'a Client,
+    pub(crate) context: &'a Context,
     /// Whether it runs on a primary's service.
     pub(crate) on_primary: bool,
 }
@@ -45,20 +46,18 @@ impl Job for Block<'_> {
 
     fn lock_set(&self, store: &Store) -> LockSet {
         let mut lock_set = store.lock_set();
-        self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key)));
+        self.watched.keys.keys().for_each(|key| lock_set.add(&stored_key(key, self.context)));
         self.queue.each(|command, request| {
-            if command.needs_whole_keyspace() {
-                lock_set.add_everything();
-            }
-            command.stored_keys_streamed(request.args(), |key| lock_set.add(key));
+            request.in_context(self.context, |args| declare(&mut lock_set, command, args));
         });
         lock_set
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
-        self.watched.keys.keys().for_each(|key| visit(&stored_key(key)));
-        self.queue
-            .each(|command, request| command.stored_keys_streamed(request.args(), &mut *visit));
+        self.watched.keys.keys().for_each(|key| visit(&stored_key(key, self.context)));
+        self.queue.each(|command, request| {
+            request.in_context(self.context, |args| command.stored_keys(args, &mut *visit))
+        });
     }
 
     fn run(
@@ -113,8 +112,8 @@ impl Block<'_> {
         let commands = self.queue.unpacked().zip(&mut early.places);
         for ((command, request), place) in commands.filter(|(_, place)| place.is_none()) {
             let (start, mut locked, mut unlocked) = (reply.mark(), false, false);
-            request.with_args(|args| {
-                command.stored_keys(args, |key| match transaction.has_locked(key) {
+            request.in_context(self.context, |args| {
+                command.keys(args, |key| match transaction.has_locked(key.hashed()) {
                     true => locked = true,
                     false => unlocked = true,
                 });
@@ -139,7 +138,7 @@ impl Block<'_> {
         reply: &mut Reply<'_>,
     ) -> Result<Option<Settings>, Interrupted> {
         for (key, seen) in &self.watched.keys {
-            if seen.has_changed(view, key)? {
+            if seen.has_changed(view, &Key::new(key, self.context))? {
                 reply.null_array();
                 return Ok(None);
             }
@@ -151,10 +150,7 @@ impl Block<'_> {
                 reply.encoded(&early.bytes[place.clone()]);
                 return Ok(());
             }
-            if request.is_streamed() {
-                return command.run_streamed(view, request.args(), reply);
-            }
-            request.with_args(|args| match command.access {
+            request.in_context(self.context, |args| match command.access {
                 Access::Server if command.server() == Some(ServerCommand::Role) => {
                     let Client { server, port, .. } = self.client;
                     sentinel::role(&server.node.status(), *port, !self.on_primary, reply);

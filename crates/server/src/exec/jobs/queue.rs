@@ -7,8 +7,8 @@ use std::ops::Range;
 use abreast_commands::{Access, Command};
 use abreast_log::varint;
 
-use crate::client::input::{ARG_BYTES, Request};
 use crate::client::memory::{KEEP_BYTES, trim};
+use crate::client::request::{ARG_BYTES, Request};
 
 /// Once a block takes this much memory, its further commands are packed.
 const UNPACKED_BYTES: usize = 1 << 20;
@@ -72,7 +72,8 @@ struct Packed {
 impl Packed {
     /// The length of a request's arguments, and that of all its entry.
     fn lengths(request: &Request<'_>) -> (usize, usize) {
-        let len: usize = request.args().map(|arg| varint::size(arg.len() as u64) + arg.len()).sum();
+        let len: usize =
+            request.words().map(|arg| varint::size(arg.len() as u64) + arg.len()).sum();
         (len, varint::size(request.count() as u64) + varint::size(len as u64) + len)
     }
 
@@ -111,7 +112,7 @@ impl Packed {
         let piece = &mut self.pieces.last_mut().expect("one has room").bytes;
         varint::put(piece, request.count() as u64);
         varint::put(piece, args_len as u64);
-        request.args().for_each(|arg| varint::put_bytes(piece, arg));
+        request.words().for_each(|arg| varint::put_bytes(piece, arg));
         (self.count, self.most_listed) = (self.count + 1, self.listed_with(request));
         self.args += request.count();
     }
@@ -124,11 +125,38 @@ impl Packed {
                 let bytes = varint::take_bytes(&mut rest).expect("a piece has whole commands");
                 let mut words = bytes;
                 let command = Command::of(std::iter::from_fn(|| varint::take_bytes(&mut words)));
-                visit(Request { command, bytes, places: &[], unlisted: count as usize })?;
+                visit(Request {
+                    command,
+                    bytes,
+                    places: &[],
+                    unlisted: count as usize,
+                    hashes: &[],
+                })?;
             }
         }
         Ok(())
     }
+}
+
+/// A command of a queue, and which of the queue's bytes, places and hashes are its own.
+#[derive(Debug)]
+struct Queued {
+    command: &'static Command,
+    bytes: Range<u32>,
+    places: Range<u32>,
+    hashes: Range<u32>,
+}
+
+/// Adds `items` to a list that is smaller than [`UNPACKED_BYTES`], and says where they are.
+#[inline]
+fn append<T: Clone>(list: &mut Vec<T>, items: &[T]) -> Range<u32> {
+    list.extend_from_slice(items);
+    (list.len() - items.len()) as u32..list.len() as u32
+}
+
+#[inline]
+fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
+    &list[range.start as usize..range.end as usize]
 }
 
 /// The commands since `MULTI`, copied out of the input.
@@ -136,8 +164,8 @@ impl Packed {
 pub(crate) struct Queue {
     bytes: Vec<u8>,
     places: Vec<Range<usize>>,
-    /// Each command, and which of `bytes` and of `places` are its own.
-    commands: Vec<(&'static Command, Range<usize>, Range<usize>)>,
+    hashes: Vec<u64>,
+    commands: Vec<Queued>,
     /// Those that come after `commands`.
     packed: Packed,
     writes: bool,
@@ -164,16 +192,19 @@ impl Queue {
         if self.packs(request) {
             return self.packed.push(request);
         }
-        let (bytes, places) = (self.bytes.len(), self.places.len());
-        self.bytes.extend_from_slice(request.bytes);
-        self.places.extend_from_slice(request.places);
-        self.commands.push((command, bytes..self.bytes.len(), places..self.places.len()));
+        self.commands.push(Queued {
+            command,
+            bytes: append(&mut self.bytes, request.bytes),
+            places: append(&mut self.places, request.places),
+            hashes: append(&mut self.hashes, request.hashes),
+        });
     }
 
     /// The memory that it takes.
     pub(crate) fn size(&self) -> usize {
         self.bytes.len()
             + self.places.len() * ARG_BYTES
+            + size_of_val(&self.hashes[..])
             + size_of_val(&self.commands[..])
             + self.packed.size()
     }
@@ -194,6 +225,7 @@ impl Queue {
     pub(crate) fn clear(&mut self) {
         self.bytes.clear();
         self.places.clear();
+        self.hashes.clear();
         self.commands.clear();
         (self.packed, self.writes, self.is_frugal) = Default::default();
         self.trim(KEEP_BYTES);
@@ -204,6 +236,7 @@ impl Queue {
     pub(crate) fn trim(&mut self, keep_bytes: usize) {
         trim(&mut self.bytes, keep_bytes);
         trim(&mut self.places, keep_bytes / 2);
+        trim(&mut self.hashes, keep_bytes / 2);
         trim(&mut self.commands, keep_bytes / 2);
     }
 
@@ -213,9 +246,10 @@ impl Queue {
     }
 
     pub(super) fn unpacked(&self) -> impl Iterator<Item = (&'static Command, Request<'_>)> {
-        self.commands.iter().map(|(command, bytes, places)| {
-            let (bytes, places) = (&self.bytes[bytes.clone()], &self.places[places.clone()]);
-            (*command, Request { command: Some(command), bytes, places, unlisted: 0 })
+        self.commands.iter().map(|Queued { command, bytes, places, hashes }| {
+            let (bytes, places) = (part(&self.bytes, bytes), part(&self.places, places));
+            let hashes = part(&self.hashes, hashes);
+            (*command, Request { command: Some(command), bytes, places, unlisted: 0, hashes })
         })
     }
 
@@ -259,13 +293,16 @@ mod tests {
         for nth in 0..COUNT {
             let bytes = &[b"RPUSHalbum:1:photos", &value(nth)[..]].concat();
             let places = &[0..5, 5..19, 19..bytes.len()];
-            queue.push(command, &Request { command: Some(command), bytes, places, unlisted: 0 });
+            queue.push(
+                command,
+                &Request { command: Some(command), bytes, places, unlisted: 0, hashes: &[] },
+            );
         }
         assert!((COUNT * 8..COUNT * 10).contains(&queue.size()), "{}", queue.size());
         let mut nth = 0;
         queue.each(|found, request| {
             assert_eq!(found.name, "rpush");
-            assert!(request.args().eq([&b"RPUSH"[..], b"album:1:photos", &value(nth)]));
+            assert!(request.words().eq([&b"RPUSH"[..], b"album:1:photos", &value(nth)]));
             nth += 1;
         });
         assert_eq!([nth, queue.count()], [COUNT; 2]);

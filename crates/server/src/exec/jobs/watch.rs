@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use abreast_commands::stored_key;
+use abreast_commands::{Context, Key, stored_key};
 use abreast_log::Position;
 use abreast_resp::Reply;
 use abreast_store::{LockSet, Store, Versioned};
@@ -31,12 +31,13 @@ impl Seen {
     pub(super) fn has_changed(
         self,
         view: &mut dyn Versioned,
-        key: &[u8],
+        key: &Key<'_>,
     ) -> Result<bool, Interrupted> {
+        let stored = key.hashed().bytes();
         Ok(match (self.life, life(view, key)?) {
             // Sweeping away what was watched is a write, but no change.
-            (Life::Expired, Life::Absent) => view.came_and_went(&stored_key(key), self.position)?,
-            (then, now) => now != then || view.changed_since(&stored_key(key), self.position)?,
+            (Life::Expired, Life::Absent) => view.came_and_went(stored, self.position)?,
+            (then, now) => now != then || view.changed_since(stored, self.position)?,
         })
     }
 }
@@ -105,10 +106,10 @@ impl Watched {
     }
 }
 
-fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
-    Ok(match abreast_commands::deadline(view, key)? {
+fn life(view: &mut dyn Versioned, key: &Key<'_>) -> Result<Life, Interrupted> {
+    Ok(match abreast_commands::deadline(view, key.clone())? {
         Some(deadline) if view.has_passed(deadline) => Life::Expired,
-        None if !view.get(&stored_key(key), HEADER, &mut Vec::new())? => Life::Absent,
+        None if !view.read(key.hashed(), HEADER, &mut |_| {})? => Life::Absent,
         _ => Life::Alive,
     })
 }
@@ -116,6 +117,7 @@ fn life(view: &mut dyn Versioned, key: &[u8]) -> Result<Life, Interrupted> {
 /// `WATCH`: looks at some keys, at the position that the client's next read will at least see.
 pub(crate) struct Watch<'a> {
     pub(crate) keys: &'a [&'a [u8]],
+    pub(crate) context: &'a Context,
 }
 
 impl Job for Watch<'_> {
@@ -133,7 +135,7 @@ impl Job for Watch<'_> {
     }
 
     fn keys(&self, visit: &mut dyn FnMut(&[u8])) {
-        self.keys.iter().for_each(|key| visit(&stored_key(key)));
+        self.keys.iter().for_each(|key| visit(&stored_key(key, self.context)));
     }
 
     fn run(
@@ -143,7 +145,11 @@ impl Job for Watch<'_> {
     ) -> Result<Self::Effect, Interrupted> {
         // Of a key that it lacks, the table cannot always tell that it has not changed.
         view.read_ahead();
-        let lives = self.keys.iter().map(|key| life(view, key)).collect::<Result<_, _>>()?;
+        let lives = self
+            .keys
+            .iter()
+            .map(|key| life(view, &Key::new(key, self.context)))
+            .collect::<Result<_, _>>()?;
         reply.ok();
         Ok(lives)
     }

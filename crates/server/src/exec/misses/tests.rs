@@ -41,7 +41,7 @@ impl Job for Counted<'_> {
 
 fn with_command<T>(line: &str, take: impl FnOnce(Single<'_>) -> T) -> T {
     let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
-    take(Single { command: Command::find(args[0]).unwrap(), args: &args })
+    take(Single::of(&args))
 }
 
 fn numbered(count: usize, text: impl Fn(usize) -> String) -> Vec<String> {
@@ -138,7 +138,7 @@ impl Primary {
             let (store, sequencer) = (&self.store, Some(&self.sequencer));
             let mut dry_runs = DryRuns { store, sequencer, now_ms: 0, misses };
             for line in rest {
-                with_command(line, |single| dry_runs.add_command(single.command, single.args));
+                with_command(line, |single| dry_runs.add_command(single.command, &single.args));
             }
             let answers = self.submit(dry_runs.misses);
             self.store.fill(answers);
@@ -188,7 +188,7 @@ fn a_batch_draws_on_the_budget_until_it_is_cached_and_shrinks_when_that_is_short
     let mget = format!("MGET {}", numbered(100, |n| format!("k{n}")).join(" "));
     let (store, misses) = (&primary.store, Misses::default());
     let mut dry_runs = DryRuns { store, sequencer: None, now_ms: 0, misses };
-    with_command(&mget, |single| dry_runs.add_command(single.command, single.args));
+    with_command(&mget, |single| dry_runs.add_command(single.command, &single.args));
     let misses = dry_runs.misses;
     let answers = primary.submit(misses);
     assert!(primary.budget.used() > 0);
@@ -204,7 +204,7 @@ fn a_batch_draws_on_the_budget_until_it_is_cached_and_shrinks_when_that_is_short
 #[test]
 fn a_watched_key_is_cached_at_once_so_that_a_checkpoint_does_not_count_as_a_change() {
     let mut primary = Primary::cold(&["SET k v".to_owned()]);
-    let (watch, mut out) = (Watch { keys: &[b"k"] }, Vec::new());
+    let (watch, mut out) = (Watch { keys: &[b"k"], context: &Context::PUBLIC }, Vec::new());
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
     exec::read(&watch, &primary.store, None, || 0, IoMode::Blocking, ClockTrust::default(), reply)
         .unwrap();

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use abreast_cluster::ClockTrust;
-use abreast_commands::Command;
 use abreast_log::{Draft, Epoch, Point, Refusal};
 use abreast_resp::Protocol;
 use abreast_store::{LockSet, Options, Versioned};
+use abreast_view::ByName;
 
 use super::*;
 use crate::exec;
@@ -66,7 +66,7 @@ impl Primary {
     /// The reply, or why there is none.
     fn run(&self, line: &str, io_mode: IoMode, meanwhile: &dyn Fn(usize)) -> String {
         let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
-        let command = Single { command: Command::find(args[0]).unwrap(), args: &args };
+        let command = Single::of(&args);
         let (job, mut out) = (Staged { command, runs: 0.into(), meanwhile }, Vec::new());
         let (store, sequencer, now_ms) = (&*self.store, &self.sequencer, || self.now_ms());
         let reply = &mut Reply::new(&mut out, Protocol::Resp2);
@@ -123,7 +123,7 @@ impl Primary {
         for (key, ms) in keys {
             let ms = ms.to_string();
             let args = [b"SET", key.as_bytes(), b"1", b"PX", ms.as_bytes()];
-            let set = Single { command: Command::find(b"SET").unwrap(), args: &args };
+            let set = Single::of(&args);
             let mut transaction = store
                 .begin(&self.sequencer, set.lock_set(store), now_ms, IoMode::Blocking)
                 .unwrap();
@@ -217,7 +217,7 @@ fn a_sweep_during_a_slow_write_does_not_hide_its_deadline() {
     lock_set.add(b"k");
     let mut slow = store.dry_run(sequencer, 0, IoMode::Blocking).unwrap();
     let args: [&[u8]; 5] = [b"SET", b"k", b"v", b"PX", b"1000"];
-    let set = Single { command: Command::find(b"SET").unwrap(), args: &args };
+    let set = Single::of(&args);
     set.run(&mut slow, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
     // A store with no deadlines is not swept.
     let expiring = abreast_log::Totals { keys: 1, expiring: 1 };
@@ -299,7 +299,7 @@ fn a_wipe_holds_no_lock_while_it_runs() {
 /// Runs a command at once, as a transaction that heeds nothing but what its commit enforces.
 fn force(primary: &Primary, line: &str) -> Result<(), Refusal> {
     let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
-    let job = Single { command: Command::find(args[0]).unwrap(), args: &args };
+    let job = Single::of(&args);
     let Primary { store, sequencer, .. } = primary;
     let mut transaction = store.begin(sequencer, job.lock_set(store), 0, IoMode::Blocking).unwrap();
     job.run(&mut transaction, &mut Reply::new(&mut Vec::new(), Protocol::Resp2)).unwrap();
@@ -324,7 +324,7 @@ fn nothing_that_would_change_a_reserved_key_can_commit() {
 fn a_write_that_outlasts_checkpoints_is_answered() {
     let primary = Primary::new();
     let args: [&[u8]; 2] = [b"INCR", b"n"];
-    let incr = Single { command: Command::find(b"INCR").unwrap(), args: &args };
+    let incr = Single::of(&args);
     let outlast_a_checkpoint = |view: &mut dyn Versioned| {
         // So much that the checkpoint has no time to wait for readers.
         force(&primary, &format!("SET other {}", "x".repeat(16 << 20))).unwrap();
@@ -345,7 +345,7 @@ fn a_write_that_outlasts_checkpoints_is_answered() {
 fn a_write_that_lists_keys_holds_back_writers_and_no_readers() {
     let (primary, runs) = (Primary::new(), Cell::new(0));
     let args: [&[u8]; 2] = [b"KEYS", b"*"];
-    let keys = Single { command: Command::find(b"KEYS").unwrap(), args: &args };
+    let keys = Single::of(&args);
     let meanwhile = |view: &mut dyn Versioned| {
         if runs.replace(1) == 0 {
             spoil(&primary);
@@ -402,7 +402,7 @@ fn a_write_that_is_slow_to_lock_among_keys_that_keep_expiring_is_answered() {
     let primary = Primary::new();
     let line = format!("EXISTS {}", primary.expiring_keys());
     let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
-    let exists = Single { command: Command::find(args[0]).unwrap(), args: &args };
+    let exists = Single::of(&args);
     let reply = primary.write(&SlowToLock(exists, &primary));
     assert!(reply.starts_with(':'), "{reply}");
 }
@@ -490,7 +490,7 @@ fn a_bulky_write_is_validated_with_no_locks_and_its_keys_cannot_change_meanwhile
             assert_eq!(primary.quick("SET k0 2"), "Locked");
         }
     };
-    let job = Listed(Single { command: Command::find(b"MSET").unwrap(), args: &args }, &meanwhile);
+    let job = Listed(Single::of(&args), &meanwhile);
     let (Primary { store, sequencer, .. }, mut out) = (&primary, Vec::new());
     let reply = &mut Reply::new(&mut out, Protocol::Resp2);
     let outcome = transact(&job, store, sequencer, || primary.now_ms(), Limits::default(), reply);

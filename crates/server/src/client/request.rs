@@ -1,0 +1,149 @@
+//! One whole request, as it lies in a connection's input or in a block's queue.
+
+use std::ops::Range;
+
+use abreast_commands::{Args, Command, Context, Flags, ServerCommand, Unlisted};
+use abreast_log::varint;
+use abreast_resp::{MOST_LISTED_ARGS, take_unlisted};
+use arrayvec::ArrayVec;
+
+/// A request with no more arguments than this has them listed on the stack.
+const USUAL_ARGS: usize = 32;
+
+/// The memory that an argument takes besides its bytes: its place, and its entry in such a list.
+pub(crate) const ARG_BYTES: usize = size_of::<Range<usize>>() + size_of::<&[u8]>();
+
+/// A whole request.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    /// The command or subcommand that it names, whether or not the arguments suit it.
+    pub(crate) command: Option<&'static Command>,
+    pub(crate) bytes: &'a [u8],
+    /// Where its name and arguments lie in `bytes`.
+    pub(crate) places: &'a [Range<usize>],
+    /// How many more arguments come after those. With no places, each is in `bytes` after its length.
+    /// Otherwise they are as on the wire.
+    pub(crate) unlisted: usize,
+    /// What [`Command::hash_keys`] made of it, or of the request that it [wraps](Self::inside_at).
+    pub(crate) hashes: &'a [u64],
+}
+
+/// A request's arguments, found one at a time.
+#[derive(Clone)]
+pub(crate) struct Words<'a> {
+    /// What is left of it.
+    request: Request<'a>,
+    /// Where the arguments that have no places are.
+    rest: &'a [u8],
+    take: for<'b> fn(&mut &'b [u8]) -> Option<&'b [u8]>,
+}
+
+impl<'a> Iterator for Words<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        if let Some(place) = self.request.places.split_off_first() {
+            return Some(&self.request.bytes[place.clone()]);
+        }
+        self.request.unlisted = self.request.unlisted.checked_sub(1)?;
+        Some((self.take)(&mut self.rest).expect("the request has been parsed"))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.request.count(), Some(self.request.count()))
+    }
+}
+
+impl ExactSizeIterator for Words<'_> {}
+
+/// The row of the table for a request whose words lie at `places`.
+#[inline]
+pub(super) fn command_of(bytes: &[u8], places: &[Range<usize>]) -> Option<&'static Command> {
+    Command::of(places.iter().map(|place| &bytes[place.clone()]))
+}
+
+/// Whether a request that starts with these arguments can do without a list of them all.
+pub(super) fn needs_no_list(bytes: &[u8], places: &[Range<usize>]) -> bool {
+    let command = command_of(bytes, places);
+    let request = Request { command, bytes, places, unlisted: 0, hashes: &[] };
+    request.inside_at().unwrap_or(request).command.is_some_and(|it| it.has(Flags::STREAMED))
+}
+
+impl<'a> Request<'a> {
+    /// The memory that it takes.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len() + self.places.len() * ARG_BYTES + size_of_val(self.hashes)
+    }
+
+    /// How many arguments it has, with its name.
+    #[inline]
+    pub(crate) fn count(&self) -> usize {
+        self.places.len() + self.unlisted
+    }
+
+    /// Whether it has so many that it is run with no list of them all.
+    #[inline]
+    pub(crate) fn is_streamed(&self) -> bool {
+        self.count() > MOST_LISTED_ARGS / 2
+            && self.command.is_some_and(|it| it.has(Flags::STREAMED))
+    }
+
+    pub(crate) fn words(&self) -> Words<'a> {
+        let rest = &self.bytes[self.places.last().map_or(0, |last| last.end)..];
+        let take = if self.places.is_empty() { varint::take_bytes } else { take_unlisted };
+        Words { request: *self, rest, take }
+    }
+
+    /// Shows `take` a list of its arguments. That may lack the later ones, if it is streamed or
+    /// [wraps](Self::inside_at) a request that is.
+    #[inline(always)]
+    pub(crate) fn with_args<T>(&self, take: impl FnOnce(&[&'a [u8]]) -> T) -> T {
+        let (mut few, many): (ArrayVec<_, USUAL_ARGS>, Vec<_>);
+        let args = self.places.iter().map(|place| &self.bytes[place.clone()]);
+        take(if (1..=USUAL_ARGS).contains(&self.places.len()) {
+            few = ArrayVec::new();
+            args.for_each(|arg| few.push(arg));
+            &few
+        } else if !self.places.is_empty() {
+            many = args.collect();
+            &many
+        } else if self.unlisted <= USUAL_ARGS || self.is_streamed() {
+            few = self.words().take(USUAL_ARGS).collect();
+            &few
+        } else {
+            many = self.words().collect();
+            &many
+        })
+    }
+
+    /// What its handler gets. `listed` is what [`Self::with_args`] has shown.
+    #[inline]
+    pub(crate) fn args<'b>(&self, listed: &'b [&'b [u8]], context: &'b Context) -> Args<'b>
+    where
+        'a: 'b,
+    {
+        let args = Args::new(listed, context).with_hashes(self.hashes);
+        if listed.len() == self.count() {
+            return args;
+        }
+        let mut words = self.words();
+        words.nth(listed.len() - 1);
+        args.with_unlisted(Unlisted { count: words.len(), bytes: words.rest, take: words.take })
+    }
+
+    /// Shows `take` what its handler gets.
+    #[inline(always)]
+    pub(crate) fn in_context<T>(&self, context: &Context, take: impl FnOnce(&Args<'_>) -> T) -> T {
+        self.with_args(|listed| take(&self.args(listed, context)))
+    }
+
+    /// The request that this one wraps, if it is an `AT` with enough arguments.
+    #[inline]
+    pub(crate) fn inside_at(&self) -> Option<Self> {
+        self.command.filter(|command| command.server() == Some(ServerCommand::At))?;
+        let places = self.places.get(3..).filter(|places| !places.is_empty())?;
+        Some(Self { command: command_of(self.bytes, places), places, ..*self })
+    }
+}

@@ -1,0 +1,48 @@
+//! A view's methods for callers that have not hashed their keys, such as tests and tools.
+
+use crate::{Direction, Expiry, FieldRange, HashedKey, Interrupted, View, Visitor};
+
+/// Each of these hashes its key, and calls the [`View`]. Commands do not use them.
+pub trait ByName: View {
+    /// As [`View::read`], but it replaces the contents of `out` with a copy.
+    fn get(&mut self, key: &[u8], field: &[u8], out: &mut Vec<u8>) -> Result<bool, Interrupted> {
+        let mut admitted = Ok(());
+        let exists = self.read(HashedKey::new(self.hash_secret(), key), field, &mut |value| {
+            admitted = abreast_budget::admit(value.len()).map(|()| value.clone_into(out));
+        })?;
+        Ok(admitted.map(|()| exists)?)
+    }
+
+    /// As [`View::read_members`].
+    fn scan(
+        &mut self,
+        key: &[u8],
+        range: FieldRange<'_>,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Interrupted> {
+        self.read_members(HashedKey::new(self.hash_secret(), key), range, direction, visit)
+    }
+
+    /// As [`View::write`].
+    fn put(&mut self, key: &[u8], field: &[u8], value: &[u8]) {
+        self.write(HashedKey::new(self.hash_secret(), key), field, &[value]);
+    }
+
+    /// As [`View::erase`].
+    fn delete(&mut self, key: &[u8], field: &[u8]) {
+        self.erase(HashedKey::new(self.hash_secret(), key), field);
+    }
+
+    /// As [`View::erase_members`].
+    fn clear_members(&mut self, key: &[u8]) {
+        self.erase_members(HashedKey::new(self.hash_secret(), key));
+    }
+
+    /// As [`View::record_expiry`].
+    fn update_expiry(&mut self, key: &[u8], old: Option<Expiry>, new: Option<Expiry>) {
+        self.record_expiry(HashedKey::new(self.hash_secret(), key), old, new);
+    }
+}
+
+impl<T: View + ?Sized> ByName for T {}
