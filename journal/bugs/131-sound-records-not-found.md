@@ -142,3 +142,8 @@ The third fix adds a third to that, and up to 4 GiB if the copies differ in at m
 After a power cut that tore a write, the first election waits for one search, in which each node of the sync set reads its last segments. If part of that write is sound and no other log has it, the node starts once more.
 If the search keeps failing, that election needs an operator. `loss.json` has a new value for this, and the segment's link holds its room until there is a primary.
 A node whose last group is damaged may now report a loss, where it used to be silent.
+
+## Outcome
+
+The search that the sections above describe is gone. Each batch now has [checks that locate the damage](../decisions/log-checks.md), and `noise` and `turns` pass.
+What stays open is damage that alternates between the copies every few bytes. That entry shows why no checks of an affordable size can join it. `join_is_missed.py shredded` is expected to fail.

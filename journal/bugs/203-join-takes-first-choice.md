@@ -35,3 +35,7 @@ A search that succeeds now takes as long as one that fails. A batch with two cho
 ## Attack
 
 A tester compared the joins with those of the program before, on random damage and on real nodes. None was wrong, and none differed between nodes. But the sorting lost some of three copies: [B221](221-join-depends-on-first-copy.md).
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

@@ -37,3 +37,7 @@ It takes a pattern, or bad luck: 40 places at random in one KiB are so crowded a
 ## Attack
 
 A tester compared the joins with those of the program before, on random damage and on real nodes. None was wrong, and none differed between nodes. But the limit lost some that take only two turns: [B220](220-bad-line-not-joined.md).
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

@@ -1,4 +1,4 @@
-# B207: a crash during one large write holds up the restart (open)
+# B207: a crash during one large write holds up the restart
 
 **Found by** a tester, in an attack on the third fix for [B131](131-sound-records-not-found.md). It came with the second, and the third made it slower.
 
@@ -27,3 +27,7 @@ In single runs on a busy machine the restart now took 41 s at 16 MiB, and 130 s 
 ## Test
 
 `tests/bugs/log_repair/large_torn_write_holds_up_restart.py cut 32` and `holes 32` are expected to fail.
+
+## Outcome
+
+Mended by [checks for each piece](../decisions/log-checks.md). A join makes one pass over each set of copies, and stops at the first piece that it cannot solve. The three cases of the script pass, and so does B219's.

@@ -26,3 +26,7 @@ All of B207 is open again. No format or message changes.
 ## Attack
 
 A tester ran the first case again, and eight random kinds of damage, and found no fault in this fix.
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

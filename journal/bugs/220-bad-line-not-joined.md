@@ -31,3 +31,7 @@ A line that strikes both copies by turns is still not joined, nor one with sever
 ## Attack
 
 A tester found the fix incomplete: [B225](225-bad-line-and-bursts.md).
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

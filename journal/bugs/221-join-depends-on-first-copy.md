@@ -25,3 +25,7 @@ One more search for each further copy, with its time ([B207](207-large-torn-writ
 ## Attack
 
 A tester ran the first case again, and eight random kinds of damage, and found no fault in this fix.
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

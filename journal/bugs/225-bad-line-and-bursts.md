@@ -28,3 +28,7 @@ Up to 1,024 more tries for copies with a crowded lane, which adds about a quarte
 A tester joined 120 random batches, each with a line and 2 to 8 bursts off its column. But a burst that crosses the column, in a row that the line spared, defeats the search, though `f9b4d84` joined it.
 That is `join_is_missed.py cross last`, which B131's fourth fix has mended within B204's limit.
 With a value that was crafted so that two flips cancel, the new search also made a wrong join, and made a right one ambiguous. That is the cost above.
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

@@ -34,3 +34,7 @@ Crowded copies get up to 2^10 more tries. By [B204](204-join-solves-for-wrong-va
 ## Attack
 
 A tester read it, found the former search restored unchanged, and ran eight cases of joins. No random pairs were tried.
+
+## Outcome
+
+This search has been replaced by [checks for each piece](../decisions/log-checks.md). The script still guards the same damage.

@@ -16,6 +16,7 @@
 //! | the body | each record after its length; if it is shorter than that, packed by the codec |
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -107,7 +108,11 @@ pub struct BatchHeader {
 impl BatchHeader {
     /// The encoded size in bytes.
     pub const SIZE: usize = 88;
-    /// Where the id of its epoch lies in that.
+    /// Where the length of the body lies in that.
+    pub(crate) const BODY_LEN: Range<usize> = 4..8;
+    /// Where its unpacked length lies.
+    const UNPACKED_LEN_OFFSET: usize = 16;
+    /// Where the id of its epoch lies.
     pub(crate) const EPOCH_ID_OFFSET: usize = 70;
 
     /// Reads and checks the header at the front of `bytes`.
@@ -134,6 +139,17 @@ impl BatchHeader {
             && body_len <= unpacked_len
             && header.batch_size() <= Batch::MAX_SIZE;
         sensible.then_some(header).ok_or(BatchError::Header)
+    }
+
+    /// The first sound header in `bytes`, which may hold anything, and its offset.
+    pub(crate) fn find(bytes: &[u8]) -> Option<(usize, Self)> {
+        // Zeros and nearly all garbage fail this, which costs far less than the checksum.
+        let is_plausible = |(_, bytes): &(usize, &[u8])| {
+            let unpacked_len = (&bytes[Self::UNPACKED_LEN_OFFSET..]).get_u32_le();
+            (1..Batch::MAX_SIZE).contains(&(unpacked_len as usize))
+        };
+        let mut plausible = bytes.windows(Self::SIZE).enumerate().filter(is_plausible);
+        plausible.find_map(|(offset, bytes)| Some((offset, Self::decode(bytes).ok()?)))
     }
 
     fn encode(&self, out: &mut [u8]) {
@@ -180,11 +196,6 @@ impl BatchHeader {
         self.body_len < self.unpacked_len
     }
 
-    /// Whether `body` passes the checksum of the records.
-    pub(crate) fn is_of(&self, body: &[u8]) -> bool {
-        xxh3_64(body) == self.body_checksum
-    }
-
     pub(crate) fn body_checksum(&self) -> u64 {
         self.body_checksum
     }
@@ -226,7 +237,7 @@ impl Batch {
         if bytes.len() != header.encoded_size() {
             return Err(BatchError::Length);
         }
-        if !header.is_of(&bytes[BatchHeader::SIZE..]) {
+        if xxh3_64(&bytes[BatchHeader::SIZE..]) != header.body_checksum {
             return Err(BatchError::Body);
         }
         Ok(Self { header, bytes, unpacked: OnceLock::new() })

@@ -7,6 +7,7 @@ usage: many_epochs_stop_elections.py ABREAST [EPOCHS]   (exit 1: the bug shows; 
 
 import glob, struct, traceback
 
+import segments
 from cluster import *
 
 SECRET = bytes.fromhex(
@@ -33,20 +34,18 @@ def xxh3(data, seed=0):
 def add_epochs(folder, ids):
     """Appends to the log one first record for each of `ids`, and returns the last one's position."""
     [path] = glob.glob(f"{folder}/log/*.log")
-    log, offset = open(path, "rb").read(), BLOCK
+    log = open(path, "rb").read()
     salt, tick = struct.unpack_from("<Q", log, 20)[0], log[BLOCK + 32 :][:89]
-    while log[offset + 8 : offset + 16] == struct.pack("<Q", offset):
-        at, end = offset + 32, offset + 32 + struct.unpack_from("<Q", log, offset + 16)[0]
-        while at < end:
-            mark, at = list(struct.unpack_from(MARK, log, at + 30)), at + 88 + struct.unpack_from("<I", log, at + 4)[0]
-        offset = -(-end // BLOCK) * BLOCK
+    *_, (_, offset, batches) = segments.groups(log)
+    mark = list(struct.unpack_from(MARK, log, batches[-1].offset + 30))
     body, fingerprint = bytearray(), 0
     for epoch, id in ids.items():
         mark[0], mark[4], mark[5] = mark[0] + 1, epoch, id
         fields = tick[4:24] + bytes(6) + struct.pack(MARK, *mark)
         header = struct.pack("<I", xxh3(fields) & 0xFFFFFFFF) + fields
         fingerprint = xxh3(header, fingerprint)
-        body += header + tick[88:]
+        # Only a join reads the checks.
+        body += header + tick[88:] + bytes(segments.trailer_size(log, len(tick)))
     fields = struct.pack("<QQQ", offset, len(body), fingerprint)
     with open(path, "r+b") as file:
         file.seek(offset)

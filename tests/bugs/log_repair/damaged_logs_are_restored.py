@@ -5,8 +5,9 @@ The operator accepts a loss as soon as one is offered, and nodes are killed whil
 Should: every acknowledged write is there.
 usage: damaged_logs_are_restored.py ABREAST [FIRST_SEED [ROUNDS]]   (exit 1: the bug shows)"""
 
-import glob, struct
+import glob
 
+import segments
 from rewind import *
 
 BLOCK = 4096
@@ -15,16 +16,8 @@ BLOCK = 4096
 def groups(i):
     """Each group of the node's log: its file, its offset, and the offset, size and last position of each of its batches."""
     for path in sorted(glob.glob(f"{cl.dir}/n{i}/log/*.log")):
-        data = open(path, "rb").read()
-        for at in range(BLOCK, len(data), BLOCK):
-            offset, size = struct.unpack_from("<QQ", data, at + 8)
-            batches, place = [], at + 32
-            while offset == at and place < at + 32 + size:
-                (body,), (position,) = struct.unpack_from("<I", data, place + 4), struct.unpack_from("<Q", data, place + 30)
-                batches.append((place, 88 + body, position))
-                place += 88 + body
-            if batches:
-                yield path, at, batches
+        for at, _, batches in segments.groups(open(path, "rb").read()):
+            yield path, at, batches
 
 
 def spoil(path, at, zeros=0):

@@ -6,19 +6,24 @@ bursts: the same line, and the other log has two bursts of 40 bytes between its 
 cross: one of those bursts covers the line's column, in a later row.
 beside: the other log has bursts on both sides of one of the line's flips, and eight more.
 turns: a bad data line strikes 12 rows of the two logs by turns.
+sectors: each sector of a large value is garbage in one log or the other, as are the batch's header, its checks and the padding.
+shredded: each byte of the value is garbage in one log or the other, at random. No checks that the log can afford would join these.
 three: three logs. Two have 64 bytes of garbage and a flipped bit, and the third has two flipped bits. In `control` the garbage sorts last.
 Should: the value is served. With `control` the one bit is elsewhere (tail) or the line has 8 rows.
 With `large` the value of `tail` has 100 KiB more noise. With `last` the write is the log's last, and the nodes die before their disks have noted it as committed.
-usage: join_is_missed.py ABREAST tail|line|bursts|cross|beside|turns|three [control] [last] [large]   (exit 1: the bug shows)"""
+usage: join_is_missed.py ABREAST tail|line|bursts|cross|beside|turns|sectors|shredded|three [control] [last] [large]   (exit 1: the bug shows)"""
 
 import glob, random, struct
 
+import segments
 from rewind import *
 
 is_control, is_last = "control" in sys.argv, "last" in sys.argv
 MORE = (100 << 10) * ("large" in sys.argv)
 VALUE = bytes(random.Random(1).choices(range(1, 256), k=MORE + 500 if "tail" in sys.argv else 1000))
 VALUE = VALUE.ljust(MORE + 2048 if "tail" in sys.argv else 0, bytes(1))
+if "sectors" in sys.argv:
+    VALUE = random.Random(1).randbytes(100_000)
 NODES = range(3 if "three" in sys.argv else 2)
 cl = Cluster(sys.argv[1], 27240, n=len(NODES))
 
@@ -36,6 +41,22 @@ def damage(i, change):
         block = bytearray(all[at : at + 4096])
         change(block)
         os.pwrite(log.fileno(), block, at)
+
+
+def garble(step: int, is_whole_group: bool) -> None:
+    """Gives each `step` bytes of the value, or of its group, to one log or the other, and changes every one of them there."""
+    for i in range(2):
+        (path,) = [path for path in glob.glob(f"{cl.dir}/n{i}/log/*.log") if VALUE[:32] in open(path, "rb").read()]
+        with open(path, "r+b") as log:
+            segment = log.read()
+            begin, end = segment.index(VALUE[:32]), segment.index(VALUE[-32:]) + 32
+            if is_whole_group:
+                [(begin, end, batches)] = [group for group in segments.groups(segment) if group[0] < begin < group[1]]
+                assert len(batches) == 1, "the write has no group to itself"
+            sides, garbage = random.Random(3), random.Random(4)
+            for at in range(begin, end, step):
+                if sides.randrange(2) == i:
+                    os.pwrite(log.fileno(), bytes(byte ^ garbage.randrange(1, 256) for byte in segment[at : at + step]), at)
 
 
 def flip(*places):
@@ -73,6 +94,10 @@ def shows():
             seen.write(note)
     if "tail" in sys.argv:
         damage(0, lose_sector), damage(1, flip(300 if is_control else 1100))
+    elif "sectors" in sys.argv:
+        garble(512, is_whole_group=True)
+    elif "shredded" in sys.argv:
+        garble(1, is_whole_group=False)
     elif "three" in sys.argv:
         damage(0, spoil(170, 234)), damage(0, flip(820))
         damage(1, spoil(800, 864)), damage(1, flip(next(at for at in range(180, 199) if not VALUE[at - 132] & 0x10)))

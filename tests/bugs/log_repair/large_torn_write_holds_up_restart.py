@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """All three nodes die while they append one large value, each at another point of it. The write was never confirmed.
-No join can succeed, since every copy lacks the end. But each node tries thousands, each a pass over the whole batch, before there is an election.
+No join can succeed, since every copy lacks the end. The election waits while each node tries.
 kill: the disks write 100 MB a second (this needs cc). All get SIGKILL at once, when each log shows the start of the value. No file is touched.
 cut: the same state, made by hand, with a quarter, a half and three quarters of the value in the logs.
 holes: as cut, and each log also lacks 300 blocks here and there, as after a power cut.

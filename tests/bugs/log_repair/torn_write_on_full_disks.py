@@ -7,6 +7,7 @@ usage: torn_write_on_full_disks.py ABREAST [control]   (exit 1: the bug shows)""
 
 import glob
 
+import segments
 from rewind import *
 
 if not os.environ.get("INSIDE"):
@@ -78,8 +79,8 @@ def shows():
     for i in range(2):
         path = max(glob.glob(f"{cl.dir}/n{i}/log/*.log"))
         with open(path, "r+b") as log:
-            data = log.read()
-            last = len(data.rstrip(bytes(1))) // 4096
+            *_, (_, _, batches) = segments.groups(log.read())
+            last = (batches[-1].offset + batches[-1].size) // 4096
             os.pwrite(log.fileno(), bytes(4096), (last - 1 - i) * 4096)
     began = time.time()
     start(cl, 0, 1)

@@ -2,9 +2,9 @@
 """A join of two damaged copies of a batch (B131) passes the checksum and is wrong. The cluster serves a value that nobody wrote.
 The value is a list of counters. The damage is one bad data line: the top bit of one byte in each 64, in the two logs by turns.
 XXH3 adds such flips up in 33 bits, not 64, so some of them cancel far more often than the join reckons. FIRST is a value for which they do.
-hopeless: 21 rows, of which one is struck in both logs. No choice is right. `columns::join` solves for a wrong one.
-sound: 16 rows, none in both. Every byte has a sound copy, and `mix` takes the first choice that passes.
-Should: the value is the one that was written, or the cluster stops and says so. With `control` the counters begin one later.
+hopeless: 21 rows, of which one is struck in both logs. No choice is right, but a wrong one passes XXH3.
+sound: 16 rows, none in both. Every byte has a sound copy, and a wrong choice passes XXH3 as well as the right one.
+Should: the value is the one that was written. In `hopeless` the cluster may stop and say so. With `control` the counters begin one later.
 usage: wrong_join_is_accepted.py ABREAST hopeless|sound [control]   (exit 1: the bug shows)"""
 
 import glob
@@ -36,7 +36,7 @@ def shows():
     start(cl, 0, 1)
     if served(cl, 10) is None:
         print("the cluster has stopped")
-        return False
+        return "sound" in sys.argv
     cl.ready()
     values = [cl.conn(i)("GET", "album") for i in range(2)]
     for i, value in enumerate(values):

@@ -31,8 +31,8 @@ const MAX_MESSAGE_SIZE: usize = 256 << 10;
 /// The largest in a note or a search, where a message may list every epoch of a log, in up to
 /// about 18 bytes each.
 const MAX_NOTE_SIZE: usize = 4 << 20;
-/// The largest frame of data.
-const MAX_DATA_SIZE: usize = Batch::MAX_SIZE;
+/// The largest frame of data: a damaged batch, which comes with its checks.
+const MAX_DATA_SIZE: usize = abreast_log::Remnant::MAX_SIZE;
 /// Messages are read into a buffer with at least this much room.
 const MESSAGE_READ_SIZE: usize = 4 << 10;
 /// A sender's buffer is cut back to this size after a large frame.

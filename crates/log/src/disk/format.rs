@@ -4,13 +4,42 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::file::BLOCK;
+use super::trailer;
 use crate::{Batch, BatchHeader, Mark};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"abrstlog");
-pub(super) const VERSION: u32 = 3;
+pub(super) const VERSION: u32 = 4;
 pub(super) const GROUP_HEADER_SIZE: usize = 32;
 /// So many bytes of a group's checksum still vouch for it, by odds of more than 2^34 to one.
 const TELLING_BYTES: usize = 5;
+
+/// How batches lie in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Layout {
+    /// Each is followed by its [`trailer`].
+    WithTrailers,
+    /// End to end, as in segments of version 3, which are read but never appended to.
+    Bare,
+}
+
+impl Layout {
+    /// None if segments of that version cannot be read.
+    pub(super) fn of_version(version: u32) -> Option<Self> {
+        match version {
+            3 => Some(Self::Bare),
+            VERSION => Some(Self::WithTrailers),
+            _ => None,
+        }
+    }
+
+    /// The bytes from the start of a batch of `batch_size` to that of the next in its group.
+    pub(super) const fn stored_size(self, batch_size: usize) -> usize {
+        match self {
+            Self::WithTrailers => batch_size + trailer::size(batch_size),
+            Self::Bare => batch_size,
+        }
+    }
+}
 
 /// The first block of a segment.
 pub(super) struct SegmentHeader {
@@ -52,7 +81,7 @@ pub(super) fn group_size(batches: &[Batch]) -> usize {
 }
 
 fn body_size(batches: &[Batch]) -> usize {
-    batches.iter().map(|batch| batch.bytes().len()).sum()
+    batches.iter().map(|batch| Layout::WithTrailers.stored_size(batch.bytes().len())).sum()
 }
 
 /// Ties batches to their group, so that a torn write cannot pass off older ones as its own.
@@ -72,15 +101,16 @@ fn group_header((salt, offset): (u64, u64), body: (usize, u64)) -> [u8; GROUP_HE
     header
 }
 
-/// Fills `out` with the group's bytes from `start` on, and then with zeros.
-pub(super) fn encode_group(
-    batches: &[Batch],
-    (salt, offset): (u64, u64),
-    mut start: usize,
-    mut out: &mut [u8],
-) {
-    let header = group_header((salt, offset), (body_size(batches), fingerprint(batches)));
-    for part in std::iter::once(&header[..]).chain(batches.iter().map(|batch| &batch.bytes()[..])) {
+/// A group's bytes, without its padding.
+pub(super) fn encode_group(batches: &[Batch], place: (u64, u64)) -> Vec<Bytes> {
+    let header = group_header(place, (body_size(batches), fingerprint(batches)));
+    let body = batches.iter().flat_map(|it| [it.bytes().clone(), trailer::encode(it).into()]);
+    std::iter::once(Bytes::copy_from_slice(&header)).chain(body).collect()
+}
+
+/// Fills `out` with the bytes of `parts` from `start` on, and then with zeros.
+pub(super) fn copy_parts(parts: &[Bytes], mut start: usize, mut out: &mut [u8]) {
+    for part in parts {
         let wanted = part.get(start..).unwrap_or_default();
         out.put_slice(&wanted[..wanted.len().min(out.len())]);
         start = start.saturating_sub(part.len());
@@ -95,16 +125,18 @@ pub(super) fn decode_group_header(bytes: &[u8], salt: u64, offset: u64) -> Optio
     sound.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))
 }
 
-/// The batches of the group at the front of `bytes`, and its size, if it is whole.
+/// The batches of the group at the front of `bytes`, and its size, if they are all sound.
 pub(super) fn decode_group(bytes: &Bytes, salt: u64, offset: u64) -> Option<(Vec<Batch>, usize)> {
-    decode_group_body(bytes, decode_group_header(bytes, salt, offset)?)
+    let expected = decode_group_header(bytes, salt, offset)?;
+    decode_group_body(bytes, |body| body == expected)
 }
 
 /// The same, of whichever use of the file.
 pub(super) fn decode_unsalted_group(bytes: &Bytes, offset: usize) -> Option<(Vec<Batch>, usize)> {
     let mut rest = bytes.get(8..GROUP_HEADER_SIZE)?;
     let is_in_place = rest.get_u64_le() == offset as u64;
-    decode_group_body(bytes, is_in_place.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))?)
+    let expected = is_in_place.then(|| (rest.get_u64_le() as usize, rest.get_u64_le()))?;
+    decode_group_body(bytes, |body| body == expected)
 }
 
 /// The same, of this use of the file, though its header is damaged. The batches say what the header
@@ -114,35 +146,49 @@ pub(super) fn decode_mended_group(
     salt: u64,
     offset: u64,
 ) -> Option<(Vec<Batch>, usize)> {
-    let is_borne_out = |body: &(usize, u64)| {
-        let checksum = &group_header((salt, offset), *body)[..8];
+    decode_group_body(bytes, |body| {
+        let checksum = &group_header((salt, offset), body)[..8];
         checksum.iter().zip(bytes).filter(|(ours, found)| ours == found).count() >= TELLING_BYTES
-    };
-    decode_group_body(bytes, batch_headers(bytes).map(|(_, body)| body).find(is_borne_out)?)
+    })
 }
 
 /// The ends of the batches of the group at the front of `bytes`, though their records are damaged.
 pub(super) fn decode_group_marks(bytes: &[u8], salt: u64, offset: u64) -> Option<Vec<Mark>> {
     let expected = decode_group_header(bytes, salt, offset)?;
-    let count = batch_headers(bytes).position(|(_, body)| body == expected)? + 1;
-    Some(batch_headers(bytes).take(count).map(|(header, _)| header.end).collect())
+    let (headers, _) = batch_headers(bytes, |body| body == expected)?;
+    Some(headers.iter().map(|(_, header)| header.end).collect())
 }
 
-/// Those behind a group's header, each with the size and fingerprint of a body that ends with its batch.
-fn batch_headers(bytes: &[u8]) -> impl Iterator<Item = (BatchHeader, (usize, u64))> {
-    let (mut size, mut sum) = (0, 0);
-    std::iter::from_fn(move || {
-        let rest = bytes.get(GROUP_HEADER_SIZE + size..)?;
-        let header = BatchHeader::decode(rest).ok()?;
-        size += header.encoded_size();
-        sum = xxh3_64_with_seed(&rest[..BatchHeader::SIZE], sum);
-        Some((header, (size, sum)))
+/// The offset and header of each batch of a group, and where the group's body ends. `is_body` is
+/// given sizes and fingerprints, and says which are the group's.
+///
+/// The segment's header may be lost, so it is not asked for the layout. Only one gives the right size.
+fn batch_headers(
+    bytes: &[u8],
+    is_body: impl Fn((usize, u64)) -> bool,
+) -> Option<(Vec<(usize, BatchHeader)>, usize)> {
+    [Layout::WithTrailers, Layout::Bare].into_iter().find_map(|layout| {
+        let (mut headers, mut end, mut sum) = (Vec::new(), GROUP_HEADER_SIZE, 0);
+        loop {
+            let rest = bytes.get(end..)?;
+            let header = BatchHeader::decode(rest).ok()?;
+            headers.push((end, header));
+            end += layout.stored_size(header.encoded_size());
+            sum = xxh3_64_with_seed(&rest[..BatchHeader::SIZE], sum);
+            if is_body((end - GROUP_HEADER_SIZE, sum)) {
+                return Some((headers, end));
+            }
+        }
     })
 }
 
-fn decode_group_body(bytes: &Bytes, header: (usize, u64)) -> Option<(Vec<Batch>, usize)> {
-    let (body_size, expected) = header;
-    let end = GROUP_HEADER_SIZE.checked_add(body_size).filter(|end| *end <= bytes.len())?;
-    let batches = Batch::decode_all(bytes.slice(GROUP_HEADER_SIZE..end)).ok()?;
-    (fingerprint(&batches) == expected).then(|| (batches, end.next_multiple_of(BLOCK)))
+fn decode_group_body(
+    bytes: &Bytes,
+    is_body: impl Fn((usize, u64)) -> bool,
+) -> Option<(Vec<Batch>, usize)> {
+    let (headers, end) = batch_headers(bytes, is_body).filter(|(_, end)| *end <= bytes.len())?;
+    let batch = |&(at, header): &(usize, BatchHeader)| {
+        Batch::decode(bytes.slice(at..at + header.encoded_size())).ok()
+    };
+    Some((headers.iter().map(batch).collect::<Option<_>>()?, end.next_multiple_of(BLOCK)))
 }

@@ -1,7 +1,8 @@
 //! The log on disk: one [`Writer`], and any number of threads that read and trim through a [`Log`].
 //!
 //! The log is a row of *segment* files. Each holds *groups*: the batches of one write and one
-//! sync, padded to a whole block. Three rules carry the crash argument (`docs/formats.md`):
+//! sync, each with a trailer of checks, padded to a whole block. Three rules carry the crash
+//! argument (`docs/formats.md`):
 //!
 //! - **A synced block is never written again,** so a power cut cannot tear what was acknowledged.
 //! - **A group is synced before the next is begun.** So only the last can be torn, and a bad group
@@ -22,15 +23,14 @@
 //! Damage behind the checkpoint moves the log's start past it, even into the middle of a segment.
 //! That changes no file, so no crash can undo it by halves: the next start finds the same damage.
 
-mod columns;
 mod file;
 mod format;
 mod joining;
-mod lanes;
-mod likeness;
 mod recover;
 mod remains;
+mod remnant;
 mod spares;
+mod trailer;
 mod writer;
 
 use std::collections::VecDeque;
@@ -44,8 +44,10 @@ use abreast_vfs::Vfs;
 use parking_lot::Mutex;
 
 use self::file::BlockFile;
+use self::format::Layout;
 pub use self::recover::end_at_damage;
-pub use self::remains::{Ending, Finds, Outline, Remnant, save_finds};
+pub use self::remains::{Ending, Finds, Outline, save_finds};
+pub use self::remnant::Remnant;
 use self::spares::Spares;
 pub use self::writer::Writer;
 use crate::{Batch, Epoch, EpochId, Mark, Position};
@@ -115,6 +117,7 @@ pub struct Log {
 struct Segment {
     file: Arc<BlockFile>,
     salt: u64,
+    layout: Layout,
     start: Mark,
     /// After a cut this may lie inside the last group, whose other batches are then ignored.
     end: Mark,
@@ -129,7 +132,16 @@ struct Segment {
 impl Segment {
     fn new(file: Arc<BlockFile>, salt: u64, start: Mark) -> Self {
         let (groups, epochs) = Default::default();
-        Self { file, salt, start, end: start, groups, epochs, unscanned: None }
+        Self {
+            file,
+            salt,
+            layout: Layout::WithTrailers,
+            start,
+            end: start,
+            groups,
+            epochs,
+            unscanned: None,
+        }
     }
 
     fn offset_of_group(&self, index: usize) -> u64 {
@@ -239,11 +251,11 @@ impl Log {
         let Some(segment) = segments.iter().find(|s| s.end.position > after) else {
             return Ok(Vec::new());
         };
-        let (file, salt) = (Arc::clone(&segment.file), segment.salt);
+        let (file, salt, layout) = (Arc::clone(&segment.file), segment.salt, segment.layout);
         let (start, end) = (segment.start, segment.end);
         if segment.unscanned.is_some() {
             drop(segments);
-            self.scan(Segment::new(file, salt, start), end)?;
+            self.scan(Segment { layout, ..Segment::new(file, salt, start) }, end)?;
             return self.read_around(after);
         }
         let first = segment.groups.partition_point(|(last, _)| *last <= after);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{
-    GROUP_HEADER_SIZE, SegmentHeader, VERSION, decode_group, decode_group_header,
+    GROUP_HEADER_SIZE, Layout, SegmentHeader, decode_group, decode_group_header,
     decode_mended_group,
 };
 use super::writer::GROUP_SIZE;
@@ -178,13 +178,11 @@ fn open_segment(vfs: &dyn Vfs, dir: &Path, path: &Path) -> Result<Segment, DiskE
     let block = file.read(0, BLOCK.min(file.size()? as usize))?;
     let SegmentHeader { version, salt, start } =
         SegmentHeader::decode(&block).ok_or_else(damaged)?;
-    if version != VERSION {
-        return Err(DiskError::Version(version));
-    }
+    let layout = Layout::of_version(version).ok_or(DiskError::Version(version))?;
     if path != segment_path(dir, start) {
         return Err(damaged());
     }
-    Ok(Segment::new(file.into(), salt, start))
+    Ok(Segment { layout, ..Segment::new(file.into(), salt, start) })
 }
 
 /// Reads a segment that must reach `end`, and gives its last gap too.
@@ -318,7 +316,7 @@ pub(super) fn whole_groups(
         (next..bytes.len()).step_by(BLOCK).find_map(|offset| {
             let (batches, size) = decode_group(&bytes.slice(offset..), salt, offset as u64)?;
             next = offset + size;
-            (!batches.is_empty()).then_some((offset as u64, batches, size))
+            Some((offset as u64, batches, size))
         })
     })
 }

@@ -17,11 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::file::{BLOCK, BlockFile};
 use super::format::{
-    GROUP_HEADER_SIZE, SegmentHeader, decode_group_header, decode_group_marks,
+    GROUP_HEADER_SIZE, Layout, SegmentHeader, decode_group_header, decode_group_marks,
     decode_unsalted_group,
 };
 use super::joining::join;
 use super::recover::{first_of, has_bad_group, list, mended_groups, whole_groups};
+use super::remnant::{Remnant, next_starts};
 use super::{Log, segment_path};
 use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
 
@@ -29,6 +30,8 @@ use crate::{Batch, BatchHeader, Epoch, EpochId, Mark, Position};
 pub(super) const FOUND: &str = "found";
 /// How much of other nodes' damaged bytes is kept, to be joined with those that come later.
 const MAX_HELD_BYTES: usize = 16 << 20;
+/// The most copies of one batch that are tried. In a long hole, guesses at where it begins multiply.
+const MAX_COPIES: usize = 12;
 
 /// Records that one log is known to have had: of each epoch, all that there are through a position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,37 +268,6 @@ fn overlap(one: Span, other: Span) -> bool {
     one.0.max(other.0) < one.1.min(other.1)
 }
 
-/// Bytes of a segment that may be damaged batches. Nothing vouches for them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Remnant {
-    /// The position before its first batch, and the last that it can have.
-    pub span: (Position, Position),
-    /// Where it lies in its file.
-    pub offset: usize,
-    /// Zeros at the end are left out.
-    pub bytes: Bytes,
-}
-
-impl Remnant {
-    /// What may follow its first batch. Zeros there are padding, or else a bad sector.
-    fn rests(&self, (through, size): (Position, usize)) -> impl Iterator<Item = Self> {
-        let block = (self.offset + size).next_multiple_of(BLOCK);
-        let group = block - self.offset;
-        let is_padded = self.bytes.get(size..group).is_some_and(|it| it.iter().all(|it| *it == 0));
-        let is_group = self.bytes.get(group + 8..group + 16) == Some(&(block as u64).to_le_bytes());
-        let starts =
-            [(size, !(is_padded && is_group)), (group + GROUP_HEADER_SIZE, is_padded || is_group)];
-        let starts = starts.into_iter().filter(move |(start, is_likely)| {
-            *is_likely && *start < self.bytes.len() && through < self.span.1
-        });
-        starts.map(move |(start, _)| Self {
-            span: (through, self.span.1),
-            offset: self.offset + start,
-            bytes: self.bytes.slice(start..),
-        })
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 struct Stretch {
     file: usize,
@@ -334,42 +306,48 @@ impl Finds {
     ) -> io::Result<()> {
         let (bytes, count) = (file.read(0, file.size()? as usize)?, self.places.len());
         let stretch = |offset, end: usize| {
-            let size = end.min(bytes.len()).saturating_sub(offset).min(Batch::MAX_SIZE);
+            let size = end.min(bytes.len()).saturating_sub(offset).min(Remnant::MAX_SIZE);
             Stretch { file: self.files.len(), offset, size }
         };
+        let layout = match SegmentHeader::decode(&bytes) {
+            Some(header) => Layout::of_version(header.version).unwrap_or(Layout::WithTrailers),
+            None if first.is_some() => Layout::WithTrailers,
+            // It is from `save_finds`.
+            None => Layout::Bare,
+        };
         let (mut offset, mut damaged) = (0, Vec::new());
-        // The position before the next batch, and its offset. If it has no header, that is all we know.
+        // The position before the next batch, and where it may begin. If it has no header, that is all we know.
         let mut next =
-            first.map(|it| (Position(it.0.saturating_sub(1)), BLOCK + GROUP_HEADER_SIZE));
+            first.map(|it| (Position(it.0.saturating_sub(1)), vec![BLOCK + GROUP_HEADER_SIZE]));
         // Damage may have struck whatever says where the next batch begins. Bytes that only look like
         // one, in a client's value, would need the epoch's id, which clients are never told.
-        while offset < bytes.len() {
-            // Most of what is not a batch is padding.
-            let rest = Some(&bytes[offset..]).filter(|rest| !rest.starts_with(&[0; 8]));
-            let Some(header) = rest.and_then(|rest| BatchHeader::decode(rest).ok()) else {
-                offset += 1;
-                continue;
-            };
+        while let Some((skipped, header)) = BatchHeader::find(&bytes[offset..]) {
+            offset += skipped;
             let (before, end) = (Position(header.first().0 - 1), offset + header.encoded_size());
-            let skipped = next.filter(|(_, from)| *from < offset);
-            // A header that does not come later is of an earlier use of the file.
-            let span = |last| (last, if before >= last { before } else { Position::MAX });
-            damaged.extend(skipped.map(|(last, from)| (span(last), stretch(from, offset))));
-            next = Some((header.end.position, next_batch(&bytes, end)));
+            if let Some((last, starts)) = next.filter(|(last, _)| *last != before) {
+                // A header that does not come later is of an earlier use of the file.
+                let span = (last, if before > last { before } else { Position::MAX });
+                damaged.extend(starts.into_iter().map(|from| (span, stretch(from, offset))));
+            }
+            let stored_end = offset + layout.stored_size(header.encoded_size());
+            next = Some((header.end.position, next_starts(&bytes, 0, stored_end)));
             let is_sound = end <= bytes.len() && Batch::decode(bytes.slice(offset..end)).is_ok();
             if outline.holds(header.end) {
-                let (through, stretch) = (header.end.position, stretch(offset, end));
+                let through = header.end.position;
                 self.sizes.insert(before, (through, header.encoded_size()));
                 if !is_sound {
-                    damaged.push(((before, through), stretch));
+                    damaged.push(((before, through), stretch(offset, stored_end)));
                 } else if before >= after {
-                    self.places.entry(before).or_insert(Place { through, stretch: Some(stretch) });
+                    let stretch = Some(stretch(offset, end));
+                    self.places.entry(before).or_insert(Place { through, stretch });
                 }
             }
             offset = if is_sound { end } else { offset + 1 };
         }
-        let rest = |(before, from)| ((before, Position::MAX), stretch(from, bytes.len()));
-        damaged.extend(next.map(rest));
+        if let Some((last, starts)) = next {
+            let rest = |from| ((last, Position::MAX), stretch(from, bytes.len()));
+            damaged.extend(starts.into_iter().map(rest));
+        }
         damaged.retain_mut(|(span, it)| {
             let last = |bytes: &[u8]| bytes[..it.size].iter().rposition(|byte| *byte != 0);
             it.size = bytes.get(it.offset..).and_then(last).map_or(0, |last| last + 1);
@@ -443,20 +421,33 @@ impl Finds {
         let held: usize = self.held.iter().map(|it| it.bytes.len()).sum();
         self.held.extend((held + remnant.bytes.len() <= MAX_HELD_BYTES).then_some(remnant));
 
-        let mut joined = Vec::new();
+        let (whole, mut joined) = (all.clone(), Vec::new());
         // Only a batch's size tells where the next begins, if that has lost its header too.
         while let Some(before) = all.iter().map(|it| it.span.0).min() {
             let mut copies = Vec::<Remnant>::new();
             for copy in all.extract_if(.., |it| it.span.0 == before) {
-                copies.extend((!copies.contains(&copy)).then_some(copy));
+                copies
+                    .extend((copies.len() < MAX_COPIES && !copies.contains(&copy)).then_some(copy));
             }
             if before >= self.after && !self.places.contains_key(&before) {
+                let is_wanted =
+                    |it: &BatchHeader| it.first() == before.next() && outline.holds(it.end);
+                let is_headed =
+                    |it: &&Remnant| BatchHeader::decode(&it.bytes).is_ok_and(|it| is_wanted(&it));
+                if let Some(headed) = copies.iter().find(is_headed).cloned() {
+                    let mut located: Vec<_> =
+                        whole.iter().filter_map(|it| it.locate(&headed)).collect();
+                    located.retain(|it| !copies.contains(it));
+                    copies.splice(..0, located);
+                }
                 let bytes: Vec<_> = copies.iter().map(|it| &it.bytes[..]).collect();
-                let batch = join(&bytes, |it| it.first() == before.next() && outline.holds(it.end));
-                joined.extend(batch.filter(|batch| self.note(batch)));
+                joined.extend(join(&bytes, is_wanted).filter(|batch| self.note(batch)));
             }
             if let Some(&size) = self.sizes.get(&before) {
-                all.extend(copies.iter().flat_map(|copy| copy.rests(size)));
+                let mut rests: Vec<_> =
+                    copies.iter().flat_map(|it| it.rests(size).enumerate()).collect();
+                rests.sort_by_key(|(rank, _)| *rank);
+                all.extend(rests.into_iter().map(|(_, rest)| rest));
             }
         }
         Ok(joined)
@@ -467,13 +458,6 @@ impl Finds {
         let blocks = self.files[file].read(from as u64, (skip + size).next_multiple_of(BLOCK))?;
         Ok(blocks.slice(skip..skip + size))
     }
-}
-
-/// Where a segment has its next batch, after one that ends at `end`. Padding ends a group.
-fn next_batch(bytes: &[u8], end: usize) -> usize {
-    let block = end.next_multiple_of(BLOCK);
-    let is_padded = bytes.get(end..block).is_some_and(|rest| rest.iter().all(|byte| *byte == 0));
-    if is_padded { block + GROUP_HEADER_SIZE } else { end }
 }
 
 /// Puts `batches` in a new file in `dir`, where [`Finds`] will find them.

@@ -9,7 +9,7 @@ use std::time::Instant;
 use abreast_vfs::Vfs;
 
 use super::file::{BLOCK, BlockFile, aligned};
-use super::format::{SegmentHeader, VERSION, encode_group, group_size};
+use super::format::{Layout, SegmentHeader, VERSION, copy_parts, encode_group, group_size};
 use super::spares::Spares;
 use super::{DiskError, Log, Segment, recover, segment_path, spare_path};
 use crate::{Batch, Mark, Position};
@@ -98,7 +98,8 @@ impl Writer {
         if let Some((last, end)) = segments.back().zip(torn) {
             on_torn(&segment_path(dir, last.start), end)?;
         }
-        let last_group = last_group.or(torn.map(|_| Vec::new()));
+        let is_old = segments.back().is_some_and(|last| last.layout == Layout::Bare);
+        let last_group = last_group.or((torn.is_some() || is_old).then(Vec::new));
         let file_size = segments.back().map(|last| last.file.size()).transpose()?;
         let log = Arc::new(Log {
             vfs: Arc::clone(vfs),
@@ -139,7 +140,7 @@ impl Writer {
                 let (room, mut size) = (writer.make_room()?, 0);
                 let fits = batches.iter().take_while(|batch| {
                     let has_room = size < room;
-                    size += batch.bytes().len();
+                    size += Layout::WithTrailers.stored_size(batch.bytes().len());
                     has_room
                 });
                 let group;
@@ -227,9 +228,10 @@ impl Writer {
         (salt, offset): (u64, u64),
         size: usize,
     ) -> io::Result<()> {
+        let parts = encode_group(batches, (salt, offset));
         (0..size).step_by(WRITE_SIZE).try_for_each(|start| {
             let blocks = aligned(&mut self.buffer, WRITE_SIZE.min(size - start));
-            encode_group(batches, (salt, offset), start, blocks);
+            copy_parts(&parts, start, blocks);
             file.write(offset + start as u64, blocks)
         })
     }

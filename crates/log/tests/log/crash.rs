@@ -249,3 +249,21 @@ fn last_groups_with_damaged_headers_are_kept_through_any_crash() {
         }
     }
 }
+/// A power cut may spare a batch and tear only the checks behind it. The batch then counts as saved.
+#[test]
+fn a_last_group_with_torn_checks_is_kept_and_gets_them_again_through_any_crash() {
+    let (disk, mut model) = (SimDisk::new(0), Model::empty());
+    let mut writer = model.open(&disk.vfs()).unwrap();
+    model.append(&mut writer, &[8000], Epoch(1)).unwrap();
+    let path = Path::new(DIR).join(format!("{:020}.log", 1));
+    let checks = 4096 + 32 + model.written[0].1.bytes().len()..4 * 4096;
+    let whole = disk.vfs().read(&path).unwrap()[checks.clone()].to_vec();
+    assert!(checks.start < 3 * 4096 && whole.ends_with(&[0]) && whole[200..216] != [0; 16]);
+    let file = disk.vfs().open(&path, Open::Write).unwrap();
+    file.write_all_at(&[0; 4096], 3 * 4096).and_then(|()| file.sync()).unwrap();
+    crash_during_recovery(&disk, &model, |vfs, model| {
+        let mut writer = model.open(vfs)?;
+        assert!(vfs.read(&path)?[checks.clone()] == whole);
+        model.append(&mut writer, &[100], Epoch(1))
+    });
+}

@@ -4,8 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use abreast_log::{
-    Batch, BatchHeader, DiskError, Epoch, Log, Mark, Point, RecordBuilder, Write, Writer,
+    Batch, BatchHeader, DiskError, Epoch, Finds, Log, Mark, Outline, Point, Position,
+    RecordBuilder, Write, Writer,
 };
+use abreast_vfs::Open;
+use abreast_vfs::sim::SimDisk;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const BLOCK: usize = 4096;
 const SEGMENT_BYTES: u64 = 32 << 10;
+const FIRST_SEGMENT: &str = "/00000000000000000001.log";
 
 /// A batch of one record.
 fn batch_after(end: Mark, rng: &mut StdRng) -> Batch {
@@ -116,6 +120,87 @@ fn a_damaged_log_gives_what_was_written_or_an_error() {
 #[test]
 fn so_does_one_that_is_damaged_far_beyond_its_end() {
     assert!(damage_logs(Aim::Anywhere) > 0);
+}
+
+/// The segment that a log makes of `batches`, in groups of random sizes.
+fn segment_of(batches: &[Batch], rng: &mut StdRng) -> Vec<u8> {
+    let vfs = SimDisk::new(rng.random()).vfs();
+    let mut writer = Writer::open_after(&vfs, "/".as_ref(), 1 << 20, Position::ZERO).unwrap();
+    batches.chunk_by(|_, _| rng.random()).for_each(|group| writer.append(group).unwrap());
+    let mut bytes = vfs.read(FIRST_SEGMENT.as_ref()).unwrap();
+    bytes.truncate(
+        bytes.iter().rposition(|byte| *byte != 0).unwrap().next_multiple_of(BLOCK) + BLOCK,
+    );
+    bytes
+}
+
+/// What the first of `segments` finds of `written`, with the others' help, and how much of it by joins.
+fn search(segments: &[Vec<u8>], written: &[Batch]) -> (Vec<Batch>, usize) {
+    let (outline, all) =
+        (Outline::of(written.iter().map(Batch::end)), (Position::ZERO, Position::MAX));
+    let mut finds = segments.iter().map(|bytes| {
+        let vfs = SimDisk::new(0).vfs();
+        vfs.open(FIRST_SEGMENT.as_ref(), Open::Write).unwrap().write_all_at(bytes, 0).unwrap();
+        Finds::search(&*vfs, &["/".into()], &outline, Position::ZERO).unwrap()
+    });
+    let (mut ours, mut joins) = (finds.next().unwrap(), 0);
+    let mut found: Vec<_> = ours.read(&outline, all).map(Result::unwrap).collect();
+    for theirs in finds {
+        found.extend(theirs.read(&outline, all).map(Result::unwrap).filter(|it| ours.note(it)));
+        for remnant in theirs.read_damaged(&ours.gaps(Position::ZERO, outline.end().1)) {
+            let joined = ours.join(&outline, remnant.unwrap()).unwrap();
+            joins += joined.len();
+            found.extend(joined);
+        }
+    }
+    found.sort_by_key(|batch| batch.end().position);
+    (found, joins)
+}
+
+fn some_batches(rng: &mut StdRng) -> Vec<Batch> {
+    let first = batch_after(Mark::default(), rng);
+    std::iter::successors(Some(first), |last| Some(batch_after(last.end(), rng))).take(6).collect()
+}
+
+#[test]
+fn a_search_of_damaged_logs_finds_only_what_was_written() {
+    let mut joins = 0;
+    for seed in 0..1000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let written = some_batches(rng);
+        let mut segments: Vec<_> = (0..2 + seed % 2).map(|_| segment_of(&written, rng)).collect();
+        for bytes in &mut segments {
+            (0..rng.random_range(1..12)).for_each(|_| damage(bytes, Aim::UsedPart, rng));
+        }
+        let (found, joined) = search(&segments, &written);
+        assert!(found.iter().all(|batch| written.contains(batch)), "seed {seed}");
+        joins += joined;
+    }
+    assert!(joins > 100, "{joins}");
+}
+
+/// The two logs lie alike, and no byte is struck in both. Headers, checks and padding are not spared.
+#[test]
+fn logs_that_are_damaged_in_different_places_lose_nothing() {
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let written = some_batches(rng);
+        let sound = segment_of(&written, rng);
+        let (mut segments, mut at) =
+            ([sound.clone(), sound.clone()], rng.random_range(0..2 * BLOCK));
+        while at < sound.len() {
+            let size = *[1, 4, 64, 512, BLOCK].choose(rng).unwrap();
+            let part = &mut segments[rng.random_range(0..2)][at..sound.len().min(at + size)];
+            match rng.random_range(0..3) {
+                0 => part.fill(0),
+                1 => part.fill(rng.random()),
+                _ => rng.fill(part),
+            }
+            at += size + rng.random_range(0..1000);
+        }
+        let (found, _) = search(&segments, &written);
+        assert!(found == written, "seed {seed}: {} found", found.len());
+    }
 }
 
 #[test]

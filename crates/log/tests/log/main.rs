@@ -4,7 +4,9 @@
 
 mod crash;
 mod disk;
+mod events;
 mod fuzz;
+mod old_segments;
 mod packing;
 mod remains;
 mod sequencer;

@@ -14,6 +14,8 @@ use rand::{Rng, SeedableRng};
 
 const DIR: &str = "/log";
 const BLOCK: u64 = 4096;
+/// The checks behind a small batch: of its header, and of its one piece.
+const TRAILER: u64 = 32;
 
 fn batch(epoch: u64, position: u64) -> Batch {
     let mut record = RecordBuilder::default();
@@ -54,7 +56,7 @@ fn found(vfs: &Arc<dyn Vfs>, outline: &Outline) -> Vec<(u64, u64)> {
 
 #[test]
 fn a_damaged_byte_costs_at_most_its_own_batch() {
-    let size = batch(1, 1).bytes().len() as u64;
+    let size = batch(1, 1).bytes().len() as u64 + TRAILER;
     for offset in (0..100).chain(BLOCK..BLOCK + 32 + 3 * size) {
         let vfs = SimDisk::new(0).vfs();
         let mut writer = open(&vfs);
@@ -64,7 +66,9 @@ fn a_damaged_byte_costs_at_most_its_own_batch() {
         let (outline, is_complete) = outline(&vfs);
         let is_salt = (20..28).contains(&offset);
         assert_eq!((outline.end(), is_complete), ((Epoch(1), Position(5)), !is_salt), "{offset}");
-        let struck = offset.checked_sub(BLOCK + 32).map(|within| within / size + 1);
+        let in_batch =
+            offset.checked_sub(BLOCK + 32).filter(|within| within % size < size - TRAILER);
+        let struck = in_batch.map(|within| within / size + 1);
         let sound: Vec<_> = (1..=5).filter(|at| Some(*at) != struck).map(|at| (1, at)).collect();
         assert_eq!(found(&vfs, &outline), sound, "{offset}");
     }
@@ -205,7 +209,7 @@ fn flip(vfs: &Arc<dyn Vfs>, offset: u64, bits: u8) {
 /// One log has four batches in a group, and the other a group for each.
 #[test]
 fn batches_in_a_row_are_joined_whichever_of_their_headers_are_damaged() {
-    let size = batch(1, 1).bytes().len() as u64;
+    let size = batch(1, 1).bytes().len() as u64 + TRAILER;
     for (struck, first) in (0..1 << 8).flat_map(|it| [(it, 0), (it, 1)]) {
         let mut logs = [0, 1].map(|seed| SimDisk::new(seed).vfs());
         let mut writers = logs.each_ref().map(open);
@@ -264,7 +268,7 @@ fn two_copies_of_a_batch_that_are_damaged_in_different_bytes_are_joined() {
         writers[0].append(&[1, 2, 3].map(|position| batch(1, position))).unwrap();
         append(&mut writers[0], 1, 4..=4);
         append(&mut writers[1], 1, 1..=4);
-        let offsets = [BLOCK + (position - 1) * size + ours, position * BLOCK + theirs];
+        let offsets = [BLOCK + (position - 1) * (size + TRAILER) + ours, position * BLOCK + theirs];
         for (vfs, offset) in logs.iter().zip(offsets.map(|it| it + 32)) {
             overwrite(vfs, 1, offset, &[!vfs.read(&segment(1)).unwrap()[offset as usize]]);
         }
@@ -332,7 +336,7 @@ fn joined_after(first: &Batch, damage: impl FnOnce(&mut [Vec<u8>; 2])) -> Vec<Ba
     }))
 }
 
-/// The sizes end the checksum's last row in every way. A byte that is wrong in both leaves no right choice.
+/// A bit that is wrong in both leaves no right choice.
 #[test]
 fn copies_with_dozens_of_wrong_bytes_are_joined_unless_one_is_wrong_in_both() {
     for (seed, count) in (0..64).map(|seed| (seed, if seed % 16 == 0 { 40 } else { 26 })) {
@@ -343,7 +347,9 @@ fn copies_with_dozens_of_wrong_bytes_are_joined_unless_one_is_wrong_in_both() {
             for place in 0..count {
                 let at = bodies[0].len() - 1 - place * slot - rng.random_range(0..slot - 1);
                 bodies[place % 2][at] ^= rng.random_range(1..0x80);
-                bodies[1 - place % 2][at] ^= if is_hopeless && place == 9 { 0x80 } else { 0 };
+                if is_hopeless && place == 9 {
+                    bodies.iter_mut().for_each(|body| body[at] ^= 0x80);
+                }
             }
         });
         assert!(found == Vec::from_iter((!is_hopeless).then_some(first)), "{seed}");
@@ -351,7 +357,7 @@ fn copies_with_dozens_of_wrong_bytes_are_joined_unless_one_is_wrong_in_both() {
 }
 
 #[test]
-fn copies_with_wide_garbage_in_many_places_are_joined_if_it_is_unlike_the_records() {
+fn copies_with_wide_garbage_in_many_places_are_joined() {
     type Make = fn(&mut StdRng, usize) -> Vec<u8>;
     let fill: Make = |rng, size| vec![rng.random(); size];
     let text: Make = |rng, size| (0..size).map(|_| rng.random_range(b'a'..=b'z')).collect();
@@ -364,7 +370,7 @@ fn copies_with_wide_garbage_in_many_places_are_joined_if_it_is_unlike_the_record
                 bodies[rng.random_range(0..2)][at..at + 512].copy_from_slice(&garbage(rng, 512));
             }
         });
-        assert!(found == Vec::from_iter((case < 4).then_some(first)), "{case}");
+        assert!(found == [first], "{case}");
     }
 }
 
@@ -391,13 +397,17 @@ fn no_wrong_join_is_made_of_many_flips_in_one_lane_of_the_checksum() {
     for (count, in_both) in [(16, None), (21, Some(8))] {
         let even: Vec<_> = (0..count).step_by(2).collect();
         let odd: Vec<_> = (1..count).step_by(2).chain(in_both).collect();
-        assert!(joined_after_flips(&first, [&even, &odd]).iter().all(Vec::is_empty), "{count}");
+        let expected = Vec::from_iter(in_both.is_none().then(|| first.clone()));
+        assert!(
+            joined_after_flips(&first, [&even, &odd]).iter().all(|it| *it == expected),
+            "{count}"
+        );
     }
 }
 
-/// The value is made so that flips in rows 1 and 2 cancel. Each copy has one of them and one more.
+/// The value is made so that flips in rows 1 and 2 cancel in the batch's checksum.
 #[test]
-fn no_join_is_made_if_two_choices_pass() {
+fn a_choice_that_passes_only_the_checksum_is_never_taken() {
     // What XXH3 mixes into the low half of that lane in those rows.
     const SECRET: [u32; 2] = [0x4ee6_79cb, 0x7dd0_5a82];
     for (cancels, others) in [(false, 0), (true, 0), (false, 0xff), (true, 0xff)] {
@@ -412,9 +422,11 @@ fn no_join_is_made_if_two_choices_pass() {
             value[64 * (row + 4) + 31 - front] = others;
         }
         let first = batch_with(&value);
-        let expected = Vec::from_iter((!cancels).then(|| first.clone()));
         let found = joined_after_flips(&first, [&[1, 5], &[2, 6]]);
-        assert!(found.iter().all(|it| *it == expected), "{cancels} {others}");
+        assert!(found.iter().all(|it| *it == [first.clone()]), "{cancels} {others}");
+        // With both flips in both copies, only a wrong choice is left.
+        let found = joined_after_flips(&first, [&[1, 2, 9], &[1, 2, 10]]);
+        assert!(found.iter().all(Vec::is_empty), "{cancels} {others}");
     }
 }
 
@@ -460,5 +472,18 @@ fn no_damage_brings_back_what_a_log_had_given_up() {
         }
         let found = found(&vfs, &outline(&vfs).0);
         assert!(found.iter().all(|it| records.contains(it)), "{seed}: {found:?} of {records:?}");
+    }
+}
+
+/// Each batch in the hole may begin in two places, and the choices must not pile up.
+#[test]
+fn a_batch_is_joined_at_the_end_of_a_long_hole() {
+    const LAST: u64 = 240;
+    for fill in [0, 0x55] {
+        let logs = [0, 1].map(|seed| SimDisk::new(seed).vfs());
+        logs.iter().for_each(|vfs| append(&mut open(vfs), 1, 1..=LAST + 1));
+        overwrite(&logs[0], 1, BLOCK, &vec![fill; ((LAST - 1) * BLOCK + 150) as usize]);
+        flip(&logs[1], LAST * BLOCK + 200, 1);
+        assert!(joined(&logs) == [batch(1, LAST)], "{fill}");
     }
 }
